@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lineal</groupId>
+    <artifactId>lineal-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lineal-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-check</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,45 @@
+package io.lineal.core;
+
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.function.Consumer;
+
+/**
+ * One replica of one partition, as its host drives it. Not thread-safe: every call is made on the
+ * thread of its {@link io.lineal.core.spi.Scheduler}.
+ *
+ * <p>An exception from any call or scheduled task means a broken invariant (X5). The host must stop
+ * the replica.
+ */
+public interface Replica {
+  /**
+   * Starts the replica.
+   *
+   * @param onRoutingChange runs when {@link ReplicaStatus#leader} or {@link ReplicaStatus#readable}
+   *     changes
+   */
+  void start(Runnable onRoutingChange);
+
+  /** Serves a validated request for a key of this partition. */
+  void handleRequest(Request request, Responder responder);
+
+  /**
+   * Scans this replica at level {@code ANY}. Returns false, with no page, if it is not readable.
+   */
+  boolean handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage);
+
+  /** Takes a message that the replica on {@code node} sent. The replica may keep the array. */
+  void handleMessage(int node, byte[] message);
+
+  /** Hints that the process of {@code node} has exited, which shortens failure detection. */
+  void handleDisconnect(int node);
+
+  ReplicaStatus getStatus();
+
+  /**
+   * Hands leadership to a current standby, if it has both, then stops and runs {@code onStopped}.
+   */
+  void stop(Runnable onStopped);
+}

@@ -1,0 +1,31 @@
+package io.lineal.core;
+
+import java.time.Duration;
+
+/**
+ * The identity and tuning of one partition replica. Byte limits are per partition.
+ *
+ * @param node this node's cluster-wide ID
+ * @param incarnation a random number, drawn anew each time the replica starts
+ * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1)
+ * @param suspicionTimeout the silence after which a standby fences its leader
+ * @param leaseDuration R2; must be equal on all nodes of a site
+ * @param appendInterval the longest time that a busy leader spends filling one log entry
+ * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
+ * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
+ * @param maxLogBytes S4: the log size at which writes are refused
+ */
+public record ReplicaSettings(
+    int site,
+    int siteCount,
+    int node,
+    int partition,
+    int partitionCount,
+    long incarnation,
+    boolean importsByValue,
+    Duration suspicionTimeout,
+    Duration leaseDuration,
+    Duration appendInterval,
+    long historyBytes,
+    long retentionBytes,
+    long maxLogBytes) {}

@@ -1,0 +1,59 @@
+package io.lineal.core;
+
+import java.util.List;
+
+/**
+ * A snapshot of one replica, for routing and for operators.
+ *
+ * @param epoch the epoch that it leads, else the highest that it has seen
+ * @param readable F4, B5: true if it answers {@code ANY} reads for every key
+ * @param position the last applied log position
+ * @param cursor for each origin site, the highest applied sequence
+ * @param logBytes the untrimmed log, before compression; known to the leader only
+ * @param synchronizedStandbyCount the standbys that are current; known to the leader only
+ * @param sites replication from each other site; empty unless it leads
+ * @param problem why the replica cannot serve, or empty
+ */
+public record ReplicaStatus(
+    int partition,
+    boolean leader,
+    long epoch,
+    boolean readable,
+    long position,
+    long checkpointPosition,
+    List<Long> cursor,
+    long logBytes,
+    int synchronizedStandbyCount,
+    List<SiteLag> sites,
+    Counters counters,
+    String problem) {
+
+  /**
+   * Replication from one origin site.
+   *
+   * @param copyProgress the completed fraction of a checkpoint copy from that site, or -1
+   * @param remainingMillis the estimated time until the lag is gone, or -1 if it is not shrinking
+   */
+  public record SiteLag(
+      int site,
+      boolean reachable,
+      long lagMessages,
+      long lagMillis,
+      double copyProgress,
+      long remainingMillis) {}
+
+  /** Totals since the replica started. A failover is a promotion that was not a handover. */
+  public record Counters(
+      long requests,
+      long commits,
+      long moves,
+      long forwards,
+      long appends,
+      long appendedBytes,
+      long appliedMutations,
+      long failovers,
+      long checkpoints,
+      long completedCopies,
+      long copiedRecords,
+      long copiedBytes) {}
+}

@@ -1,0 +1,79 @@
+package io.lineal.core.spi;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one partition replica: a bounded write-back cache over durable storage.
+ *
+ * <p>Values are {@link io.lineal.protocol.RecordFormat} encodings. Keys are never removed, because
+ * a delete leaves a tombstone. There is no write-ahead log (C4): after a crash each key has, whole,
+ * some value that it held at or after the start of the last completed {@link #flush}.
+ *
+ * <p>A store that hits an I/O error or a bad checksum reports it to its host, which stops the
+ * replica. It never returns a damaged or rolled-back value.
+ */
+public interface RecordStore {
+  /** The result of {@link #find} for a key that was never stored. */
+  long ABSENT = -1;
+
+  /** The result of {@link #find} if the answer needs {@link #load}. */
+  long NOT_CACHED = -2;
+
+  /**
+   * Returns {@link #ABSENT}, {@link #NOT_CACHED} or a non-negative handle. A handle is valid until
+   * the next {@link #put} or the end of the current task.
+   */
+  long find(Key key);
+
+  int getLength(long handle);
+
+  void read(long handle, int offset, byte[] target, int targetOffset, int length);
+
+  /** Overwrites part of a value. All patches of one task to one value are persisted atomically. */
+  void patch(long handle, int offset, byte[] source, int sourceOffset, int length);
+
+  /** Stores a value. {@link #find} must not have returned {@link #NOT_CACHED} for {@code key}. */
+  void put(Key key, byte[] source, int sourceOffset, int length);
+
+  /**
+   * Caches {@code key} or its absence. While {@code onCached} runs, {@link #find} knows the key.
+   */
+  void load(Key key, Runnable onCached);
+
+  /**
+   * Returns true while unflushed values fill the cache. The caller then postpones further changes,
+   * and the store writes values back by itself until this is false.
+   */
+  boolean isFull();
+
+  /**
+   * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each
+   * key in the page's range that exists now is tested with its current or a later value.
+   */
+  void scan(ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage);
+
+  /**
+   * Makes every earlier change durable, spreading the work over about {@code durationNanos}. At
+   * most one flush is in progress.
+   */
+  void flush(long durationNanos, Runnable onDurable);
+
+  /** Finishes the flush in progress, if any, as fast as possible. */
+  void expediteFlush();
+
+  /** Atomically and durably replaces the checkpoint metadata. */
+  void saveMetadata(byte[] metadata, Runnable onDurable);
+
+  /** Returns the metadata that the store held when it was opened, or null if it had none. */
+  byte @Nullable [] getInitialMetadata();
+
+  /** Selects records by the mutation that produced them. It may be called on any thread. */
+  @FunctionalInterface
+  interface MutationFilter {
+    boolean accepts(int origin, long sequence);
+  }
+}

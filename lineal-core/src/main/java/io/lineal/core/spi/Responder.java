@@ -1,0 +1,16 @@
+package io.lineal.core.spi;
+
+import io.lineal.protocol.Status;
+
+/** Receives exactly one reply to each request, possibly inside the call that submitted it. */
+@FunctionalInterface
+public interface Responder {
+  /**
+   * Sends a reply. It must not call back into the replica.
+   *
+   * @param affectedCount for an {@code OK} update, the fields added plus the fields removed
+   * @param record valid only during this call: a record, a record header or nothing, as {@link
+   *     Status} describes
+   */
+  void respond(long requestId, Status status, int affectedCount, byte[] record, int recordLength);
+}

@@ -1,0 +1,27 @@
+package io.lineal.core.spi;
+
+import java.util.List;
+
+/**
+ * Carries messages between the replicas of one partition, at all sites. Nodes have cluster-wide
+ * IDs.
+ *
+ * <p>A message arrives whole and at most once. It may be lost or delayed without limit. Messages on
+ * one lane to one node normally arrive in order; the core relies on that for speed only.
+ */
+public interface Transport {
+  int MAX_MESSAGE_BYTES = 16 << 20;
+
+  /** Lanes use separate connections, so that bulk data never delays a request or a heartbeat. */
+  enum Lane {
+    CONTROL,
+    STREAM,
+    COPY
+  }
+
+  /** Sends {@code message}, which neither side modifies afterwards, or drops it. */
+  void send(int node, Lane lane, byte[] message);
+
+  /** Returns the nodes that should hold this partition at {@code site}, preferred leader first. */
+  List<Integer> getReplicaNodes(int site);
+}

@@ -1,0 +1,44 @@
+package io.lineal.protocol;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Little-endian access to byte arrays, the byte order of every Lineal format. */
+public final class Bytes {
+  public static final byte[] EMPTY = new byte[0];
+
+  private static final VarHandle SHORT = createView(short[].class);
+  private static final VarHandle INT = createView(int[].class);
+  private static final VarHandle LONG = createView(long[].class);
+
+  private Bytes() {}
+
+  private static VarHandle createView(Class<?> arrayClass) {
+    return MethodHandles.byteArrayViewVarHandle(arrayClass, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public static int getUnsignedShort(byte[] bytes, int offset) {
+    return Short.toUnsignedInt((short) SHORT.get(bytes, offset));
+  }
+
+  public static int getInt(byte[] bytes, int offset) {
+    return (int) INT.get(bytes, offset);
+  }
+
+  public static long getLong(byte[] bytes, int offset) {
+    return (long) LONG.get(bytes, offset);
+  }
+
+  public static void putShort(byte[] bytes, int offset, int value) {
+    SHORT.set(bytes, offset, (short) value);
+  }
+
+  public static void putInt(byte[] bytes, int offset, int value) {
+    INT.set(bytes, offset, value);
+  }
+
+  public static void putLong(byte[] bytes, int offset, long value) {
+    LONG.set(bytes, offset, value);
+  }
+}

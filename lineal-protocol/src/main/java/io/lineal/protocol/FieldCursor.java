@@ -1,0 +1,77 @@
+package io.lineal.protocol;
+
+import java.util.Arrays;
+
+/** Iterates over a valid {@link FieldsFormat} encoding without copying. Offsets index its array. */
+public final class FieldCursor {
+  private final byte[] bytes;
+  private int remainingCount;
+  private int nameOffset;
+  private int nameLength;
+  private int valueOffset;
+  private int valueLength;
+
+  /** Creates a cursor positioned before the first field of the encoding at {@code offset}. */
+  public FieldCursor(byte[] bytes, int offset) {
+    this.bytes = bytes;
+    this.remainingCount = FieldsFormat.getCount(bytes, offset);
+    this.nameOffset = offset + FieldsFormat.HEADER_BYTES;
+    this.valueOffset = offset + FieldsFormat.getValuesOffset(bytes, offset);
+  }
+
+  /** Advances to the next field, and returns false if there is none. */
+  public boolean next() {
+    if (remainingCount == 0) {
+      return false;
+    }
+    remainingCount--;
+    int entryOffset = nameOffset + nameLength;
+    valueOffset += getValueLength();
+    nameLength = Bytes.getUnsignedShort(bytes, entryOffset);
+    valueLength = Bytes.getInt(bytes, entryOffset + Short.BYTES);
+    nameOffset = entryOffset + FieldsFormat.ENTRY_HEADER_BYTES;
+    return true;
+  }
+
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public int getNameOffset() {
+    return nameOffset;
+  }
+
+  public int getNameLength() {
+    return nameLength;
+  }
+
+  public int getValueOffset() {
+    return valueOffset;
+  }
+
+  /** Returns the length of the value, which is 0 for a removal. */
+  public int getValueLength() {
+    return Math.max(valueLength, 0);
+  }
+
+  public boolean isRemoval() {
+    return valueLength == FieldsFormat.REMOVED;
+  }
+
+  public byte[] copyName() {
+    return Arrays.copyOfRange(bytes, nameOffset, nameOffset + nameLength);
+  }
+
+  public byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, valueOffset, valueOffset + getValueLength());
+  }
+
+  public int compareName(FieldCursor other) {
+    return compareName(other.bytes, other.nameOffset, other.nameLength);
+  }
+
+  public int compareName(byte[] name, int offset, int length) {
+    return Arrays.compareUnsigned(
+        bytes, nameOffset, nameOffset + nameLength, name, offset, offset + length);
+  }
+}

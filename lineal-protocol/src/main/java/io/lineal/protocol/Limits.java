@@ -1,0 +1,20 @@
+package io.lineal.protocol;
+
+import java.time.Duration;
+
+/** The limits of the data model, the same on every interface. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_FIELD_COUNT = 1024;
+  public static final int MAX_FIELD_NAME_BYTES = 256;
+
+  /** The limit on the sum of a record's field name and value lengths. */
+  public static final int MAX_RECORD_BYTES = 1 << 20;
+
+  public static final int MAX_MULTI_READ_KEYS = 1000;
+  public static final int MAX_SITE_COUNT = 16;
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
+  public static final Duration MAX_TIMEOUT = Duration.ofSeconds(10);
+
+  private Limits() {}
+}

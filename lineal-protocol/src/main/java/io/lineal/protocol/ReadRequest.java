@@ -1,0 +1,10 @@
+package io.lineal.protocol;
+
+/**
+ * A read of a whole record.
+ *
+ * @param minVersion R3: the lowest acceptable version, or 0
+ */
+public record ReadRequest(
+    long requestId, Key key, long deadlineNanos, ReadLevel level, long minVersion)
+    implements Request {}

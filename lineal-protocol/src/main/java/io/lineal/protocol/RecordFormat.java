@@ -1,0 +1,83 @@
+package io.lineal.protocol;
+
+/**
+ * The encoding of a record, the same in the cache, on disk, in the log and on the wire.
+ *
+ * <pre>
+ * offset  0  i64  version; 0 for a key that never existed
+ *         8  i64  sequence of the mutation that produced this version
+ *        16  u8   origin site of that mutation
+ *        17  u8   master site
+ *        18  u8   site of the most recent writer (M5)
+ *        19  u8   consecutive writes from that site, saturating
+ *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
+ *        21  3 reserved zero bytes
+ *        24  the fields ({@link FieldsFormat}), only if the record is present
+ * </pre>
+ *
+ * <p>Each accessor takes the array and the offset at which the record starts.
+ */
+public final class RecordFormat {
+  public static final int HEADER_BYTES = 24;
+  public static final int MAX_BYTES = HEADER_BYTES + FieldsFormat.MAX_BYTES;
+
+  private static final int SEQUENCE = 8;
+  private static final int ORIGIN = 16;
+  private static final int MASTER_SITE = 17;
+  private static final int WRITER_SITE = 18;
+  private static final int WRITER_COUNT = 19;
+  private static final int PRESENT = 20;
+
+  private RecordFormat() {}
+
+  public static long getVersion(byte[] record, int offset) {
+    return Bytes.getLong(record, offset);
+  }
+
+  public static long getSequence(byte[] record, int offset) {
+    return Bytes.getLong(record, offset + SEQUENCE);
+  }
+
+  public static int getOrigin(byte[] record, int offset) {
+    return record[offset + ORIGIN];
+  }
+
+  public static int getMasterSite(byte[] record, int offset) {
+    return record[offset + MASTER_SITE];
+  }
+
+  public static int getWriterSite(byte[] record, int offset) {
+    return record[offset + WRITER_SITE];
+  }
+
+  public static int getWriterCount(byte[] record, int offset) {
+    return record[offset + WRITER_COUNT];
+  }
+
+  public static boolean isPresent(byte[] record, int offset) {
+    return record[offset + PRESENT] != 0;
+  }
+
+  /** Returns a header with no fields, as a write's reply or a key that never existed has. */
+  public static byte[] createHeader(long version, int masterSite) {
+    byte[] header = new byte[HEADER_BYTES];
+    setState(header, version, masterSite, false);
+    return header;
+  }
+
+  public static void setState(byte[] record, long version, int masterSite, boolean present) {
+    Bytes.putLong(record, 0, version);
+    record[MASTER_SITE] = (byte) masterSite;
+    record[PRESENT] = (byte) (present ? 1 : 0);
+  }
+
+  public static void setLastMutation(byte[] record, int origin, long sequence) {
+    record[ORIGIN] = (byte) origin;
+    Bytes.putLong(record, SEQUENCE, sequence);
+  }
+
+  public static void setWriter(byte[] record, int writerSite, int writerCount) {
+    record[WRITER_SITE] = (byte) writerSite;
+    record[WRITER_COUNT] = (byte) Math.min(writerCount, Byte.MAX_VALUE);
+  }
+}

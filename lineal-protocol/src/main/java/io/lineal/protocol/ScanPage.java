@@ -1,0 +1,15 @@
+package io.lineal.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive records of one partition, in {@link Key} order, tombstones included.
+ *
+ * @param entries may be empty although {@code next} is not null
+ * @param next where to resume, or null at the end of the partition
+ */
+public record ScanPage(List<Entry> entries, @Nullable ScanPosition next) {
+  /** A key and its {@link RecordFormat} encoding. */
+  public record Entry(Key key, byte[] record) {}
+}

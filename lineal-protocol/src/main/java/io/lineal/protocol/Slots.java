@@ -1,0 +1,63 @@
+package io.lineal.protocol;
+
+/** Maps keys to Redis Cluster hash slots, and slots to partitions. */
+public final class Slots {
+  public static final int COUNT = 16384;
+
+  private static final int CRC16_XMODEM_POLYNOMIAL = 0x1021;
+  private static final char[] CRC16_TABLE = createCrc16Table();
+
+  private Slots() {}
+
+  /** Returns the slot of {@code key}, or of its hash tag if it has a non-empty one. */
+  public static int computeSlot(byte[] key) {
+    int tagStart = indexOf(key, '{', 0) + 1;
+    int tagEnd = tagStart == 0 ? -1 : indexOf(key, '}', tagStart);
+    int crc =
+        tagEnd > tagStart ? computeCrc16(key, tagStart, tagEnd) : computeCrc16(key, 0, key.length);
+    return crc % COUNT;
+  }
+
+  public static int getPartition(int slot, int partitionCount) {
+    return slot * partitionCount / COUNT;
+  }
+
+  /** Returns the first slot of {@code partition}, or {@link #COUNT} for {@code partitionCount}. */
+  public static int getFirstSlot(int partition, int partitionCount) {
+    return (partition * COUNT + partitionCount - 1) / partitionCount;
+  }
+
+  /** M4: returns the site that masters the keys of {@code partition} that never existed. */
+  public static int getInsertSite(int partition, int siteCount) {
+    return partition % siteCount;
+  }
+
+  private static int indexOf(byte[] key, char character, int fromIndex) {
+    for (int index = fromIndex; index < key.length; index++) {
+      if (key[index] == character) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private static int computeCrc16(byte[] bytes, int fromIndex, int toIndex) {
+    int crc = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ bytes[index]) & 0xff]) & 0xffff;
+    }
+    return crc;
+  }
+
+  private static char[] createCrc16Table() {
+    char[] table = new char[256];
+    for (int index = 0; index < table.length; index++) {
+      int crc = index << 8;
+      for (int bit = 0; bit < 8; bit++) {
+        crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_XMODEM_POLYNOMIAL;
+      }
+      table[index] = (char) crc;
+    }
+    return table;
+  }
+}

@@ -1,0 +1,32 @@
+package io.lineal.protocol;
+
+/**
+ * The outcome of one attempt. For a write, every status except {@link #OK} and {@link #UNKNOWN}
+ * means that this attempt was not and will not be applied; an earlier attempt still may be (T3).
+ */
+public enum Status {
+  /** A read's reply has the record, present or not. A write's has the resulting header. */
+  OK,
+  /** The write had nothing to change, as when deleting an absent key. Has the current header. */
+  UNCHANGED,
+  /** The write's condition does not hold. The reply has the current header. */
+  CONDITION_FAILED,
+  /** This replica cannot serve the request. Retry at the partition's leader. */
+  NOT_LEADER,
+  /** The record's master site, or a site that the request needs, is unreachable. */
+  UNREACHABLE,
+  /** A bounded queue or buffer is full. */
+  OVERLOADED,
+  /** The site's queue is at its size limit and holds writes that cannot be trimmed yet. */
+  QUEUE_FULL,
+  /** The deadline passed before the request could be served. */
+  DEADLINE_EXCEEDED,
+  /** The read's minimum version has not been committed. The reply has the current header. */
+  VERSION_NOT_FOUND,
+  /** The record would exceed a limit. */
+  TOO_LARGE,
+  /** The request is malformed. */
+  INVALID,
+  /** This attempt may have been applied, or may be until its deadline. Retry with the same ID. */
+  UNKNOWN
+}

@@ -1,0 +1,56 @@
+package io.lineal.protocol;
+
+/**
+ * A write to one record.
+ *
+ * @param writeId T1: 64 unpredictable bits, the same in every attempt of this write
+ * @param fields a valid {@link FieldsFormat} encoding for {@code UPDATE} and {@code REPLACE}, else
+ *     empty
+ * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT} or {@link
+ *     #IF_PRESENT}
+ * @param siteCount T5: how many sites must commit the write before it is acknowledged
+ * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
+ */
+public record WriteRequest(
+    long requestId,
+    Key key,
+    long deadlineNanos,
+    long writeId,
+    Operation operation,
+    byte[] fields,
+    long condition,
+    int siteCount,
+    int masterSite)
+    implements Request {
+  public static final long UNCONDITIONAL = -1;
+  public static final long IF_ABSENT = -2;
+  public static final long IF_PRESENT = -3;
+  public static final int AUTOMATIC_MASTER = -1;
+
+  public boolean isConditionMet(long version, boolean present) {
+    return condition == UNCONDITIONAL
+        || condition == version
+        || condition == (present ? IF_PRESENT : IF_ABSENT);
+  }
+
+  /**
+   * T3: returns true if no attempt of this write can commit once the record is at {@code version}.
+   */
+  public boolean isObsoleteAt(long version) {
+    return condition >= 0 && condition < version;
+  }
+
+  /** Returns the same write as another attempt. */
+  public WriteRequest withAttempt(long newRequestId, long newDeadlineNanos) {
+    return new WriteRequest(
+        newRequestId,
+        key,
+        newDeadlineNanos,
+        writeId,
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite);
+  }
+}

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lineal</groupId>
+    <artifactId>lineal-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lineal-server</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-config</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-queue</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-frontend</artifactId>
+    </dependency>
+  </dependencies>
+</project>
