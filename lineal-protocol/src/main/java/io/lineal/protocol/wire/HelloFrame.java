@@ -1,0 +1,49 @@
+package io.lineal.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The first frame of a connection. The server answers with {@link WelcomeFrame} or {@link
+ * ErrorFrame}. Other frames may follow it without waiting for the answer.
+ *
+ * @param shard the server thread that is to serve this connection, modulo the server's shard count
+ * @param node the cluster-wide ID of the connecting storage node, or {@link #CLIENT}
+ * @param clusterIdentity a storage node's cluster name, sites and partition count; empty for a
+ *     client
+ */
+public record HelloFrame(int shard, int node, String clusterIdentity) implements Frame {
+  public static final int CLIENT = -1;
+
+  /** The limit on the length of a connection's first frame. */
+  public static final int MAX_LENGTH = 4096;
+
+  private static final int MAGIC = 0x4c4e494c; // "LINL"
+  private static final int VERSION = 1;
+
+  public static HelloFrame forClient(int shard) {
+    return new HelloFrame(shard, CLIENT, "");
+  }
+
+  @Override
+  public FrameType getType() {
+    return FrameType.HELLO;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeIntLE(MAGIC).writeShortLE(VERSION).writeShortLE(shard).writeIntLE(node);
+    Encoding.writeString(out, clusterIdentity);
+  }
+
+  static HelloFrame read(ByteBuf in) {
+    if (in.readIntLE() != MAGIC) {
+      throw new IllegalArgumentException("the magic number is not that of the Lineal protocol");
+    }
+    int version = in.readUnsignedShortLE();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "protocol version is " + version + "; expected " + VERSION);
+    }
+    return new HelloFrame(in.readUnsignedShortLE(), in.readIntLE(), Encoding.readString(in));
+  }
+}

@@ -1,0 +1,48 @@
+package io.lineal.protocol.wire;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read, which a {@link ReplyFrame} answers.
+ *
+ * @param fieldNames the fields to return, in any order, or null for all fields
+ */
+public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) implements Frame {
+  private static final ReadLevel[] LEVELS = ReadLevel.values();
+
+  @Override
+  public FrameType getType() {
+    return FrameType.READ;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeLongLE(request.requestId())
+        .writeLongLE(request.deadlineNanos())
+        .writeLongLE(request.minVersion())
+        .writeByte(Encoding.getCode(request.level()));
+    Encoding.writeShortBytes(out, request.key().getBytes());
+    if (fieldNames != null) {
+      Encoding.writeList(out, fieldNames, Encoding::writeShortBytes);
+    }
+  }
+
+  static ReadFrame read(ByteBuf in) {
+    long requestId = in.readLongLE();
+    long deadlineNanos = in.readLongLE();
+    long minVersion = in.readLongLE();
+    ReadLevel level = Encoding.readEnum(in, LEVELS, "read level");
+    Key key = Key.wrap(Encoding.readShortBytes(in));
+    return new ReadFrame(
+        new ReadRequest(requestId, key, deadlineNanos, level, minVersion),
+        in.isReadable()
+            ? Encoding.readList(in, Limits.MAX_FIELD_COUNT, Encoding::readShortBytes)
+            : null);
+  }
+}

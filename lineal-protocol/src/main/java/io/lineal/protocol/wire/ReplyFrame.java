@@ -1,0 +1,54 @@
+package io.lineal.protocol.wire;
+
+import io.lineal.protocol.Status;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Answers a read or a write, or refuses a scan.
+ *
+ * @param record a record, a record header or nothing, as {@link Status} describes; for {@code
+ *     INVALID} the cause in UTF-8
+ */
+public record ReplyFrame(long requestId, Status status, int affectedCount, byte[] record)
+    implements Frame {
+  /** The bytes of the frame before the record. */
+  public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Long.BYTES + 1 + Short.BYTES;
+
+  private static final Status[] STATUSES = Status.values();
+
+  /** Appends a whole frame, taking the record from the start of a reused array. */
+  public static void write(
+      ByteBuf out,
+      long requestId,
+      Status status,
+      int affectedCount,
+      byte[] record,
+      int recordLength) {
+    Frames.writeHeader(out, FrameType.REPLY, OVERHEAD_BYTES - Frames.HEADER_BYTES + recordLength);
+    writeOutcome(out, requestId, status, affectedCount);
+    out.writeBytes(record, 0, recordLength);
+  }
+
+  private static void writeOutcome(ByteBuf out, long requestId, Status status, int affectedCount) {
+    out.writeLongLE(requestId).writeByte(Encoding.getCode(status)).writeShortLE(affectedCount);
+  }
+
+  @Override
+  public FrameType getType() {
+    return FrameType.REPLY;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    writeOutcome(out, requestId, status, affectedCount);
+    out.writeBytes(record);
+  }
+
+  static ReplyFrame read(ByteBuf in) {
+    return new ReplyFrame(
+        in.readLongLE(),
+        Encoding.readEnum(in, STATUSES, "status"),
+        in.readUnsignedShortLE(),
+        Encoding.readRemainingBytes(in));
+  }
+}

@@ -1,0 +1,29 @@
+package io.lineal.protocol.wire;
+
+import io.lineal.protocol.ScanPosition;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Scans the receiving node's replica of the partition that holds {@code from}. The answer is a
+ * {@link ScanPageFrame}, or a {@link ReplyFrame} with {@code NOT_LEADER} if the node has no
+ * readable replica.
+ *
+ * @param maxBytes the approximate size of the page, which the server limits to 1 MiB
+ */
+public record ScanFrame(long requestId, ScanPosition from, int maxBytes) implements Frame {
+  @Override
+  public FrameType getType() {
+    return FrameType.SCAN;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeLongLE(requestId);
+    Encoding.writePosition(out, from);
+    out.writeIntLE(maxBytes);
+  }
+
+  static ScanFrame read(ByteBuf in) {
+    return new ScanFrame(in.readLongLE(), Encoding.readPosition(in), in.readIntLE());
+  }
+}

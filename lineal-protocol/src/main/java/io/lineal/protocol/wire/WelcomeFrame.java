@@ -1,0 +1,27 @@
+package io.lineal.protocol.wire;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Accepts a connection.
+ *
+ * @param clusterId the same at every site of a cluster; session tokens name it
+ * @param node the server's cluster-wide ID
+ * @param serverNanos T2: the server's monotonic clock
+ */
+public record WelcomeFrame(long clusterId, int site, int node, long serverNanos) implements Frame {
+  @Override
+  public FrameType getType() {
+    return FrameType.WELCOME;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeLongLE(clusterId).writeByte(site).writeIntLE(node).writeLongLE(serverNanos);
+  }
+
+  static WelcomeFrame read(ByteBuf in) {
+    return new WelcomeFrame(
+        in.readLongLE(), in.readUnsignedByte(), in.readIntLE(), in.readLongLE());
+  }
+}

@@ -1,0 +1,52 @@
+package io.lineal.protocol.wire;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import io.netty.buffer.ByteBuf;
+
+/** A write, which a {@link ReplyFrame} answers. Its body starts with the request ID. */
+public record WriteFrame(WriteRequest request) implements Frame {
+  private static final Operation[] OPERATIONS = Operation.values();
+
+  @Override
+  public FrameType getType() {
+    return FrameType.WRITE;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeLongLE(request.requestId())
+        .writeLongLE(request.deadlineNanos())
+        .writeLongLE(request.writeId())
+        .writeLongLE(request.condition())
+        .writeByte(Encoding.getCode(request.operation()))
+        .writeByte(request.siteCount())
+        .writeByte(request.masterSite());
+    Encoding.writeShortBytes(out, request.key().getBytes());
+    out.writeBytes(request.fields());
+  }
+
+  static WriteFrame read(ByteBuf in) {
+    long requestId = in.readLongLE();
+    long deadlineNanos = in.readLongLE();
+    long writeId = in.readLongLE();
+    long condition = in.readLongLE();
+    Operation operation = Encoding.readEnum(in, OPERATIONS, "operation");
+    int siteCount = in.readByte();
+    int masterSite = in.readByte();
+    Key key = Key.wrap(Encoding.readShortBytes(in));
+    byte[] fields = Encoding.readRemainingBytes(in);
+    return new WriteFrame(
+        new WriteRequest(
+            requestId,
+            key,
+            deadlineNanos,
+            writeId,
+            operation,
+            fields,
+            condition,
+            siteCount,
+            masterSite));
+  }
+}
