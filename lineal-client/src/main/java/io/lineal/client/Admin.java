@@ -1,0 +1,34 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPosition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Diagnostics of the storage nodes of a client's site. Calls use the client's default timeout. */
+public interface Admin {
+  int getPartitionCount();
+
+  /** Returns the IDs of the site's storage nodes. */
+  List<Integer> getNodeIds();
+
+  String getNodeName(int nodeId);
+
+  /** Returns the ID of the node that leads {@code partition}, or -1 if none is known. */
+  int getLeader(int partition);
+
+  /** Returns the IDs of the nodes that have a replica of {@code partition}, the leader included. */
+  List<Integer> getReplicas(int partition);
+
+  /** Returns a node's status as a JSON document. */
+  CompletableFuture<String> getNodeStatusAsync(int nodeId);
+
+  /** Reads {@code key} from one node's replica, at the {@code ANY} level. */
+  CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key);
+
+  /**
+   * Scans one node's replica of the partition that contains {@code position}, tombstones included.
+   * The scan ends at the end of that partition.
+   */
+  CompletableFuture<RecordPage> scanNodeAsync(int nodeId, ScanPosition position, int limit);
+}

@@ -1,0 +1,34 @@
+package io.lineal.client;
+
+/** The write's condition does not hold. The write was not and will not be applied. */
+public final class ConditionFailedException extends LinealException {
+  private static final long serialVersionUID = 1;
+
+  private final long version;
+  private final int masterSite;
+  private final boolean present;
+
+  public ConditionFailedException(long version, int masterSite, boolean present) {
+    super(
+        "condition failed: the record is "
+            + (present ? "present" : "absent")
+            + " at version "
+            + version);
+    this.version = version;
+    this.masterSite = masterSite;
+    this.present = present;
+  }
+
+  /** Returns the record's current version. */
+  public long getVersion() {
+    return version;
+  }
+
+  public int getMasterSite() {
+    return masterSite;
+  }
+
+  public boolean isPresent() {
+    return present;
+  }
+}

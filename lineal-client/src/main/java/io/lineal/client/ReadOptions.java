@@ -1,0 +1,59 @@
+package io.lineal.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.ReadLevel;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to read. Start from a constant and derive with the {@code with} methods.
+ *
+ * @param minVersion the lowest acceptable version, or 0
+ * @param fieldNames the fields to return, or null for all
+ * @param timeout null for the client's default
+ */
+public record ReadOptions(
+    ReadLevel level,
+    long minVersion,
+    @Nullable List<byte[]> fieldNames,
+    @Nullable Duration timeout) {
+  public static final ReadOptions ANY = of(ReadLevel.ANY);
+  public static final ReadOptions MONOTONIC = of(ReadLevel.MONOTONIC);
+  public static final ReadOptions LATEST = of(ReadLevel.LATEST);
+
+  public ReadOptions {
+    if (minVersion < 0) {
+      throw new IllegalArgumentException("minVersion is " + minVersion + "; expected 0 or more");
+    }
+    if (timeout != null) {
+      Timeouts.checkRange(timeout);
+    }
+  }
+
+  public static ReadOptions of(ReadLevel level) {
+    return new ReadOptions(level, 0, null, null);
+  }
+
+  public ReadOptions withLevel(ReadLevel newLevel) {
+    return new ReadOptions(newLevel, minVersion, fieldNames, timeout);
+  }
+
+  public ReadOptions withMinVersion(long version) {
+    return new ReadOptions(level, version, fieldNames, timeout);
+  }
+
+  public ReadOptions withFields(String... names) {
+    return withFields(Arrays.stream(names).map(name -> name.getBytes(UTF_8)).toList());
+  }
+
+  public ReadOptions withFields(List<byte[]> names) {
+    return new ReadOptions(level, minVersion, List.copyOf(names), timeout);
+  }
+
+  public ReadOptions withTimeout(Duration newTimeout) {
+    return new ReadOptions(level, minVersion, fieldNames, newTimeout);
+  }
+}

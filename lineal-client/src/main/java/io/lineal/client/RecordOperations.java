@@ -1,0 +1,89 @@
+package io.lineal.client;
+
+import static io.lineal.client.IoThread.awaitResult;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and writes, through a {@link LinealClient} or a {@link Session}.
+ *
+ * <p>A read fails with {@link RefusedException}; an absent record is a result, not a failure. A
+ * write fails with {@link ConditionFailedException}, {@link RefusedException} or {@link
+ * UnknownOutcomeException}. Futures complete on the client's I/O thread, so callbacks must not
+ * block; a blocking method throws {@link IllegalStateException} there.
+ */
+public interface RecordOperations {
+  CompletableFuture<VersionedRecord> getAsync(Key key, ReadOptions options);
+
+  /** Starts {@code write}: an update, replace, delete or move, with its condition and options. */
+  CompletableFuture<WriteResult> writeAsync(Key key, Write write);
+
+  /**
+   * Reads up to 1,000 keys independently, not as a snapshot. Results are in the order of {@code
+   * keys}.
+   */
+  default CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
+    if (keys.size() > Limits.MAX_MULTI_READ_KEYS) {
+      throw new IllegalArgumentException(
+          "key count is " + keys.size() + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
+    }
+    List<CompletableFuture<ReadResult>> results =
+        keys.stream().map(key -> getResultAsync(key, options)).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Reads all fields at the {@code MONOTONIC} level. */
+  default VersionedRecord get(String key) {
+    return get(key, ReadOptions.MONOTONIC);
+  }
+
+  default VersionedRecord get(String key, ReadOptions options) {
+    return get(Key.of(key), options);
+  }
+
+  default VersionedRecord get(Key key, ReadOptions options) {
+    return awaitResult(() -> getAsync(key, options));
+  }
+
+  default List<ReadResult> getAll(List<Key> keys, ReadOptions options) {
+    return awaitResult(() -> getAllAsync(keys, options));
+  }
+
+  default WriteResult write(String key, Write write) {
+    return write(Key.of(key), write);
+  }
+
+  default WriteResult write(Key key, Write write) {
+    return awaitResult(() -> writeAsync(key, write));
+  }
+
+  default WriteResult update(String key, Map<String, String> fields) {
+    return write(key, Write.update(fields));
+  }
+
+  default WriteResult replace(String key, Map<String, String> fields) {
+    return write(key, Write.replace(fields));
+  }
+
+  default WriteResult delete(String key) {
+    return write(key, Write.delete());
+  }
+
+  default WriteResult move(String key, int site) {
+    return write(key, Write.move(site));
+  }
+
+  private CompletableFuture<ReadResult> getResultAsync(Key key, ReadOptions options) {
+    return getAsync(key, options)
+        .handle(
+            (record, failure) ->
+                failure == null
+                    ? new ReadResult(key, record, null)
+                    : new ReadResult(key, null, (LinealException) LinealException.unwrap(failure)));
+  }
+}

@@ -1,0 +1,13 @@
+package io.lineal.client;
+
+import io.lineal.protocol.ScanPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive records of a scan, in key order.
+ *
+ * @param records may be empty although {@code next} is not null
+ * @param next where to resume, or null at the end
+ */
+public record RecordPage(List<VersionedRecord> records, @Nullable ScanPosition next) {}

@@ -1,0 +1,39 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Status;
+
+/** A read was not served, or a write was not and will not be applied. Retrying is safe. */
+public final class RefusedException extends LinealException {
+  private static final long serialVersionUID = 1;
+
+  private final Status status;
+
+  public RefusedException(Status status) {
+    this(status, describeStatus(status));
+  }
+
+  public RefusedException(Status status, String message) {
+    super(message);
+    this.status = status;
+  }
+
+  /** Returns the cause of the refusal. */
+  public Status getStatus() {
+    return status;
+  }
+
+  private static String describeStatus(Status status) {
+    return switch (status) {
+      case NOT_LEADER -> "the node cannot serve the partition";
+      case UNREACHABLE -> "a site that the request needs is unreachable";
+      case OVERLOADED -> "the storage node is overloaded";
+      case QUEUE_FULL -> "the site's queue is at its size limit";
+      case DEADLINE_EXCEEDED -> "the timeout expired before the request was served";
+      case VERSION_NOT_FOUND -> "the minimum version has not been committed";
+      case TOO_LARGE -> "the record would exceed a size limit";
+      case INVALID -> "the request is invalid";
+      case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
+          throw new IllegalArgumentException("status " + status + " is not a refusal");
+    };
+  }
+}

@@ -1,0 +1,54 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Key;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The operations of one user. A session never reads a version older than one that it wrote or read,
+ * and its {@link #getToken token} carries that guarantee to any other process or site. Its writes
+ * to one key are applied in call order.
+ *
+ * <p>A session is thread-safe, holds no resources, and is cheap enough to create for each request.
+ */
+public final class Session implements RecordOperations {
+  private final LinealClient client;
+  private volatile SessionToken token;
+
+  Session(LinealClient client, SessionToken token) {
+    if (token.getClusterId() != client.getClusterId()) {
+      throw new InvalidTokenException("it was issued by another cluster");
+    }
+    this.client = client;
+    this.token = token;
+  }
+
+  /** Returns a token that covers every operation that has completed. */
+  public SessionToken getToken() {
+    return token;
+  }
+
+  @Override
+  public CompletableFuture<VersionedRecord> getAsync(Key key, ReadOptions options) {
+    return client.getAsync(key, options, this);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> writeAsync(Key key, Write write) {
+    return client.writeAsync(key, write, this);
+  }
+
+  /**
+   * Records the version that an operation returned. A {@link LinealClient} calls this before it
+   * completes the operation.
+   *
+   * @param initialToken the result of {@link #getToken} when the operation started
+   */
+  public synchronized void observeVersion(Key key, long version, SessionToken initialToken) {
+    SessionToken current = token;
+    // A concurrent operation may have listed a higher version, which was then evicted. Leaving the
+    // key unlisted is safe, because an overflowed token reads it at LATEST.
+    if (!current.hasEvictedSince(initialToken) || current.getVersion(key) != 0) {
+      token = current.withVersion(key, version);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a record, present or not. Fields are decoded on demand. */
+public final class VersionedRecord {
+  private static final byte[] NO_FIELDS = new FieldsBuilder().build();
+
+  private final Key key;
+  private final byte[] encoding;
+
+  /** Wraps a {@link RecordFormat} encoding, which the caller must not modify afterwards. */
+  public VersionedRecord(Key key, byte[] encoding) {
+    this.key = key;
+    this.encoding = encoding;
+  }
+
+  public Key getKey() {
+    return key;
+  }
+
+  /** Returns the version: 0 if the key never existed, the tombstone's if it was deleted. */
+  public long getVersion() {
+    return RecordFormat.getVersion(encoding, 0);
+  }
+
+  public int getMasterSite() {
+    return RecordFormat.getMasterSite(encoding, 0);
+  }
+
+  public boolean isPresent() {
+    return RecordFormat.isPresent(encoding, 0);
+  }
+
+  /** Returns the backing {@link RecordFormat} encoding, which the caller must not modify. */
+  public byte[] getEncoding() {
+    return encoding;
+  }
+
+  /** Returns a cursor over the fields in name order. It copies nothing. */
+  public FieldCursor createCursor() {
+    return isPresent()
+        ? new FieldCursor(encoding, RecordFormat.HEADER_BYTES)
+        : new FieldCursor(NO_FIELDS, 0);
+  }
+
+  /** Returns a copy of the value of the field {@code name}, or null if there is no such field. */
+  public byte @Nullable [] getBytes(byte[] name) {
+    for (FieldCursor field = createCursor(); field.next(); ) {
+      if (field.compareName(name, 0, name.length) == 0) {
+        return field.copyValue();
+      }
+    }
+    return null;
+  }
+
+  public byte @Nullable [] getBytes(String name) {
+    return getBytes(name.getBytes(UTF_8));
+  }
+
+  /** Returns the value of the field {@code name} as UTF-8, or null if there is no such field. */
+  public @Nullable String getString(String name) {
+    byte[] value = getBytes(name);
+    return value == null ? null : new String(value, UTF_8);
+  }
+
+  /** Returns the fields in name order, with names and values decoded as UTF-8. */
+  public Map<String, String> toMap() {
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (FieldCursor field = createCursor(); field.next(); ) {
+      fields.put(new String(field.copyName(), UTF_8), new String(field.copyValue(), UTF_8));
+    }
+    return fields;
+  }
+
+  /** Returns the same version with only those of its fields that are in {@code names}. */
+  public VersionedRecord selectFields(Collection<byte[]> names) {
+    if (!isPresent()) {
+      return this;
+    }
+    FieldsBuilder builder = new FieldsBuilder();
+    for (byte[] name : names) {
+      byte[] value = getBytes(name);
+      if (value != null) {
+        builder.set(name, value);
+      }
+    }
+    byte[] fields = builder.build();
+    byte[] selection = Arrays.copyOf(encoding, RecordFormat.HEADER_BYTES + fields.length);
+    System.arraycopy(fields, 0, selection, RecordFormat.HEADER_BYTES, fields.length);
+    return new VersionedRecord(key, selection);
+  }
+
+  /** Omits the fields, so that their values cannot reach a log. */
+  @Override
+  public String toString() {
+    return key + (isPresent() ? " at version " : " absent at version ") + getVersion();
+  }
+}

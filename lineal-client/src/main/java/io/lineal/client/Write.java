@@ -1,0 +1,160 @@
+package io.lineal.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable description of a write and its options, such as {@code Write.update(Map.of("email",
+ * email)).ifVersion(7)}.
+ */
+public final class Write {
+  private final Operation operation;
+  private final byte[] fields;
+  private final long condition;
+  private final int siteCount;
+  private final int masterSite;
+  private final @Nullable Duration timeout;
+
+  private Write(
+      Operation operation,
+      byte[] fields,
+      long condition,
+      int siteCount,
+      int masterSite,
+      @Nullable Duration timeout) {
+    this.operation = operation;
+    this.fields = fields;
+    this.condition = condition;
+    this.siteCount = siteCount;
+    this.masterSite = masterSite;
+    this.timeout = timeout;
+  }
+
+  private Write(Operation operation, byte[] fields) {
+    this(operation, fields, WriteRequest.UNCONDITIONAL, 1, WriteRequest.AUTOMATIC_MASTER, null);
+  }
+
+  /** Sets {@code fields}, keeps the others, and creates the record if it is absent. */
+  public static Write update(Map<String, String> fields) {
+    return update(fields, List.of());
+  }
+
+  /** Sets {@code fields} and removes {@code removedNames}, atomically. */
+  public static Write update(Map<String, String> fields, Collection<String> removedNames) {
+    return new Write(Operation.UPDATE, encodeFields(fields, removedNames));
+  }
+
+  /**
+   * Applies changes from {@link FieldsBuilder#build}, which the caller must not modify afterwards.
+   */
+  public static Write update(byte[] encodedChanges) {
+    FieldsFormat.validate(encodedChanges, true);
+    return new Write(Operation.UPDATE, encodedChanges);
+  }
+
+  /** Replaces all fields of the record, and creates it if it is absent. */
+  public static Write replace(Map<String, String> fields) {
+    return new Write(Operation.REPLACE, encodeFields(fields, List.of()));
+  }
+
+  /**
+   * Stores fields from {@link FieldsBuilder#build}, which the caller must not modify afterwards.
+   */
+  public static Write replace(byte[] encodedFields) {
+    FieldsFormat.validate(encodedFields, false);
+    return new Write(Operation.REPLACE, encodedFields);
+  }
+
+  public static Write delete() {
+    return new Write(Operation.DELETE, Bytes.EMPTY);
+  }
+
+  /** Makes {@code site} the record's master, and changes no field. */
+  public static Write move(int site) {
+    return new Write(Operation.MOVE, Bytes.EMPTY).withMasterSite(site);
+  }
+
+  /** Commits only if the record is at {@code version}; 0 means that the key never existed. */
+  public Write ifVersion(long version) {
+    checkRange("version", version, 0, Long.MAX_VALUE);
+    return withCondition(version);
+  }
+
+  public Write ifAbsent() {
+    return withCondition(WriteRequest.IF_ABSENT);
+  }
+
+  public Write ifPresent() {
+    return withCondition(WriteRequest.IF_PRESENT);
+  }
+
+  /** Delays the acknowledgement until {@code count} sites have committed the write. */
+  public Write withSiteCount(int count) {
+    checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
+    return new Write(operation, fields, condition, count, masterSite, timeout);
+  }
+
+  /** Names the site that masters the record after this write. */
+  public Write withMasterSite(int site) {
+    checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
+    return new Write(operation, fields, condition, siteCount, site, timeout);
+  }
+
+  public Write withTimeout(Duration newTimeout) {
+    return new Write(
+        operation, fields, condition, siteCount, masterSite, Timeouts.checkRange(newTimeout));
+  }
+
+  /** Returns the timeout, or null for the client's default. */
+  public @Nullable Duration getTimeout() {
+    return timeout;
+  }
+
+  /** Returns this write as one attempt on {@code key}. */
+  public WriteRequest toRequest(long requestId, Key key, long deadlineNanos, long writeId) {
+    return new WriteRequest(
+        requestId,
+        key,
+        deadlineNanos,
+        writeId,
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite);
+  }
+
+  int getFieldsLength() {
+    return fields.length;
+  }
+
+  private Write withCondition(long newCondition) {
+    return new Write(operation, fields, newCondition, siteCount, masterSite, timeout);
+  }
+
+  private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {
+    FieldsBuilder builder = new FieldsBuilder();
+    fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
+    removedNames.forEach(name -> builder.remove(name.getBytes(UTF_8)));
+    return builder.build();
+  }
+
+  private static void checkRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          "%s is %d; expected %d to %d".formatted(name, value, min, max));
+    }
+  }
+}

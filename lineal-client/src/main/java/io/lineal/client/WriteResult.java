@@ -1,0 +1,12 @@
+package io.lineal.client;
+
+/**
+ * An acknowledged write.
+ *
+ * @param version the record's version after the write
+ * @param masterSite the site that masters the record after the write
+ * @param changed false if the write had nothing to change, and so took no version
+ * @param affectedCount the number of fields that an update added or removed, or 1 if a delete found
+ *     the record present
+ */
+public record WriteResult(long version, int masterSite, boolean changed, int affectedCount) {}
