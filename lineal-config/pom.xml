@@ -13,5 +13,10 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tomlj</groupId>
+      <artifactId>tomlj</artifactId>
+      <version>2.2.0</version>
+    </dependency>
   </dependencies>
 </project>

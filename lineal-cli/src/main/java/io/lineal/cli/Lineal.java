@@ -1,0 +1,76 @@
+package io.lineal.cli;
+
+import io.lineal.config.Address;
+import io.lineal.config.Units;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** The {@code lineal} command. Exit codes: 0 success, 1 failure, 2 usage. */
+@Command(
+    name = "lineal",
+    description = "A geo-replicated record store with per-record mastering.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Lineal.VersionProvider.class,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Lineal {
+  private Lineal() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Lineal())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false) // Keys and values may start with '@'.
+        .registerConverter(Duration.class, createConverter(Units::parseDuration))
+        .registerConverter(Address.class, createConverter(Address::parse))
+        .setExecutionExceptionHandler(Lineal::reportFailure);
+  }
+
+  /** Adapts a parser, so that its refusal is a usage error. */
+  static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  /** Prints one line for a failure of the input or the environment, and a stack trace for a bug. */
+  private static int reportFailure(Exception failure, CommandLine command, ParseResult arguments) {
+    Exception cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
+    if (cause instanceof IOException
+        || cause instanceof IllegalArgumentException
+        || cause instanceof IllegalStateException) {
+      boolean needsType = cause instanceof FileSystemException || cause.getMessage() == null;
+      command.getErr().println("lineal: " + (needsType ? cause : cause.getMessage()));
+    } else {
+      failure.printStackTrace(command.getErr());
+    }
+    command.getErr().flush();
+    return ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"lineal " + Lineal.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,13 @@
+<configuration>
+  <!-- Standard output is reserved for results. -->
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.lineal" level="${LINEAL_LOG_LEVEL:-${lineal.log.level:-WARN}}"/>
+  <root level="${LINEAL_LIBRARY_LOG_LEVEL:-WARN}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

@@ -1,0 +1,44 @@
+package io.lineal.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** A host and a TCP port. The text form is {@code host:port}. */
+public record Address(String host, int port) {
+  public static final int MAX_PORT = 65_535;
+
+  public Address {
+    Checks.checkHost(host);
+    Checks.checkRange("port", port, 1, MAX_PORT);
+  }
+
+  public static Address parse(String text) {
+    int separatorIndex = text.lastIndexOf(':');
+    if (separatorIndex < 1) {
+      throw new ConfigException("'%s' is not of the form host:port".formatted(text));
+    }
+    return new Address(
+        text.substring(0, separatorIndex).replaceAll("^\\[|]$", ""),
+        Units.parseInteger(text.substring(separatorIndex + 1)));
+  }
+
+  /** Returns true for {@code localhost} and loopback literals. It never queries DNS. */
+  public boolean isLoopback() {
+    try {
+      return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+    } catch (IllegalArgumentException notLiteral) {
+      return false;
+    }
+  }
+
+  /** Resolves the host. The result is unresolved if the lookup fails. */
+  @SuppressWarnings("AddressSelection") // A node listens on exactly one address.
+  public InetSocketAddress toSocketAddress() {
+    return new InetSocketAddress(host, port);
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

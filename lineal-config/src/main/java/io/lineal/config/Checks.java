@@ -1,0 +1,36 @@
+package io.lineal.config;
+
+import java.util.regex.Pattern;
+
+/** Validation that the configuration records share. */
+final class Checks {
+  /** Names appear in paths, ZooKeeper nodes, metric labels and SOCKS user names. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
+
+  private Checks() {}
+
+  static String checkName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new ConfigException(
+          "name '%s' must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit"
+              .formatted(name));
+    }
+    return name;
+  }
+
+  static String checkHost(String host) {
+    if (!HOST.matcher(host).matches()) {
+      throw new ConfigException("'%s' is not a host name or an IP address".formatted(host));
+    }
+    return host;
+  }
+
+  static void checkRange(String key, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new ConfigException(
+          "%s must be from %d to %d, but is %d".formatted(key, minimum, maximum, value));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.lineal.config;
+
+import io.lineal.protocol.Slots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The configuration that all nodes share, and the static placement that follows from it.
+ *
+ * @param replicaCount the replicas of each partition at each site
+ * @param insecure true if nodes may listen on addresses other than loopback
+ * @param wanProxy the SOCKS5 proxy for connections between sites; the user name is the source site
+ */
+public record ClusterConfig(
+    String name,
+    int partitionCount,
+    int replicaCount,
+    boolean insecure,
+    Optional<Address> wanProxy,
+    Settings settings,
+    List<SiteConfig> sites) {
+
+  public static final int DEFAULT_REPLICA_COUNT = 2;
+  public static final int MAX_REPLICA_COUNT = 5;
+  public static final int MAX_PARTITION_COUNT = Slots.COUNT / 16;
+  public static final int MAX_SITE_COUNT = 16;
+
+  public ClusterConfig {
+    Checks.checkName(name);
+    Checks.checkRange("partitions", partitionCount, 1, MAX_PARTITION_COUNT);
+    Checks.checkRange("replicas", replicaCount, 1, MAX_REPLICA_COUNT);
+    Checks.checkRange("the number of sites", sites.size(), 1, MAX_SITE_COUNT);
+    sites = List.copyOf(sites);
+    if (settings.retentionBytes() >= settings.maxLogBytes()) {
+      throw new ConfigException(
+          "%s (%s) must be less than %s (%s)"
+              .formatted(
+                  Settings.RETENTION_SIZE,
+                  Units.formatSize(settings.retentionBytes()),
+                  Settings.MAX_SIZE,
+                  Units.formatSize(settings.maxLogBytes())));
+    }
+    TopologyValidator validator = new TopologyValidator(replicaCount, insecure);
+    sites.forEach(validator::addSiteWithNodes);
+  }
+
+  /** Reads {@code file}. A {@link ConfigException} names the file, the line and the cause. */
+  public static ClusterConfig read(Path file) {
+    return read(file, false);
+  }
+
+  /** Reads {@code file} as if it set {@code insecure}, if {@code forceInsecure} is true. */
+  public static ClusterConfig read(Path file, boolean forceInsecure) {
+    return ConfigReader.readConfig(file, forceInsecure);
+  }
+
+  /** Replaces {@code file} atomically. */
+  public void write(Path file) throws IOException {
+    AtomicFiles.writeString(file, ConfigWriter.formatConfig(this, file));
+  }
+
+  /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */
+  public ClusterConfig withOverrides(Map<String, String> overrides) {
+    return new ClusterConfig(
+        name,
+        partitionCount,
+        replicaCount,
+        insecure,
+        wanProxy,
+        settings.withOverrides(overrides),
+        sites);
+  }
+
+  public SiteConfig getSite(String siteName) {
+    return sites.stream()
+        .filter(site -> site.name().equalsIgnoreCase(siteName))
+        .findFirst()
+        .orElseThrow(
+            () -> createUnknownName("site", siteName, sites.stream().map(SiteConfig::name)));
+  }
+
+  /** Returns all storage nodes. The index of each is its ID. */
+  public List<StorageNodeConfig> getStorageNodes() {
+    return sites.stream().flatMap(site -> site.storageNodes().stream()).toList();
+  }
+
+  public List<QueueNodeConfig> getQueueNodes() {
+    return sites.stream().flatMap(site -> site.queueNodes().stream()).toList();
+  }
+
+  /** Returns the queue nodes, then the storage nodes. */
+  public List<NodeConfig> getNodes() {
+    return Stream.<NodeConfig>concat(getQueueNodes().stream(), getStorageNodes().stream()).toList();
+  }
+
+  public NodeConfig getNode(String nodeName) {
+    return getNodes().stream()
+        .filter(node -> node.name().equalsIgnoreCase(nodeName))
+        .findFirst()
+        .orElseThrow(
+            () -> createUnknownName("node", nodeName, getNodes().stream().map(NodeConfig::name)));
+  }
+
+  /** Returns the replicas of {@code partition} at {@code site}, the preferred leader first. */
+  public List<StorageNodeConfig> getReplicas(int site, int partition) {
+    List<StorageNodeConfig> nodes = sites.get(site).storageNodes();
+    return IntStream.range(0, replicaCount)
+        .mapToObj(index -> nodes.get((partition + index) % nodes.size()))
+        .toList();
+  }
+
+  /** Returns the partitions of which {@code node} has a replica, in ascending order. */
+  public List<Integer> getPartitions(StorageNodeConfig node) {
+    return IntStream.range(0, partitionCount)
+        .filter(partition -> getReplicas(node.site(), partition).contains(node))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the shard thread that owns {@code partition} on every node of {@code site}. */
+  public int getShard(int site, int partition) {
+    return (partition / sites.get(site).storageNodes().size()) % settings.storageThreads();
+  }
+
+  /** Returns the configured round trip between two sites, or zero if there is none. */
+  public Duration getRoundTrip(int firstSite, int secondSite) {
+    SiteConfig first = sites.get(firstSite);
+    SiteConfig second = sites.get(secondSite);
+    Duration reverse = second.roundTrips().getOrDefault(first.name(), Duration.ZERO);
+    return first.roundTrips().getOrDefault(second.name(), reverse);
+  }
+
+  private static ConfigException createUnknownName(String kind, String name, Stream<String> names) {
+    return new ConfigException(
+        "unknown %s '%s'; expected one of %s".formatted(kind, name, names.toList()));
+  }
+}

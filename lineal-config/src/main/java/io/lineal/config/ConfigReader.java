@@ -1,0 +1,166 @@
+package io.lineal.config;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Builds a {@link ClusterConfig} from its TOML file. */
+final class ConfigReader {
+  static final int FORMAT_VERSION = 1;
+
+  private static final List<String> SETTING_TABLES =
+      List.of("storage", "replication", "failover", "queue", "redis");
+
+  private final Path file;
+  private final TopologyValidator validator;
+  private final List<String> siteNames;
+
+  private ConfigReader(Path file, TopologyValidator validator, List<String> siteNames) {
+    this.file = file;
+    this.validator = validator;
+    this.siteNames = siteNames;
+  }
+
+  static ClusterConfig readConfig(Path file, boolean forceInsecure) {
+    TomlSection root =
+        TomlSection.read(file)
+            .checkKeys(
+                "format",
+                "name",
+                "partitions",
+                "replicas",
+                "insecure",
+                "wan_proxy",
+                "storage",
+                "replication",
+                "failover",
+                "queue",
+                "redis",
+                "sites");
+    var _ = root.findValue("format", ConfigReader::parseFormatVersion);
+    String name = root.getValue("name", Checks::checkName);
+    int partitionCount =
+        root.getValue("partitions", createCountParser(ClusterConfig.MAX_PARTITION_COUNT));
+    int replicaCount =
+        root.findValue("replicas", createCountParser(ClusterConfig.MAX_REPLICA_COUNT))
+            .orElse(ClusterConfig.DEFAULT_REPLICA_COUNT);
+    boolean insecure =
+        root.findValue("insecure", Units::parseBoolean).orElse(false) || forceInsecure;
+    var wanProxy = root.findValue("wan_proxy", Address::parse);
+    Settings settings = readSettings(root);
+
+    List<TomlSection> siteSections = root.getSections("sites");
+    List<String> siteNames =
+        siteSections.stream().map(site -> site.getValue("name", Checks::checkName)).toList();
+    var reader = new ConfigReader(file, new TopologyValidator(replicaCount, insecure), siteNames);
+    List<SiteConfig> sites = siteSections.stream().map(reader::readSite).toList();
+    return root.getSection("queue")
+        .createValidated(
+            () ->
+                new ClusterConfig(
+                    name, partitionCount, replicaCount, insecure, wanProxy, settings, sites));
+  }
+
+  private static Settings readSettings(TomlSection root) {
+    Settings settings = Settings.DEFAULTS;
+    for (String table : SETTING_TABLES) {
+      TomlSection section = root.getSection(table);
+      for (String key : section.getKeys()) {
+        Settings previous = settings;
+        settings = section.getValue(key, text -> previous.withValue(table + "." + key, text));
+      }
+    }
+    return settings;
+  }
+
+  private SiteConfig readSite(TomlSection section) {
+    section.checkKeys("name", "round_trips", "storage_nodes", "queue_nodes");
+    int id = validator.getSiteCount();
+    var storageNodes =
+        section.getSections("storage_nodes").stream().map(this::readStorageNode).toList();
+    var queueNodes = section.getSections("queue_nodes").stream().map(this::readQueueNode).toList();
+    var roundTrips = readRoundTrips(section.getSection("round_trips"));
+    var name = siteNames.get(id);
+    return section.createValidated(
+        () -> validator.addSite(new SiteConfig(id, name, storageNodes, queueNodes, roundTrips)));
+  }
+
+  private Map<String, Duration> readRoundTrips(TomlSection section) {
+    List<String> keys = siteNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    section.checkKeys(keys.toArray(String[]::new));
+    Map<String, Duration> roundTrips = new HashMap<>();
+    for (String key : section.getKeys()) {
+      roundTrips.put(siteNames.get(keys.indexOf(key)), section.getValue(key, Units::parseDuration));
+    }
+    return roundTrips;
+  }
+
+  private StorageNodeConfig readStorageNode(TomlSection section) {
+    section.checkKeys("name", "host", "native_port", "http_port", "resp_port", "data_directory");
+    StorageNodeConfig node =
+        new StorageNodeConfig(
+            validator.getStorageNodeCount(),
+            validator.getSiteCount(),
+            section.getValue("name", Checks::checkName),
+            section.getValue("host", Checks::checkHost),
+            readPort(section, "native_port"),
+            readPort(section, "http_port"),
+            readPort(section, "resp_port"),
+            section.getValue("data_directory", this::resolveDirectory));
+    return section.createValidated(() -> validator.addNode(node));
+  }
+
+  private QueueNodeConfig readQueueNode(TomlSection section) {
+    section.checkKeys(
+        "name",
+        "host",
+        "bookie_port",
+        "zookeeper_port",
+        "quorum_port",
+        "election_port",
+        "data_directory");
+    QueueNodeConfig node =
+        new QueueNodeConfig(
+            validator.getSiteCount(),
+            section.getValue("name", Checks::checkName),
+            section.getValue("host", Checks::checkHost),
+            readPort(section, "bookie_port"),
+            readPort(section, "zookeeper_port"),
+            readPort(section, "quorum_port"),
+            readPort(section, "election_port"),
+            section.getValue("data_directory", this::resolveDirectory));
+    return section.createValidated(() -> validator.addNode(node));
+  }
+
+  private Path resolveDirectory(String text) {
+    if (text.isBlank() || text.startsWith("~")) {
+      throw new ConfigException(
+          "expected an absolute path or one relative to this file, but found '%s'".formatted(text));
+    }
+    return file.toAbsolutePath().resolveSibling(text).normalize();
+  }
+
+  private static int readPort(TomlSection section, String key) {
+    return section.getValue(key, createCountParser(Address.MAX_PORT));
+  }
+
+  private static Function<String, Integer> createCountParser(int maximum) {
+    return text -> {
+      int value = Units.parseInteger(text);
+      Checks.checkRange("the value", value, 1, maximum);
+      return value;
+    };
+  }
+
+  private static int parseFormatVersion(String text) {
+    if (Units.parseInteger(text) != FORMAT_VERSION) {
+      throw new ConfigException(
+          "this release reads format %d, but found %s".formatted(FORMAT_VERSION, text));
+    }
+    return FORMAT_VERSION;
+  }
+}

@@ -1,0 +1,71 @@
+package io.lineal.config;
+
+import java.nio.file.Path;
+import java.util.TreeMap;
+import org.tomlj.Toml;
+
+/** Formats a {@link ClusterConfig} as the TOML that {@link ConfigReader} reads. */
+final class ConfigWriter {
+  private final StringBuilder text = new StringBuilder();
+  private final Path baseDirectory;
+
+  private ConfigWriter(Path baseDirectory) {
+    this.baseDirectory = baseDirectory;
+  }
+
+  /** Data directories beside {@code file} become relative, so that the tree can be moved. */
+  static String formatConfig(ClusterConfig config, Path file) {
+    ConfigWriter writer = new ConfigWriter(file.toAbsolutePath().resolveSibling("").normalize());
+    writer.appendValue("format", ConfigReader.FORMAT_VERSION);
+    writer.appendString("name", config.name());
+    writer.appendValue("partitions", config.partitionCount());
+    writer.appendValue("replicas", config.replicaCount());
+    writer.appendValue("insecure", config.insecure());
+    config.wanProxy().ifPresent(proxy -> writer.appendString("wan_proxy", proxy.toString()));
+    writer.text.append('\n');
+    config.settings().toMap().forEach(writer::appendString);
+    config.sites().forEach(writer::appendSite);
+    return writer.text.toString();
+  }
+
+  private void appendSite(SiteConfig site) {
+    text.append("\n[[sites]]\n");
+    appendString("name", site.name());
+    new TreeMap<>(site.roundTrips())
+        .forEach(
+            (name, roundTrip) ->
+                appendString("round_trips.\"" + name + "\"", Units.formatDuration(roundTrip)));
+    for (StorageNodeConfig node : site.storageNodes()) {
+      appendNode("storage_nodes", node);
+      appendValue("native_port", node.nativePort());
+      appendValue("http_port", node.httpPort());
+      appendValue("resp_port", node.respPort());
+    }
+    for (QueueNodeConfig node : site.queueNodes()) {
+      appendNode("queue_nodes", node);
+      appendValue("bookie_port", node.bookiePort());
+      appendValue("zookeeper_port", node.zookeeperPort());
+      appendValue("quorum_port", node.quorumPort());
+      appendValue("election_port", node.electionPort());
+    }
+  }
+
+  private void appendNode(String table, NodeConfig node) {
+    Path directory = node.dataDirectory().toAbsolutePath();
+    text.append("\n[[sites.").append(table).append("]]\n");
+    appendString("name", node.name());
+    appendString("host", node.host());
+    appendString(
+        "data_directory",
+        (directory.startsWith(baseDirectory) ? baseDirectory.relativize(directory) : directory)
+            .toString());
+  }
+
+  private void appendString(String key, String value) {
+    appendValue(key, "\"" + Toml.tomlEscape(value) + "\"");
+  }
+
+  private void appendValue(String key, Object value) {
+    text.append(key).append(" = ").append(value).append('\n');
+  }
+}

@@ -1,0 +1,38 @@
+package io.lineal.config;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** One queue node: a BookKeeper bookie and a ZooKeeper peer. */
+public record QueueNodeConfig(
+    int site,
+    String name,
+    String host,
+    int bookiePort,
+    int zookeeperPort,
+    int quorumPort,
+    int electionPort,
+    Path dataDirectory)
+    implements NodeConfig {
+
+  public QueueNodeConfig {
+    Checks.checkName(name);
+  }
+
+  public Address getBookieAddress() {
+    return new Address(host, bookiePort);
+  }
+
+  public Address getZookeeperAddress() {
+    return new Address(host, zookeeperPort);
+  }
+
+  @Override
+  public List<Address> getAddresses() {
+    return List.of(
+        getBookieAddress(),
+        getZookeeperAddress(),
+        new Address(host, quorumPort),
+        new Address(host, electionPort));
+  }
+}

@@ -1,0 +1,149 @@
+package io.lineal.config;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The tuning that all nodes share. docs/configuration.md describes each key.
+ *
+ * @param storageThreads the shard threads of each storage node
+ * @param cacheBytes the record cache of each storage node
+ * @param historyBytes the memory for recent log entries, per storage node
+ * @param retentionBytes the uncompressed log that a site keeps for other sites
+ * @param maxLogBytes the uncompressed log, per site, at which writes are refused
+ * @param redisReadsLatest true if Redis reads are {@code LATEST} instead of {@code MONOTONIC}
+ */
+public record Settings(
+    int storageThreads,
+    long cacheBytes,
+    boolean importsByValue,
+    long historyBytes,
+    Duration appendInterval,
+    Duration suspicionTimeout,
+    Duration leaseDuration,
+    long retentionBytes,
+    long maxLogBytes,
+    boolean redisReadsLatest) {
+
+  public static final String THREADS = "storage.threads";
+  public static final String CACHE_SIZE = "storage.cache_size";
+  public static final String IMPORTS = "replication.imports";
+  public static final String HISTORY_SIZE = "replication.history_size";
+  public static final String APPEND_INTERVAL = "replication.append_interval";
+  public static final String SUSPICION_TIMEOUT = "failover.suspicion_timeout";
+  public static final String LEASE = "failover.lease";
+  public static final String RETENTION_SIZE = "queue.retention_size";
+  public static final String MAX_SIZE = "queue.max_size";
+  public static final String REDIS_READS_LATEST = "redis.reads_latest";
+
+  public static final Settings DEFAULTS =
+      new Settings(
+          2,
+          Units.GIB,
+          false,
+          256 * Units.MIB,
+          Duration.ofMillis(4),
+          Duration.ofMillis(300),
+          Duration.ofMillis(150),
+          3 * Units.GIB,
+          6 * Units.GIB,
+          false);
+
+  private static final int MAX_THREADS = 256;
+  private static final Duration MAX_DURATION = Duration.ofMinutes(1);
+
+  public Settings {
+    Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
+    checkSize(CACHE_SIZE, cacheBytes);
+    checkSize(HISTORY_SIZE, historyBytes);
+    checkSize(RETENTION_SIZE, retentionBytes);
+    checkSize(MAX_SIZE, maxLogBytes);
+    checkDuration(APPEND_INTERVAL, appendInterval, Duration.ZERO);
+    checkDuration(SUSPICION_TIMEOUT, suspicionTimeout, Duration.ofMillis(100));
+    checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
+  }
+
+  /** Returns a copy in which {@code key} has the value that {@code text} denotes. */
+  public Settings withValue(String key, String text) {
+    Map<String, String> values = toMap();
+    if (values.replace(key.strip().toLowerCase(Locale.ROOT), text) == null) {
+      throw new ConfigException(
+          "unknown setting '%s'; expected one of %s".formatted(key, toMap().keySet()));
+    }
+    return new Settings(
+        Units.parseInteger(getValue(values, THREADS)),
+        Units.parseSize(getValue(values, CACHE_SIZE)),
+        parseImportsByValue(getValue(values, IMPORTS)),
+        Units.parseSize(getValue(values, HISTORY_SIZE)),
+        Units.parseDuration(getValue(values, APPEND_INTERVAL)),
+        Units.parseDuration(getValue(values, SUSPICION_TIMEOUT)),
+        Units.parseDuration(getValue(values, LEASE)),
+        Units.parseSize(getValue(values, RETENTION_SIZE)),
+        Units.parseSize(getValue(values, MAX_SIZE)),
+        Units.parseBoolean(getValue(values, REDIS_READS_LATEST)));
+  }
+
+  /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */
+  public Settings withOverrides(Map<String, String> overrides) {
+    Settings result = this;
+    for (Map.Entry<String, String> override : overrides.entrySet()) {
+      try {
+        result = result.withValue(override.getKey(), override.getValue());
+      } catch (ConfigException e) {
+        throw new ConfigException("--set %s: %s".formatted(override, e.getMessage()), e);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the text form of every setting, by key. */
+  public Map<String, String> toMap() {
+    Map<String, String> values = new LinkedHashMap<>();
+    values.put(THREADS, Integer.toString(storageThreads));
+    values.put(CACHE_SIZE, Units.formatSize(cacheBytes));
+    values.put(IMPORTS, importsByValue ? "value" : "reference");
+    values.put(HISTORY_SIZE, Units.formatSize(historyBytes));
+    values.put(APPEND_INTERVAL, Units.formatDuration(appendInterval));
+    values.put(SUSPICION_TIMEOUT, Units.formatDuration(suspicionTimeout));
+    values.put(LEASE, Units.formatDuration(leaseDuration));
+    values.put(RETENTION_SIZE, Units.formatSize(retentionBytes));
+    values.put(MAX_SIZE, Units.formatSize(maxLogBytes));
+    values.put(REDIS_READS_LATEST, Boolean.toString(redisReadsLatest));
+    return values;
+  }
+
+  private static String getValue(Map<String, String> values, String key) {
+    return Objects.requireNonNull(values.get(key));
+  }
+
+  private static boolean parseImportsByValue(String text) {
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "reference" -> false;
+      case "value" -> true;
+      default ->
+          throw new ConfigException("expected reference or value, but found '%s'".formatted(text));
+    };
+  }
+
+  private static void checkSize(String key, long bytes) {
+    if (bytes < Units.MIB) {
+      throw new ConfigException(
+          "%s must be at least 1MiB, but is %s".formatted(key, Units.formatSize(bytes)));
+    }
+  }
+
+  private static void checkDuration(String key, Duration value, Duration minimum) {
+    if (value.compareTo(minimum) < 0 || value.compareTo(MAX_DURATION) > 0) {
+      throw new ConfigException(
+          "%s must be from %s to %s, but is %s"
+              .formatted(
+                  key,
+                  Units.formatDuration(minimum),
+                  Units.formatDuration(MAX_DURATION),
+                  Units.formatDuration(value)));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.lineal.config;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Checks sites and nodes against each other, one at a time, so that an error has a line. */
+final class TopologyValidator {
+  private final int replicaCount;
+  private final boolean insecure;
+  private final Map<String, String> ownerByResource = new HashMap<>();
+  private int siteCount;
+  private int storageNodeCount;
+
+  TopologyValidator(int replicaCount, boolean insecure) {
+    this.replicaCount = replicaCount;
+    this.insecure = insecure;
+  }
+
+  int getSiteCount() {
+    return siteCount;
+  }
+
+  int getStorageNodeCount() {
+    return storageNodeCount;
+  }
+
+  void addSiteWithNodes(SiteConfig site) {
+    site.storageNodes().forEach(this::addNode);
+    site.queueNodes().forEach(this::addNode);
+    addSite(site);
+  }
+
+  /** Adds {@code site} after its nodes. */
+  SiteConfig addSite(SiteConfig site) {
+    checkIndex("the ID of site " + site.name(), site.id(), siteCount++);
+    claimResource("site name " + site.name().toLowerCase(Locale.ROOT), "another site");
+    if (site.storageNodes().size() < replicaCount) {
+      throw new ConfigException(
+          "site %s has %d storage nodes, fewer than replicas = %d"
+              .formatted(site.name(), site.storageNodes().size(), replicaCount));
+    }
+    return site;
+  }
+
+  <T extends NodeConfig> T addNode(T node) {
+    String owner = "node " + node.name();
+    checkIndex("the site of " + owner, node.site(), siteCount);
+    if (node instanceof StorageNodeConfig storageNode) {
+      checkIndex("the ID of " + owner, storageNode.id(), storageNodeCount++);
+    }
+    claimResource("node name " + node.name().toLowerCase(Locale.ROOT), "another node");
+    claimResource("data_directory %s on %s".formatted(node.dataDirectory(), node.host()), owner);
+    for (Address address : node.getAddresses()) {
+      claimResource("address " + address, owner);
+      if (!insecure && !address.isLoopback()) {
+        throw new ConfigException(
+            ("host %s of %s is not a loopback address, and no port has TLS or authentication;"
+                    + " on a trusted network, set insecure = true or pass --insecure")
+                .formatted(node.host(), owner));
+      }
+    }
+    return node;
+  }
+
+  private void claimResource(String resource, String owner) {
+    String previousOwner = ownerByResource.putIfAbsent(resource, owner);
+    if (previousOwner != null) {
+      throw new ConfigException("%s is already used by %s".formatted(resource, previousOwner));
+    }
+  }
+
+  private static void checkIndex(String description, int actual, int expected) {
+    if (actual != expected) {
+      throw new ConfigException(
+          "%s must be %d, but is %d".formatted(description, expected, actual));
+    }
+  }
+}
