@@ -1,0 +1,28 @@
+package io.lineal.queue;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The settings of one queue node.
+ *
+ * @param nodes the site's queue nodes, in the same order on every node
+ * @param nodeIndex this node's index in {@code nodes}
+ */
+public record QueueNodeSettings(List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
+  public QueueNodeSettings {
+    nodes = List.copyOf(nodes);
+    if (!List.of(1, 3, 5).contains(nodes.size())) {
+      throw new IllegalArgumentException("a site needs 1, 3 or 5 queue nodes, not " + nodes.size());
+    }
+    if (nodeIndex < 0 || nodeIndex >= nodes.size()) {
+      throw new IllegalArgumentException(
+          "nodeIndex " + nodeIndex + " is outside 0.." + (nodes.size() - 1));
+    }
+  }
+
+  /** Returns this node's address. */
+  public QueueNodeAddress getAddress() {
+    return nodes.get(nodeIndex);
+  }
+}
