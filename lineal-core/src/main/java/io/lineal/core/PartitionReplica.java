@@ -1,0 +1,190 @@
+package io.lineal.core;
+
+import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.catchup.CopySource;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageCodec;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Metrics;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.request.StaleReader;
+import io.lineal.core.role.Eligibility;
+import io.lineal.core.role.Leader;
+import io.lineal.core.role.Role;
+import io.lineal.core.role.RoleContext;
+import io.lineal.core.role.Standby;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.Transport;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replication protocol for one replica. It owns the current role and passes events to it. */
+public final class PartitionReplica implements Replica {
+  /** The period of heartbeats, site statuses and timeout checks. */
+  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Host host;
+  private final Partition partition;
+  private final Eligibility eligibility;
+  private final CopyReceiver copyReceiver;
+  private final StaleReader staleReader;
+  private final RoleContext context;
+  private Role role;
+  private Runnable onRoutingChange = () -> {};
+  private @Nullable Runnable onStopped;
+  private boolean announcedReadable;
+  private boolean stopped;
+
+  public PartitionReplica(
+      ReplicaSettings settings,
+      Scheduler scheduler,
+      Transport transport,
+      PartitionLog log,
+      RecordStore store) {
+    this.host = new Host(settings, scheduler, transport, new Metrics());
+    this.partition = Partition.open(host, store);
+    this.eligibility = new Eligibility(host);
+    this.copyReceiver = new CopyReceiver(host);
+    this.staleReader = new StaleReader(partition);
+    this.context =
+        new RoleContext(
+            partition,
+            log,
+            new CopySource(partition),
+            copyReceiver,
+            eligibility,
+            this::transitionTo);
+    this.role = Standby.createInitial(context);
+  }
+
+  @Override
+  public void start(Runnable onRoutingChange) {
+    this.onRoutingChange = onRoutingChange;
+    role.start();
+    tick();
+  }
+
+  @Override
+  public void handleRequest(Request request, Responder responder) {
+    host.metrics().requests++;
+    if (role instanceof Leader leader) {
+      leader.getRouter().handleRequest(request, responder);
+    } else if (isReadable()
+        && request instanceof ReadRequest read
+        && read.level() == ReadLevel.ANY) {
+      staleReader.handleRead(read, responder);
+    } else {
+      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+    }
+  }
+
+  @Override
+  public boolean handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
+    if (isReadable()) {
+      partition.store().scan(from, maxBytes, (_, _) -> true, onPage);
+    }
+    return isReadable();
+  }
+
+  @Override
+  public void handleMessage(int node, byte[] bytes) {
+    if (stopped) {
+      return;
+    }
+    Message message = MessageCodec.decode(bytes);
+    if (message instanceof Message.CopyPage page) {
+      copyReceiver.handlePage(page);
+    } else if (message instanceof Message.Forward forward && !(role instanceof Leader)) {
+      // Tells the sender that this attempt is over, so that its retry can still fail definitely.
+      host.send(
+          node,
+          new Message.ForwardReply(
+              forward.senderEpoch(),
+              forward.request().requestId(),
+              Status.NOT_LEADER,
+              0,
+              Bytes.EMPTY,
+              Bytes.EMPTY));
+    }
+    role.handleMessage(node, message);
+  }
+
+  @Override
+  public void handleDisconnect(int node) {
+    if (!stopped && role instanceof Standby standby) {
+      standby.handleDisconnect(node);
+    }
+  }
+
+  @Override
+  public ReplicaStatus getStatus() {
+    Leader leader = role instanceof Leader current ? current : null;
+    return new ReplicaStatus(
+        host.settings().partition(),
+        leader != null,
+        eligibility.getEpoch(),
+        isReadable(),
+        partition.state().getPosition(),
+        partition.checkpointer().getCheckpoint().position(),
+        partition.state().getProgress().cursor().toList(),
+        leader == null ? 0 : leader.getReplication().getLogBytes(),
+        leader == null ? 0 : leader.getStandbys().countSynchronized(),
+        leader == null ? List.of() : leader.getReplication().getLags(),
+        host.metrics().getCounters(),
+        eligibility.getProblem());
+  }
+
+  @Override
+  public void stop(Runnable onStopped) {
+    this.onStopped = onStopped;
+    if (!(role instanceof Leader leader && leader.startHandover())) {
+      transitionTo(Standby.createInitial(context));
+    }
+  }
+
+  private boolean isReadable() {
+    return eligibility.isReadable() && !stopped;
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    host.scheduler().schedule(TICK_NANOS, this::tick);
+    role.tick();
+    copyReceiver.tick();
+    partition.checkpointer().tick();
+    if (announcedReadable != isReadable()) {
+      announceRouting();
+    }
+  }
+
+  private void transitionTo(Role next) {
+    role.close();
+    role = next;
+    if (onStopped == null) {
+      next.start();
+    } else if (!stopped) {
+      stopped = true;
+      host.scheduler().execute(onStopped);
+    }
+    announceRouting();
+  }
+
+  private void announceRouting() {
+    announcedReadable = isReadable();
+    onRoutingChange.run();
+  }
+}

@@ -1,0 +1,185 @@
+package io.lineal.core.catchup;
+
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.Message.CopyPage;
+import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.partition.Host;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a replica's checkpoint copies, one at a time. The partition is split into slot ranges
+ * with one page in flight each, which fills a long link and bounds memory.
+ */
+public final class CopyReceiver {
+  private static final long MIN_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int PAGE_TIMEOUT_FACTOR = 3;
+
+  private final Host host;
+  private final List<Range> ranges = new ArrayList<>();
+  private @Nullable Copy copy;
+  private long nextPageId = 1;
+  private long lastPageLatencyNanos;
+
+  /** What to copy, and where it goes. */
+  public interface Copy {
+    /** Returns the cursor vector of the receiver when the copy began. */
+    SequenceVector getBase();
+
+    SequenceVector getTarget();
+
+    /** Returns the log position that a source at this site must have reached, or 0. */
+    long getMinPosition();
+
+    /** Returns the node to ask for the next page, if any can serve it now. */
+    OptionalInt selectSource();
+
+    /** Takes a run of record copies. The range continues after {@code onConsumed} runs. */
+    void consume(byte[] copies, Runnable onConsumed);
+
+    void finish();
+  }
+
+  private static final class Range {
+    private final int endSlot;
+    private ScanPosition position;
+    private long pageId;
+    private boolean awaitingPage;
+    private long sentNanos;
+    private long timeoutNanos;
+
+    private Range(int firstSlot, int endSlot) {
+      this.position = ScanPosition.atSlot(firstSlot);
+      this.endSlot = endSlot;
+    }
+  }
+
+  public CopyReceiver(Host host) {
+    this.host = host;
+  }
+
+  public boolean isActive() {
+    return copy != null;
+  }
+
+  /** Returns the fraction of the partition's slots that has been copied. */
+  public double getProgress() {
+    int remainingSlots =
+        ranges.stream().mapToInt(range -> range.endSlot - range.position.slot()).sum();
+    return 1 - (double) remainingSlots / getSlotCount();
+  }
+
+  public void start(Copy newCopy, int maxRangeCount) {
+    cancel();
+    copy = newCopy;
+    int firstSlot = getFirstSlot(host.settings().partition());
+    int slotCount = getSlotCount();
+    int rangeCount = Math.min(maxRangeCount, slotCount);
+    for (int index = 0; index < rangeCount; index++) {
+      ranges.add(
+          new Range(
+              firstSlot + slotCount * index / rangeCount,
+              firstSlot + slotCount * (index + 1) / rangeCount));
+    }
+    ranges.forEach(range -> requestNextPage(newCopy, range));
+  }
+
+  /** S3: abandons the copy. What it has delivered is valid without the rest. */
+  public void cancel() {
+    copy = null;
+    ranges.clear();
+  }
+
+  public void tick() {
+    for (Range range : ranges) {
+      if (copy != null
+          && range.awaitingPage
+          && host.hasReached(range.sentNanos + range.timeoutNanos)) {
+        sendRequest(copy, range, Math.min(2 * range.timeoutNanos, MAX_PAGE_TIMEOUT_NANOS));
+      }
+    }
+  }
+
+  public void handlePage(CopyPage page) {
+    Copy current = copy;
+    Range range =
+        ranges.stream()
+            .filter(candidate -> candidate.awaitingPage && candidate.pageId == page.pageId())
+            .findAny()
+            .orElse(null);
+    if (current == null
+        || range == null
+        || page.receiverIncarnation() != host.settings().incarnation()) {
+      return;
+    }
+    range.awaitingPage = false;
+    lastPageLatencyNanos = host.getNanos() - range.sentNanos;
+    host.metrics().copiedBytes += page.copies().length;
+    for (ChangeReader copies = new ChangeReader(page.copies(), 0);
+        copies.hasNext();
+        copies.next()) {
+      host.metrics().copiedRecords++;
+    }
+    current.consume(page.copies(), () -> continueRange(current, range, page.next()));
+  }
+
+  private void continueRange(Copy current, Range range, @Nullable ScanPosition next) {
+    if (!ranges.contains(range)) {
+      return; // The copy was cancelled.
+    }
+    if (next != null) {
+      range.position = next;
+      requestNextPage(current, range);
+      return;
+    }
+    ranges.remove(range);
+    if (ranges.isEmpty()) {
+      copy = null;
+      host.metrics().completedCopies++;
+      current.finish();
+    }
+  }
+
+  private void requestNextPage(Copy current, Range range) {
+    range.pageId = nextPageId++;
+    range.awaitingPage = true;
+    sendRequest(current, range, 0);
+  }
+
+  private void sendRequest(Copy current, Range range, long minTimeoutNanos) {
+    OptionalInt source = current.selectSource();
+    range.sentNanos = host.getNanos();
+    range.timeoutNanos = 0;
+    if (source.isPresent()) {
+      long expectedNanos = Math.max(PAGE_TIMEOUT_FACTOR * lastPageLatencyNanos, minTimeoutNanos);
+      range.timeoutNanos =
+          Math.clamp(expectedNanos, MIN_PAGE_TIMEOUT_NANOS, MAX_PAGE_TIMEOUT_NANOS);
+      host.send(
+          source.getAsInt(),
+          new CopyRequest(
+              host.settings().incarnation(),
+              range.pageId,
+              current.getBase(),
+              current.getTarget(),
+              current.getMinPosition(),
+              range.position,
+              range.endSlot));
+    }
+  }
+
+  private int getSlotCount() {
+    int partition = host.settings().partition();
+    return getFirstSlot(partition + 1) - getFirstSlot(partition);
+  }
+
+  private int getFirstSlot(int partition) {
+    return Slots.getFirstSlot(partition, host.settings().partitionCount());
+  }
+}

@@ -1,0 +1,121 @@
+package io.lineal.core.catchup;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.RecentWrite;
+import io.lineal.core.message.Message.CopyPage;
+import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.RecentWrites;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Serves record copies and the pages of checkpoint copies, from a leader. */
+public final class CopySource {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int SCAN_BYTES = 128 << 10;
+  private static final int MAX_CONCURRENT_PAGES = 64;
+  private static final long MAX_PAGE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final long writeIdExpiryNanos;
+  private int activePageCount;
+
+  public CopySource(Partition partition) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.writeIdExpiryNanos =
+        host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+  }
+
+  /**
+   * S6: returns {@code record} with its key's recent writes, or null if they cannot be sent yet.
+   */
+  public @Nullable Change createCopy(Key key, byte[] record) {
+    List<RecentWrite> writes =
+        hasAllWriteIds() ? partition.state().getRecentWrites().collect(key) : null;
+    return writes == null ? null : Change.createCopy(key, record, writes);
+  }
+
+  /**
+   * B8: after a restart, an incomplete replica may have a record from disk without its write IDs.
+   */
+  private boolean hasAllWriteIds() {
+    return partition.state().isComplete() || host.hasReached(writeIdExpiryNanos);
+  }
+
+  /** Answers {@code request}, or ignores it if this replica cannot; the receiver asks again. */
+  public void handleRequest(int node, CopyRequest request) {
+    Progress progress = partition.state().getProgress();
+    if (activePageCount < MAX_CONCURRENT_PAGES
+        && hasAllWriteIds()
+        && progress.position() >= request.minPosition()
+        && progress.cursor().covers(request.target())) {
+      activePageCount++;
+      new PageScan(node, request).scanFrom(request.from());
+    }
+  }
+
+  /** Fills one page from several short scans, so that sparse changes cost few round trips. */
+  private final class PageScan {
+    private final int node;
+    private final CopyRequest request;
+    private final ByteSink copies = new ByteSink(1024);
+    private final long deadlineNanos = host.getNanos() + MAX_PAGE_NANOS;
+
+    private PageScan(int node, CopyRequest request) {
+      this.node = node;
+      this.request = request;
+    }
+
+    private void scanFrom(ScanPosition from) {
+      partition
+          .store()
+          .scan(
+              from,
+              SCAN_BYTES,
+              (origin, sequence) -> !request.base().covers(origin, sequence),
+              page -> addRecords(from, page));
+    }
+
+    private void addRecords(ScanPosition from, ScanPage page) {
+      ScanPosition reached = from;
+      for (ScanPage.Entry entry : page.entries()) {
+        if (entry.key().getSlot() >= request.endSlot()) {
+          sendPage(null);
+          return;
+        }
+        Change copy = copies.size() < PAGE_BYTES ? createCopy(entry.key(), entry.record()) : null;
+        if (copy == null) {
+          sendPage(reached);
+          return;
+        }
+        copy.write(copies);
+        reached = ScanPosition.after(entry.key());
+      }
+      ScanPosition next = page.next();
+      if (next == null || next.slot() >= request.endSlot()) {
+        sendPage(null);
+      } else if (copies.size() + SCAN_BYTES > PAGE_BYTES || host.hasReached(deadlineNanos)) {
+        sendPage(next);
+      } else {
+        scanFrom(next);
+      }
+    }
+
+    private void sendPage(@Nullable ScanPosition next) {
+      activePageCount--;
+      host.send(
+          node,
+          new CopyPage(request.receiverIncarnation(), request.pageId(), next, copies.finish()));
+    }
+  }
+}

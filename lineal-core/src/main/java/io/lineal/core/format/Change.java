@@ -1,0 +1,224 @@
+package io.lineal.core.format;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * A view of one encoded change. Log entries, streams and copies are all runs of these, so a
+ * mutation is encoded once, by its master, and copied from then on.
+ *
+ * <pre>
+ * offset  0  i32  length of the change
+ *         4  u8   {@link Kind}
+ *         5  u8   1 if every site must log it in full (T5)
+ *         6  u16  key length
+ *         8  i64  sequence of the record's previous mutation (X3)
+ *        16  i64  write ID
+ *        24  i64  commit time, in wall clock milliseconds
+ *        32  u16  origin of the record's previous mutation
+ *        34  u16  affected field count
+ *        36  i32  recent write count
+ *        40  the key, the recent writes, then a {@link RecordFormat} record
+ * </pre>
+ *
+ * <p>The record's header has the mutation's origin, sequence, version and next master. A {@link
+ * Kind#COPY_END} has two {@link SequenceVector}s after its kind, and nothing else.
+ */
+public record Change(byte[] bytes, int offset) {
+  /** Keeps a move or a copy of a very hot key within the size limit of a log entry. */
+  public static final int MAX_RECENT_WRITE_COUNT = 250_000;
+
+  private static final int KIND = 4;
+  private static final int MULTI_SITE = 5;
+  private static final int KEY_LENGTH = 6;
+  private static final int AFTER_SEQUENCE = 8;
+  private static final int WRITE_ID = 16;
+  private static final int COMMIT_TIME = 24;
+  private static final int AFTER_ORIGIN = 32;
+  private static final int AFFECTED_COUNT = 34;
+  private static final int RECENT_WRITE_COUNT = 36;
+  private static final int HEADER_BYTES = 40;
+  private static final int RECENT_WRITE_BYTES = 20;
+  private static final Kind[] KINDS = Kind.values();
+
+  /** The ordinals are stored in logs: add new kinds at the end. */
+  public enum Kind {
+    /** A mutation whose record has only the changed fields. */
+    DELTA,
+    /** A mutation with the whole resulting record. Every move is one (B3). */
+    IMAGE,
+    /** S2, S6: a committed record, outside any stream. */
+    COPY,
+    /** S3: the end of a checkpoint copy. */
+    COPY_END
+  }
+
+  /** What a mutation has besides its key and its record. */
+  public record Metadata(
+      int afterOrigin,
+      long afterSequence,
+      long writeId,
+      int affectedCount,
+      long commitTimeMillis,
+      boolean multiSite) {
+    private static final Metadata NONE = new Metadata(0, 0, 0, 0, 0, false);
+  }
+
+  public static Change createImage(
+      Key key, byte[] record, Metadata metadata, List<RecentWrite> recentWrites) {
+    ByteSink output = start(Kind.IMAGE, key, metadata, recentWrites, record.length);
+    return new Change(output.put(record).finish(), 0);
+  }
+
+  /** Encodes the header of {@code record} with {@code fieldChanges} instead of its fields. */
+  public static Change createDelta(Key key, byte[] record, byte[] fieldChanges, Metadata metadata) {
+    int recordLength = RecordFormat.HEADER_BYTES + fieldChanges.length;
+    ByteSink output = start(Kind.DELTA, key, metadata, List.of(), recordLength);
+    return new Change(
+        output.put(record, 0, RecordFormat.HEADER_BYTES).put(fieldChanges).finish(), 0);
+  }
+
+  public static Change createCopy(Key key, byte[] record, List<RecentWrite> recentWrites) {
+    ByteSink output = start(Kind.COPY, key, Metadata.NONE, recentWrites, record.length);
+    return new Change(output.put(record).finish(), 0);
+  }
+
+  /** Encodes that the preceding copies raise a state that covers {@code base} to {@code target}. */
+  public static Change createCopyEnd(SequenceVector base, SequenceVector target) {
+    ByteSink output = new ByteSink(HEADER_BYTES).putInt(0).putByte(encodeKind(Kind.COPY_END));
+    base.write(output);
+    target.write(output);
+    byte[] bytes = output.finish();
+    Bytes.putInt(bytes, 0, bytes.length);
+    return new Change(bytes, 0);
+  }
+
+  private static ByteSink start(
+      Kind kind, Key key, Metadata metadata, List<RecentWrite> recentWrites, int recordLength) {
+    byte[] keyBytes = key.getBytes();
+    int length =
+        HEADER_BYTES + keyBytes.length + recentWrites.size() * RECENT_WRITE_BYTES + recordLength;
+    ByteSink output = new ByteSink(length);
+    output.putInt(length).putByte(encodeKind(kind)).putBoolean(metadata.multiSite());
+    output.putShort(keyBytes.length).putLong(metadata.afterSequence());
+    output.putLong(metadata.writeId()).putLong(metadata.commitTimeMillis());
+    output.putShort(metadata.afterOrigin()).putShort(metadata.affectedCount());
+    output.putInt(recentWrites.size()).put(keyBytes);
+    for (RecentWrite write : recentWrites) {
+      output.putLong(write.writeId()).putLong(write.version());
+      output.putShort(write.affectedCount()).putShort(write.remainingMillis());
+    }
+    return output;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of Kind is part of the format.
+  private static int encodeKind(Kind kind) {
+    return kind.ordinal();
+  }
+
+  public int getLength() {
+    return Bytes.getInt(bytes, offset);
+  }
+
+  /** Returns the offset of the next change in {@link #bytes}. */
+  public int getEndOffset() {
+    return offset + getLength();
+  }
+
+  public void write(ByteSink output) {
+    output.put(bytes, offset, getLength());
+  }
+
+  public Kind getKind() {
+    return KINDS[bytes[offset + KIND]];
+  }
+
+  public boolean isMutation() {
+    Kind kind = getKind();
+    return kind == Kind.DELTA || kind == Kind.IMAGE;
+  }
+
+  public boolean isMultiSite() {
+    return bytes[offset + MULTI_SITE] != 0;
+  }
+
+  public Key getKey() {
+    return Key.copyOf(bytes, offset + HEADER_BYTES, getKeyLength());
+  }
+
+  public int getAfterOrigin() {
+    return Bytes.getUnsignedShort(bytes, offset + AFTER_ORIGIN);
+  }
+
+  public long getAfterSequence() {
+    return Bytes.getLong(bytes, offset + AFTER_SEQUENCE);
+  }
+
+  public long getWriteId() {
+    return Bytes.getLong(bytes, offset + WRITE_ID);
+  }
+
+  public int getAffectedCount() {
+    return Bytes.getUnsignedShort(bytes, offset + AFFECTED_COUNT);
+  }
+
+  public long getCommitTimeMillis() {
+    return Bytes.getLong(bytes, offset + COMMIT_TIME);
+  }
+
+  public int getRecentWriteCount() {
+    return Bytes.getInt(bytes, offset + RECENT_WRITE_COUNT);
+  }
+
+  public RecentWrite getRecentWrite(int index) {
+    int start = getRecentWriteOffset(index);
+    return new RecentWrite(
+        Bytes.getLong(bytes, start),
+        Bytes.getLong(bytes, start + Long.BYTES),
+        Bytes.getUnsignedShort(bytes, start + 2 * Long.BYTES),
+        Bytes.getUnsignedShort(bytes, start + 2 * Long.BYTES + Short.BYTES));
+  }
+
+  public int getRecordOffset() {
+    return getRecentWriteOffset(getRecentWriteCount());
+  }
+
+  public int getRecordLength() {
+    return getEndOffset() - getRecordOffset();
+  }
+
+  public long getVersion() {
+    return RecordFormat.getVersion(bytes, getRecordOffset());
+  }
+
+  public int getOrigin() {
+    return RecordFormat.getOrigin(bytes, getRecordOffset());
+  }
+
+  public long getSequence() {
+    return RecordFormat.getSequence(bytes, getRecordOffset());
+  }
+
+  public int getNextMasterSite() {
+    return RecordFormat.getMasterSite(bytes, getRecordOffset());
+  }
+
+  /** Returns the base and the target vector of a {@link Kind#COPY_END}. */
+  public List<SequenceVector> getCopyVectors() {
+    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    input.position(offset + KIND + 1);
+    return List.of(SequenceVector.read(input), SequenceVector.read(input));
+  }
+
+  private int getKeyLength() {
+    return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH);
+  }
+
+  private int getRecentWriteOffset(int index) {
+    return offset + HEADER_BYTES + getKeyLength() + index * RECENT_WRITE_BYTES;
+  }
+}

@@ -1,0 +1,21 @@
+package io.lineal.core.format;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Reads the version byte with which each of the core's formats starts. */
+public final class Formats {
+  private Formats() {}
+
+  /** Returns a reader positioned after the version, which must be {@code expectedVersion}. */
+  public static ByteBuffer open(byte[] bytes, int expectedVersion, String formatName) {
+    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int version = input.get();
+    if (version != expectedVersion) {
+      throw new IllegalStateException(
+          "%s has format version %d; this release reads version %d"
+              .formatted(formatName, version, expectedVersion));
+    }
+    return input;
+  }
+}

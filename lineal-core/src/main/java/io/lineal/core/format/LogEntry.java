@@ -1,0 +1,40 @@
+package io.lineal.core.format;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * One entry of a partition log: a format version, these header fields, then a run of {@link
+ * Change}s. An entry with no change is a barrier.
+ *
+ * <p>An entry has two encodings with the same header. The queue's omits the imports that are logged
+ * by reference (B1); the one that the leader applies and pushes to its standbys has them all.
+ *
+ * @param epoch with the position, identifies the entry
+ * @param loggedBytes the size of the changes that the queue has held, up to and including this
+ *     entry
+ * @param required B4: for each origin, the highest sequence ordered up to and including this entry
+ */
+public record LogEntry(
+    long epoch, long loggedBytes, SequenceVector required, byte[] bytes, int changesOffset) {
+  private static final int FORMAT_VERSION = 1;
+
+  public static LogEntry create(
+      long epoch, long loggedBytes, SequenceVector required, ByteSink changes) {
+    ByteSink header = new ByteSink(64).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
+    required.write(header);
+    byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
+    changes.copyTo(bytes, header.size());
+    return new LogEntry(epoch, loggedBytes, required, bytes, header.size());
+  }
+
+  public static LogEntry parse(byte[] bytes) {
+    ByteBuffer input = Formats.open(bytes, FORMAT_VERSION, "log entry");
+    return new LogEntry(
+        input.getLong(), input.getLong(), SequenceVector.read(input), bytes, input.position());
+  }
+
+  public ChangeReader readChanges() {
+    return new ChangeReader(bytes, changesOffset);
+  }
+}

@@ -1,0 +1,45 @@
+package io.lineal.core.format;
+
+import java.nio.ByteBuffer;
+
+/**
+ * How far a replica has applied its log, at an entry boundary. A checkpoint stores one (B8).
+ *
+ * @param loggedBytes {@link LogEntry#loggedBytes} at {@code position}
+ * @param cursor for each origin, the highest sequence that the records cover
+ * @param required for each origin, the highest sequence that the log refers to
+ */
+public record Progress(
+    long position, long loggedBytes, SequenceVector cursor, SequenceVector required) {
+  private static final int CHECKPOINT_FORMAT_VERSION = 1;
+
+  public static Progress createEmpty(int siteCount) {
+    return new Progress(0, 0, new SequenceVector(siteCount), new SequenceVector(siteCount));
+  }
+
+  public static Progress parseCheckpoint(byte[] metadata) {
+    return read(Formats.open(metadata, CHECKPOINT_FORMAT_VERSION, "checkpoint"));
+  }
+
+  public static Progress read(ByteBuffer input) {
+    return new Progress(
+        input.getLong(), input.getLong(), SequenceVector.read(input), SequenceVector.read(input));
+  }
+
+  public byte[] encodeCheckpoint() {
+    ByteSink output = new ByteSink(128).putByte(CHECKPOINT_FORMAT_VERSION);
+    write(output);
+    return output.finish();
+  }
+
+  public void write(ByteSink output) {
+    output.putLong(position).putLong(loggedBytes);
+    cursor.write(output);
+    required.write(output);
+  }
+
+  /** B5: returns false if the log refers to an import whose payload the replica lacks. */
+  public boolean isComplete() {
+    return cursor.covers(required);
+  }
+}

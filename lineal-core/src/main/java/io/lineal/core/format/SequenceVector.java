@@ -1,0 +1,79 @@
+package io.lineal.core.format;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** One sequence number per origin site. A vector is never modified once it has been shared. */
+public final class SequenceVector {
+  private final long[] sequences;
+
+  public SequenceVector(int siteCount) {
+    this(new long[siteCount]);
+  }
+
+  private SequenceVector(long[] sequences) {
+    this.sequences = sequences;
+  }
+
+  public static SequenceVector read(ByteBuffer input) {
+    long[] sequences = new long[input.get()];
+    Arrays.setAll(sequences, origin -> input.getLong());
+    return new SequenceVector(sequences);
+  }
+
+  public void write(ByteSink output) {
+    output.putByte(sequences.length);
+    for (long sequence : sequences) {
+      output.putLong(sequence);
+    }
+  }
+
+  public SequenceVector copy() {
+    return new SequenceVector(sequences.clone());
+  }
+
+  public long get(int origin) {
+    return sequences[origin];
+  }
+
+  public void set(int origin, long sequence) {
+    sequences[origin] = sequence;
+  }
+
+  /** Raises each element to at least that of {@code other}. */
+  public void raiseTo(SequenceVector other) {
+    Arrays.setAll(sequences, origin -> Math.max(sequences[origin], other.sequences[origin]));
+  }
+
+  public boolean covers(int origin, long sequence) {
+    return sequences[origin] >= sequence;
+  }
+
+  public boolean covers(SequenceVector other) {
+    for (int origin = 0; origin < sequences.length; origin++) {
+      if (!covers(origin, other.sequences[origin])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * X2: returns true if {@code mutation} is the next of its origin, and its {@code after} is
+   * covered.
+   */
+  public boolean isReadyFor(Change mutation) {
+    return mutation.getSequence() == sequences[mutation.getOrigin()] + 1
+        && covers(mutation.getAfterOrigin(), mutation.getAfterSequence());
+  }
+
+  public List<Long> toList() {
+    return Arrays.stream(sequences).boxed().toList();
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(sequences);
+  }
+}

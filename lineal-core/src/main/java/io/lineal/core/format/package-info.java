@@ -1,0 +1,2 @@
+/** The encodings of log entries and of the changes in them. */
+package io.lineal.core.format;

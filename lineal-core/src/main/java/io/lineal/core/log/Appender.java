@@ -1,0 +1,279 @@
+package io.lineal.core.log;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * C1: gathers changes into entries, appends them, and applies each one once it is committed.
+ *
+ * <p>The queue's CPU cost follows the number of entries, so the pause between entries grows with
+ * the load, from none for a lone request to the configured append interval.
+ */
+public final class Appender implements PartitionLog.Listener {
+  private static final int TARGET_ENTRY_BYTES = 512 << 10;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
+  private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
+  private static final int MAX_PENDING_BYTES = 16 << 20;
+  private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() / 4;
+
+  // X6: imports have this share of the pipeline, so neither they nor client writes starve.
+  private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
+
+  private final Partition partition;
+  private final Host host;
+  private final PartitionLog.Writer writer;
+  private final Lease lease;
+  private final Listener listener;
+  private final SequenceVector appended;
+  private final ByteSink allChanges = new ByteSink(1024);
+  private final ByteSink loggedChanges = new ByteSink(1024);
+  private final ArrayDeque<Batch> sealed = new ArrayDeque<>();
+  private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
+  private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
+  private List<Runnable> callbacks = new ArrayList<>();
+  private int itemCount;
+  private int importBytes;
+  private long nextPosition;
+  private long loggedBytes;
+  private long pendingBytes;
+  private long pendingImportBytes;
+  private long uncommittedBytes;
+  private long lastSealNanos;
+  private long pauseNanos;
+  private boolean timerSet;
+  private boolean closed;
+
+  /** The events of an appender. */
+  public interface Listener {
+    void onAppended();
+
+    void onApplied();
+
+    void onFailed(Exception cause);
+  }
+
+  private static final class Batch {
+    private final long position;
+    private final LogEntry entry;
+    private final byte[] loggedEntry;
+    private final int importBytes;
+    private final List<Runnable> callbacks;
+    private long sentNanos;
+
+    private Batch(
+        long position,
+        LogEntry entry,
+        byte[] loggedEntry,
+        int importBytes,
+        List<Runnable> callbacks) {
+      this.position = position;
+      this.entry = entry;
+      this.loggedEntry = loggedEntry;
+      this.importBytes = importBytes;
+      this.callbacks = callbacks;
+    }
+  }
+
+  /** Continues the log after the recovered entries, all of which {@code partition} has applied. */
+  public Appender(Partition partition, PartitionLog.Writer writer, Lease lease, Listener listener) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.writer = writer;
+    this.lease = lease;
+    this.listener = listener;
+    this.appended = partition.state().getProgress().cursor().copy();
+    this.nextPosition = writer.getRecoveredPosition() + 1;
+    this.loggedBytes = partition.state().getProgress().loggedBytes();
+    this.lastSealNanos = host.getNanos();
+  }
+
+  /** Returns the cursor vector, counting changes not committed yet. It changes with each append. */
+  public SequenceVector getAppended() {
+    return appended;
+  }
+
+  public boolean hasCapacity() {
+    return pendingBytes < MAX_PENDING_BYTES;
+  }
+
+  public boolean hasImportCapacity() {
+    return pendingImportBytes < MAX_PENDING_IMPORT_BYTES;
+  }
+
+  /** Returns true if everything that was added has been applied. */
+  public boolean isIdle() {
+    return itemCount == 0 && sealed.isEmpty() && unapplied.isEmpty();
+  }
+
+  /** Returns the entry at {@code position} if it has been appended and not applied yet. */
+  byte @Nullable [] findUnappliedEntry(long position) {
+    for (Batch batch : unapplied) {
+      if (batch.position == position) {
+        return batch.entry.bytes();
+      }
+    }
+    return null;
+  }
+
+  /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
+  public void addOwnMutation(Change mutation, Runnable onApplied) {
+    addChange(mutation, /* logged= */ true);
+    appended.set(mutation.getOrigin(), mutation.getSequence());
+    callbacks.add(onApplied);
+  }
+
+  /** B1, B3, T5: the payload is logged only if this site may have to recover it alone. */
+  public void addImport(Change mutation) {
+    boolean logged =
+        host.settings().importsByValue()
+            || mutation.getNextMasterSite() == host.getSite()
+            || mutation.isMultiSite();
+    addImportedChange(mutation, logged);
+    appended.set(mutation.getOrigin(), mutation.getSequence());
+  }
+
+  public void addCopy(Change copy) {
+    addImportedChange(copy, /* logged= */ true);
+  }
+
+  public void addCopyEnd(SequenceVector base, SequenceVector target) {
+    addCopy(Change.createCopyEnd(base, target));
+    appended.raiseTo(target);
+  }
+
+  /** Runs {@code onApplied} after the commit of an entry that has not been appended yet (R4). */
+  public void addBarrier(Runnable onApplied) {
+    callbacks.add(onApplied);
+    countItem();
+  }
+
+  /** Stops appending. Entries known to be committed are still applied, with no callbacks. */
+  public void close() {
+    closed = true;
+    writer.close();
+  }
+
+  private void addImportedChange(Change change, boolean logged) {
+    addChange(change, logged);
+    importBytes += change.getLength();
+    pendingImportBytes += change.getLength();
+  }
+
+  private void addChange(Change change, boolean logged) {
+    if (allChanges.size() >= TARGET_ENTRY_BYTES) {
+      sealEntry();
+    }
+    change.write(allChanges);
+    if (logged) {
+      change.write(loggedChanges);
+    }
+    pendingBytes += change.getLength();
+    countItem();
+  }
+
+  private void countItem() {
+    if (itemCount++ == 0) {
+      host.scheduler().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    if (closed) {
+      return;
+    }
+    appendSealedEntries();
+    if (itemCount == 0 || !hasAppendCapacity()) {
+      return; // The next commit flushes.
+    }
+    long intervalNanos =
+        uncommitted.isEmpty() ? pauseNanos : host.settings().appendInterval().toNanos();
+    long delayNanos = lastSealNanos + intervalNanos - host.getNanos();
+    if (delayNanos <= 0) {
+      sealEntry();
+      appendSealedEntries();
+    } else if (!timerSet) {
+      timerSet = true;
+      host.scheduler().schedule(delayNanos, this::handleTimer);
+    }
+  }
+
+  private void handleTimer() {
+    timerSet = false;
+    flush();
+  }
+
+  private void sealEntry() {
+    loggedBytes += loggedChanges.size();
+    SequenceVector required = appended.copy();
+    LogEntry entry = LogEntry.create(writer.getEpoch(), loggedBytes, required, allChanges);
+    LogEntry loggedEntry =
+        loggedChanges.size() == allChanges.size()
+            ? entry
+            : LogEntry.create(writer.getEpoch(), loggedBytes, required, loggedChanges);
+    sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
+    pauseNanos =
+        Math.min(
+            (itemCount - 1) * PAUSE_PER_ITEM_NANOS, host.settings().appendInterval().toNanos());
+    lastSealNanos = host.getNanos();
+    callbacks = new ArrayList<>();
+    allChanges.clear();
+    loggedChanges.clear();
+    itemCount = 0;
+    importBytes = 0;
+  }
+
+  private boolean hasAppendCapacity() {
+    return uncommitted.size() < MAX_UNCOMMITTED_ENTRIES && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+  }
+
+  private void appendSealedEntries() {
+    while (!sealed.isEmpty() && hasAppendCapacity()) {
+      Batch batch = sealed.removeFirst();
+      batch.sentNanos = host.getNanos();
+      uncommitted.add(batch);
+      unapplied.add(batch);
+      uncommittedBytes += batch.loggedEntry.length;
+      host.metrics().appends++;
+      host.metrics().appendedBytes += batch.loggedEntry.length;
+      writer.append(batch.loggedEntry);
+      listener.onAppended();
+    }
+  }
+
+  @Override
+  public void onCommitted(long position) {
+    while (!closed && !uncommitted.isEmpty() && uncommitted.getFirst().position <= position) {
+      Batch batch = uncommitted.removeFirst();
+      uncommittedBytes -= batch.loggedEntry.length;
+      lease.extend(batch.sentNanos);
+      partition.applier().submitEntry(batch.entry, this::handleApplied);
+    }
+    flush();
+  }
+
+  @Override
+  public void onFailed(Exception cause) {
+    listener.onFailed(cause);
+  }
+
+  private void handleApplied() {
+    if (closed) {
+      return;
+    }
+    Batch batch = unapplied.removeFirst();
+    pendingBytes -= batch.entry.bytes().length - batch.entry.changesOffset();
+    pendingImportBytes -= batch.importBytes;
+    batch.callbacks.forEach(Runnable::run);
+    listener.onApplied();
+  }
+}

@@ -1,0 +1,47 @@
+package io.lineal.core.log;
+
+import io.lineal.core.partition.Host;
+
+/** R2, F3: when a leader may act, and when it may answer {@code MONOTONIC} reads on its own. */
+public final class Lease {
+  // Clocks run within 1% of each other.
+  private static final double DRIFT_FACTOR = 1.02;
+
+  private final Host host;
+  private final long durationNanos;
+  private long expiryNanos;
+  private boolean active;
+
+  public Lease(Host host) {
+    this.host = host;
+    this.durationNanos = host.settings().leaseDuration().toNanos();
+    this.expiryNanos = host.getNanos();
+  }
+
+  /** Returns how long after fencing a new leader waits for its predecessor's lease to expire. */
+  public static long getTakeoverWaitNanos(Host host) {
+    return (long) (host.settings().leaseDuration().toNanos() * DRIFT_FACTOR);
+  }
+
+  /** Returns true from the end of the takeover wait until the leader starts to hand over. */
+  public boolean isActive() {
+    return active;
+  }
+
+  public void setActive(boolean active) {
+    this.active = active;
+  }
+
+  /** Returns the time for which no other leader can acknowledge anything; at most 0 if expired. */
+  public long getRemainingNanos() {
+    return active ? expiryNanos - host.getNanos() : 0;
+  }
+
+  public boolean needsRenewal(long remainingNanos) {
+    return remainingNanos < durationNanos / 2;
+  }
+
+  void extend(long appendSentNanos) {
+    expiryNanos = appendSentNanos + durationNanos;
+  }
+}

@@ -1,0 +1,128 @@
+package io.lineal.core.log;
+
+import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.Push;
+import io.lineal.core.message.Message.StandbyStatus;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionState;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Pushes a leader's entries to one standby, and tracks that standby's progress. */
+public final class StandbyFeed {
+  private static final long WINDOW_BYTES = 12 << 20;
+  private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAX_SYNCHRONIZED_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
+  private static final long UNKNOWN = -1;
+
+  private final Host host;
+  private final PartitionState state;
+  private final Appender appender;
+  private final long epoch;
+  private final int node;
+  private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private @Nullable StandbyStatus status;
+  private long statusNanos;
+  private long pushedPosition;
+  private long readyPosition = UNKNOWN;
+  private boolean confirming;
+
+  StandbyFeed(Partition partition, Appender appender, long epoch, int node) {
+    this.host = partition.host();
+    this.state = partition.state();
+    this.appender = appender;
+    this.epoch = epoch;
+    this.node = node;
+    this.statusNanos = host.getNanos();
+  }
+
+  public int getNode() {
+    return node;
+  }
+
+  /** Returns false once the standby has been silent for so long that it must not block trimming. */
+  public boolean isLive() {
+    return !host.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
+  }
+
+  /** Returns true if the standby could take over with a short pause. */
+  public boolean isSynchronized() {
+    return status != null
+        && status.promotable()
+        && !status.copying()
+        && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
+        && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
+  }
+
+  public long getCheckpointPosition() {
+    return status == null ? 0 : status.checkpointPosition();
+  }
+
+  void handleStatus(StandbyStatus latest) {
+    StandbyStatus previous = status;
+    boolean restarted = previous == null || previous.incarnation() != latest.incarnation();
+    if (restarted) {
+      readyPosition = UNKNOWN;
+    }
+    if (previous == null || restarted || previous.generation() != latest.generation()) {
+      pushedPosition = latest.receivedPosition();
+      window.clear();
+    }
+    status = latest;
+    statusNanos = host.getNanos();
+    window.acknowledge(latest.appliedPosition());
+    pushEntries();
+  }
+
+  /**
+   * F4: learns the committed end of the log for a standby that has just started. The barrier proves
+   * that no later leader had let the standby's previous process apply more.
+   */
+  void confirmReadyPosition() {
+    if (status == null || readyPosition != UNKNOWN || confirming) {
+      return;
+    }
+    long incarnation = status.incarnation();
+    confirming = true;
+    appender.addBarrier(
+        () -> {
+          confirming = false;
+          if (status != null && status.incarnation() == incarnation) {
+            readyPosition = state.getPosition();
+            sendHeartbeat();
+          }
+        });
+  }
+
+  void pushEntries() {
+    while (status != null && !status.copying() && window.isOpen()) {
+      long position = pushedPosition + 1;
+      byte[] entry =
+          position > state.getPosition()
+              ? appender.findUnappliedEntry(position)
+              : state.getHistory().findEntry(position);
+      if (entry == null) {
+        return;
+      }
+      host.send(node, new Push(epoch, position, state.getPosition(), entry));
+      window.add(position, entry.length);
+      pushedPosition = position;
+    }
+  }
+
+  void sendHeartbeat() {
+    long firstRetainedPosition = state.getPosition() + 1 - state.getHistory().getEntryCount();
+    host.send(
+        node,
+        new Heartbeat(
+            epoch,
+            state.getProgress(),
+            firstRetainedPosition,
+            status == null ? UNKNOWN : status.generation(),
+            pushedPosition,
+            status == null ? 0 : status.incarnation(),
+            readyPosition));
+  }
+}

@@ -1,0 +1,77 @@
+package io.lineal.core.log;
+
+import io.lineal.core.message.Message.StandbyStatus;
+import io.lineal.core.partition.Partition;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's feeds to the other replicas of its site. */
+public final class Standbys {
+  private final Partition partition;
+  private final Appender appender;
+  private final Lease lease;
+  private final long epoch;
+  private final Map<Integer, StandbyFeed> feeds = new TreeMap<>();
+
+  public Standbys(Partition partition, Appender appender, Lease lease, long epoch) {
+    this.partition = partition;
+    this.appender = appender;
+    this.lease = lease;
+    this.epoch = epoch;
+  }
+
+  public Collection<StandbyFeed> getFeeds() {
+    return feeds.values();
+  }
+
+  /** Follows the placement, and sends heartbeats. */
+  public void tick() {
+    List<Integer> nodes = partition.host().getLocalNodes();
+    for (int node : nodes) {
+      if (node != partition.host().settings().node()) {
+        getFeed(node);
+      }
+    }
+    feeds.values().removeIf(feed -> !feed.isLive() && !nodes.contains(feed.getNode()));
+    if (lease.isActive()) {
+      feeds.values().forEach(StandbyFeed::confirmReadyPosition);
+    }
+    sendHeartbeats();
+  }
+
+  public void handleStatus(int node, StandbyStatus status) {
+    if (status.epoch() == epoch) {
+      getFeed(node).handleStatus(status);
+    }
+  }
+
+  public void pushEntries() {
+    feeds.values().forEach(StandbyFeed::pushEntries);
+  }
+
+  public void sendHeartbeats() {
+    feeds.values().forEach(StandbyFeed::sendHeartbeat);
+  }
+
+  public int countSynchronized() {
+    return (int) feeds.values().stream().filter(StandbyFeed::isSynchronized).count();
+  }
+
+  /** Returns the most preferred node that could take over, or null. */
+  public @Nullable Integer findSuccessor() {
+    for (int node : partition.host().getLocalNodes()) {
+      StandbyFeed feed = feeds.get(node);
+      if (feed != null && feed.isSynchronized()) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private StandbyFeed getFeed(int node) {
+    return feeds.computeIfAbsent(node, _ -> new StandbyFeed(partition, appender, epoch, node));
+  }
+}

@@ -1,0 +1,142 @@
+package io.lineal.core.message;
+
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import org.jspecify.annotations.Nullable;
+
+/** A message between replicas of one partition. Any may be lost, delayed or reordered. */
+public sealed interface Message {
+
+  /** Leader to standby: an entry with all its payloads, sent while it is being appended (B2). */
+  record Push(long epoch, long position, long appliedPosition, byte[] entry) implements Message {}
+
+  /**
+   * Leader to standby.
+   *
+   * @param firstRetainedPosition the oldest entry that the leader can push
+   * @param generation the last {@link StandbyStatus#generation} that the leader has acted on
+   * @param pushedPosition the last entry pushed in that generation
+   * @param standbyIncarnation the start of the standby to which {@code readyPosition} applies
+   * @param readyPosition F4: the committed end of the log after that start, or -1 if not known yet
+   */
+  record Heartbeat(
+      long epoch,
+      Progress applied,
+      long firstRetainedPosition,
+      long generation,
+      long pushedPosition,
+      long standbyIncarnation,
+      long readyPosition)
+      implements Message {}
+
+  /**
+   * Standby to leader.
+   *
+   * @param generation raised to make the leader push again from {@code receivedPosition + 1}
+   * @param copying true while it takes a copy, and ignores pushes
+   * @param promotable true if it is readable and has not recently failed to lead
+   */
+  record StandbyStatus(
+      long epoch,
+      long incarnation,
+      long generation,
+      long receivedPosition,
+      long appliedPosition,
+      long checkpointPosition,
+      boolean copying,
+      boolean promotable)
+      implements Message {}
+
+  /** The sender is opening or replaying the log, so the site's other replicas should not. */
+  record Candidacy() implements Message {}
+
+  /**
+   * The leader of {@code epoch} has stopped and asks the receiver to lead.
+   *
+   * @param leaseReleased F3: true if the successor need not wait for a lease to expire
+   */
+  record Handover(long epoch, boolean leaseReleased) implements Message {}
+
+  /**
+   * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.
+   *
+   * @param clockNanos T2: the sender's monotonic clock
+   * @param receiving true if the sender has recently heard from the receiver's site
+   * @param appended the sequences that the sender has imported, committed or not
+   * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
+   * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
+   * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
+   */
+  record SiteStatus(
+      int site,
+      long epoch,
+      long clockNanos,
+      boolean receiving,
+      SequenceVector cursor,
+      SequenceVector appended,
+      SequenceVector checkpointed,
+      SequenceVector generations,
+      boolean catchingUp,
+      boolean needsCheckpoint)
+      implements Message {}
+
+  /**
+   * X1: consecutive mutations of {@code origin}. Empty if the source no longer has the next (S1).
+   */
+  record StreamBatch(
+      int origin, long subscriberEpoch, long generation, long lastSequence, byte[] mutations)
+      implements Message {}
+
+  /**
+   * M3: a request from the leader at the client's site.
+   *
+   * @param receiverEpoch the leader on whose clock the request's deadline is stated
+   * @param routeVersion the version that names the receiver's site as the master
+   * @param localVersion the version that the sender has
+   * @param needsCopy S6: true if the sender's stream has not delivered the version that it awaits
+   */
+  record Forward(
+      int site,
+      long senderEpoch,
+      long receiverEpoch,
+      long routeVersion,
+      long localVersion,
+      boolean needsCopy,
+      Request request)
+      implements Message {}
+
+  /**
+   * The reply to a {@link Forward}. {@code NOT_LEADER} with a record header is a redirect.
+   *
+   * @param copy S6: a {@link io.lineal.core.format.Change} with the record, or empty
+   */
+  record ForwardReply(
+      long senderEpoch,
+      long requestId,
+      Status status,
+      int affectedCount,
+      byte[] record,
+      byte[] copy)
+      implements Message {}
+
+  /**
+   * S2: asks for the records from {@code from} up to {@code endSlot} that {@code base} does not
+   * cover. Only a source that has reached {@code target} and {@code minPosition} answers.
+   */
+  record CopyRequest(
+      long receiverIncarnation,
+      long pageId,
+      SequenceVector base,
+      SequenceVector target,
+      long minPosition,
+      ScanPosition from,
+      int endSlot)
+      implements Message {}
+
+  /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
+  record CopyPage(long receiverIncarnation, long pageId, @Nullable ScanPosition next, byte[] copies)
+      implements Message {}
+}

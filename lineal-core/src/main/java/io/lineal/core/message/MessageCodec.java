@@ -1,0 +1,277 @@
+package io.lineal.core.message;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Formats;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.Message.Candidacy;
+import io.lineal.core.message.Message.CopyPage;
+import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.message.Message.Forward;
+import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.message.Message.Handover;
+import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.Push;
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.message.Message.StandbyStatus;
+import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a message as a format version, a type, and its components in declaration order. */
+@SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
+public final class MessageCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private static final int PUSH = 1;
+  private static final int HEARTBEAT = 2;
+  private static final int STANDBY_STATUS = 3;
+  private static final int CANDIDACY = 4;
+  private static final int HANDOVER = 5;
+  private static final int SITE_STATUS = 6;
+  private static final int STREAM_BATCH = 7;
+  private static final int FORWARD = 8;
+  private static final int FORWARD_REPLY = 9;
+  private static final int COPY_REQUEST = 10;
+  private static final int COPY_PAGE = 11;
+
+  private static final Status[] STATUSES = Status.values();
+  private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
+  private static final Operation[] OPERATIONS = Operation.values();
+
+  private MessageCodec() {}
+
+  public static byte[] encode(Message message) {
+    // A large payload is always last, so the sink grows once, to the exact size.
+    ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION);
+    switch (message) {
+      case Push push -> {
+        output.putByte(PUSH).putLong(push.epoch()).putLong(push.position());
+        output.putLong(push.appliedPosition()).putSized(push.entry());
+      }
+      case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
+      case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
+      case Candidacy _ -> output.putByte(CANDIDACY);
+      case Handover handover ->
+          output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
+      case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
+      case StreamBatch batch -> {
+        output.putByte(STREAM_BATCH).putByte(batch.origin()).putLong(batch.subscriberEpoch());
+        output
+            .putLong(batch.generation())
+            .putLong(batch.lastSequence())
+            .putSized(batch.mutations());
+      }
+      case Forward forward -> writeForward(output.putByte(FORWARD), forward);
+      case ForwardReply reply -> {
+        output.putByte(FORWARD_REPLY).putLong(reply.senderEpoch()).putLong(reply.requestId());
+        output.putByte(reply.status().ordinal()).putInt(reply.affectedCount());
+        output.putSized(reply.record()).putSized(reply.copy());
+      }
+      case CopyRequest request -> writeCopyRequest(output.putByte(COPY_REQUEST), request);
+      case CopyPage page -> {
+        output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
+        writeOptionalPosition(output, page.next());
+        output.putSized(page.copies());
+      }
+    }
+    return output.finish();
+  }
+
+  public static Message decode(byte[] bytes) {
+    ByteBuffer input = Formats.open(bytes, FORMAT_VERSION, "peer message");
+    int type = input.get();
+    return switch (type) {
+      case PUSH -> new Push(input.getLong(), input.getLong(), input.getLong(), readSized(input));
+      case HEARTBEAT -> readHeartbeat(input);
+      case STANDBY_STATUS -> readStandbyStatus(input);
+      case CANDIDACY -> new Candidacy();
+      case HANDOVER -> new Handover(input.getLong(), readBoolean(input));
+      case SITE_STATUS -> readSiteStatus(input);
+      case STREAM_BATCH ->
+          new StreamBatch(
+              input.get(), input.getLong(), input.getLong(), input.getLong(), readSized(input));
+      case FORWARD -> readForward(input);
+      case FORWARD_REPLY ->
+          new ForwardReply(
+              input.getLong(),
+              input.getLong(),
+              STATUSES[input.get()],
+              input.getInt(),
+              readSized(input),
+              readSized(input));
+      case COPY_REQUEST -> readCopyRequest(input);
+      case COPY_PAGE ->
+          new CopyPage(
+              input.getLong(),
+              input.getLong(),
+              readBoolean(input) ? readPosition(input) : null,
+              readSized(input));
+      default -> throw new IllegalStateException("peer message has unknown type " + type);
+    };
+  }
+
+  private static void writeHeartbeat(ByteSink output, Heartbeat heartbeat) {
+    heartbeat.applied().write(output.putLong(heartbeat.epoch()));
+    output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.generation());
+    output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyIncarnation());
+    output.putLong(heartbeat.readyPosition());
+  }
+
+  private static Heartbeat readHeartbeat(ByteBuffer input) {
+    return new Heartbeat(
+        input.getLong(),
+        Progress.read(input),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong());
+  }
+
+  private static void writeStandbyStatus(ByteSink output, StandbyStatus status) {
+    output.putLong(status.epoch()).putLong(status.incarnation()).putLong(status.generation());
+    output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
+    output.putLong(status.checkpointPosition());
+    output.putBoolean(status.copying()).putBoolean(status.promotable());
+  }
+
+  private static StandbyStatus readStandbyStatus(ByteBuffer input) {
+    return new StandbyStatus(
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        readBoolean(input),
+        readBoolean(input));
+  }
+
+  private static void writeSiteStatus(ByteSink output, SiteStatus status) {
+    output.putByte(status.site()).putLong(status.epoch()).putLong(status.clockNanos());
+    output.putBoolean(status.receiving());
+    status.cursor().write(output);
+    status.appended().write(output);
+    status.checkpointed().write(output);
+    status.generations().write(output);
+    output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
+  }
+
+  private static SiteStatus readSiteStatus(ByteBuffer input) {
+    return new SiteStatus(
+        input.get(),
+        input.getLong(),
+        input.getLong(),
+        readBoolean(input),
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        readBoolean(input),
+        readBoolean(input));
+  }
+
+  private static void writeForward(ByteSink output, Forward forward) {
+    output.putByte(forward.site()).putLong(forward.senderEpoch()).putLong(forward.receiverEpoch());
+    output.putLong(forward.routeVersion()).putLong(forward.localVersion());
+    Request request = forward.request();
+    output.putBoolean(forward.needsCopy()).putBoolean(request instanceof WriteRequest);
+    output.putLong(request.requestId()).putSized(request.key().getBytes());
+    output.putLong(request.deadlineNanos());
+    switch (request) {
+      case ReadRequest read -> output.putByte(read.level().ordinal()).putLong(read.minVersion());
+      case WriteRequest write -> {
+        output
+            .putLong(write.writeId())
+            .putByte(write.operation().ordinal())
+            .putSized(write.fields());
+        output.putLong(write.condition()).putByte(write.siteCount()).putByte(write.masterSite());
+      }
+    }
+  }
+
+  private static Forward readForward(ByteBuffer input) {
+    return new Forward(
+        input.get(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        readBoolean(input),
+        readRequest(input));
+  }
+
+  private static Request readRequest(ByteBuffer input) {
+    boolean isWrite = readBoolean(input);
+    long requestId = input.getLong();
+    Key key = Key.wrap(readSized(input));
+    long deadlineNanos = input.getLong();
+    if (!isWrite) {
+      return new ReadRequest(
+          requestId, key, deadlineNanos, READ_LEVELS[input.get()], input.getLong());
+    }
+    return new WriteRequest(
+        requestId,
+        key,
+        deadlineNanos,
+        input.getLong(),
+        OPERATIONS[input.get()],
+        readSized(input),
+        input.getLong(),
+        input.get(),
+        input.get());
+  }
+
+  private static void writeCopyRequest(ByteSink output, CopyRequest request) {
+    output.putLong(request.receiverIncarnation()).putLong(request.pageId());
+    request.base().write(output);
+    request.target().write(output);
+    writePosition(output.putLong(request.minPosition()), request.from());
+    output.putInt(request.endSlot());
+  }
+
+  private static CopyRequest readCopyRequest(ByteBuffer input) {
+    return new CopyRequest(
+        input.getLong(),
+        input.getLong(),
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        input.getLong(),
+        readPosition(input),
+        input.getInt());
+  }
+
+  private static void writeOptionalPosition(ByteSink output, @Nullable ScanPosition position) {
+    output.putBoolean(position != null);
+    if (position != null) {
+      writePosition(output, position);
+    }
+  }
+
+  private static void writePosition(ByteSink output, ScanPosition position) {
+    output.putInt(position.slot()).putSized(position.afterKey());
+  }
+
+  private static ScanPosition readPosition(ByteBuffer input) {
+    return new ScanPosition(input.getInt(), readSized(input));
+  }
+
+  private static boolean readBoolean(ByteBuffer input) {
+    return input.get() != 0;
+  }
+
+  private static byte[] readSized(ByteBuffer input) {
+    byte[] bytes = new byte[input.getInt()];
+    input.get(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,146 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Progress;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.Scheduler;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Applies committed changes in order. It suspends on a cache miss or a full store, and yields the
+ * thread during a backlog, so a completion callback may run inside the submitting call or later.
+ */
+public final class Applier {
+  private static final int MAX_CHANGES_PER_TASK = 512;
+  private static final long FULL_STORE_POLL_NANOS = Duration.ofMillis(1).toNanos();
+
+  private final Scheduler scheduler;
+  private final RecordStore store;
+  private final PartitionState state;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private Consumer<Key> changeListener = _ -> {};
+  private long submittedPosition;
+  private boolean running;
+  private boolean prefetched;
+
+  private record Batch(ChangeReader changes, Runnable onApplied) {}
+
+  Applier(Scheduler scheduler, RecordStore store, PartitionState state) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.state = state;
+    this.submittedPosition = state.getPosition();
+  }
+
+  /** Sets the receiver of the key of each changed record. It must not use the store. */
+  public void setChangeListener(Consumer<Key> listener) {
+    changeListener = listener;
+  }
+
+  /** Returns the position that the state has once everything submitted is applied. */
+  public long getSubmittedPosition() {
+    return submittedPosition;
+  }
+
+  /** Submits the committed entry that follows {@link #getSubmittedPosition}. */
+  public void submitEntry(LogEntry entry, Runnable onApplied) {
+    submittedPosition++;
+    submit(
+        entry.readChanges(),
+        () -> {
+          state.finishEntry(entry);
+          onApplied.run();
+        });
+  }
+
+  /** Submits record copies from another replica of this site. */
+  public void submitCopies(byte[] copies, Runnable onApplied) {
+    submit(new ChangeReader(copies, 0), onApplied);
+  }
+
+  /** Submits the end of a copy from a replica of this site that had reached {@code source}. */
+  public void submitLocalCopyEnd(Progress source, Runnable onApplied) {
+    submittedPosition = source.position();
+    afterSubmitted(
+        () -> {
+          state.finishLocalCopy(source);
+          onApplied.run();
+        });
+  }
+
+  /** Runs {@code callback} once everything submitted so far is applied. */
+  public void afterSubmitted(Runnable callback) {
+    submit(new ChangeReader(Bytes.EMPTY, 0), callback);
+  }
+
+  private void submit(ChangeReader changes, Runnable onApplied) {
+    batches.add(new Batch(changes, onApplied));
+    if (!running) {
+      running = true;
+      applyBatches();
+    }
+  }
+
+  private void applyBatches() {
+    int budget = MAX_CHANGES_PER_TASK;
+    while (!batches.isEmpty()) {
+      ChangeReader changes = batches.getFirst().changes();
+      if (changes.hasNext() && store.isFull()) {
+        scheduler.schedule(FULL_STORE_POLL_NANOS, this::applyBatches);
+        return;
+      }
+      while (changes.hasNext()) {
+        if (budget-- == 0) {
+          scheduler.execute(this::applyBatches);
+          return;
+        }
+        if (!applyNext(changes)) {
+          loadMissingKeys(changes);
+          return;
+        }
+      }
+      prefetched = false;
+      batches.removeFirst().onApplied().run();
+    }
+    running = false;
+  }
+
+  /** Applies and consumes the next change, or returns false if its record is not cached. */
+  private boolean applyNext(ChangeReader changes) {
+    Change change = changes.peek();
+    if (change.getKind() == Change.Kind.COPY_END) {
+      state.applyCopyEnd(change);
+    } else {
+      Key key = change.getKey();
+      long handle = store.find(key);
+      if (handle == RecordStore.NOT_CACHED) {
+        return false;
+      }
+      if (state.applyChange(change, key, handle)) {
+        changeListener.accept(key);
+      }
+    }
+    changes.next();
+    return true;
+  }
+
+  /** Resumes when the next key is cached, and loads the rest of the batch in parallel with it. */
+  private void loadMissingKeys(ChangeReader changes) {
+    ChangeReader remaining = changes.copy();
+    store.load(remaining.next().getKey(), this::applyBatches);
+    while (!prefetched && remaining.hasNext()) {
+      Change change = remaining.next();
+      if (change.getKind() != Change.Kind.COPY_END
+          && store.find(change.getKey()) == RecordStore.NOT_CACHED) {
+        store.load(change.getKey(), () -> {});
+      }
+    }
+    prefetched = true;
+  }
+}

@@ -1,0 +1,104 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Progress;
+import io.lineal.core.spi.RecordStore;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * C4: persists the records, then the progress that they cover, so that the log can be trimmed.
+ *
+ * <p>Write IDs are not stored. Instead a checkpoint takes effect only after every write before its
+ * position has left the retention of {@link RecentWrites}; replay restores the later ones.
+ */
+public final class Checkpointer {
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
+  private static final long MIN_DURATION_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+
+  // A flush that fills most of the interval keeps the disk load even.
+  private static final double FLUSH_FRACTION = 0.85;
+
+  private final Host host;
+  private final RecordStore store;
+  private final PartitionState state;
+  private Progress checkpoint;
+  private Progress started;
+  private long startedNanos;
+  private long startedAppliedBytes;
+  private boolean inProgress;
+  private boolean requested;
+
+  Checkpointer(Host host, RecordStore store, PartitionState state) {
+    this.host = host;
+    this.store = store;
+    this.state = state;
+    this.checkpoint = state.getProgress();
+    this.started = checkpoint;
+    this.startedNanos = host.getNanos();
+  }
+
+  /** Returns the progress from which a restart would replay. */
+  public Progress getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Checkpoints the current state as soon as possible. */
+  public void requestCheckpoint() {
+    requested = true;
+  }
+
+  public void tick() {
+    long elapsedNanos = host.getNanos() - startedNanos;
+    boolean overdue = requested || isSizeReached();
+    if (inProgress) {
+      if (overdue) {
+        store.expediteFlush();
+      }
+    } else if (state.getPosition() != checkpoint.position()
+        || state.getAppliedBytes() != startedAppliedBytes) {
+      if (overdue || elapsedNanos >= MAX_INTERVAL_NANOS) {
+        long intervalNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS);
+        startCheckpoint(requested ? MIN_DURATION_NANOS : (long) (intervalNanos * FLUSH_FRACTION));
+      }
+    } else {
+      requested = false;
+    }
+  }
+
+  /**
+   * A log spans up to two checkpoint intervals, and must fit in the retention. Other sites keep
+   * their logs for this replica too (S5), hence the limit on imports, which assumes that the
+   * busiest site has 1.5 times the mean share of the writes.
+   */
+  private boolean isSizeReached() {
+    long retentionBytes = host.settings().retentionBytes();
+    long loggedBytes = state.getProgress().loggedBytes() - started.loggedBytes();
+    long appliedBytes = state.getAppliedBytes() - startedAppliedBytes;
+    return loggedBytes >= retentionBytes / 2
+        || appliedBytes >= retentionBytes * Math.max(host.settings().siteCount(), 2) / 3;
+  }
+
+  private void startCheckpoint(long durationNanos) {
+    inProgress = true;
+    requested = false;
+    started = state.getProgress();
+    startedNanos = host.getNanos();
+    startedAppliedBytes = state.getAppliedBytes();
+    store.flush(Math.max(durationNanos, MIN_DURATION_NANOS), this::handleFlushed);
+  }
+
+  private void handleFlushed() {
+    long remainingNanos = startedNanos + MIN_DURATION_NANOS - host.getNanos();
+    host.scheduler()
+        .schedule(
+            Math.max(remainingNanos, 0),
+            () -> store.saveMetadata(started.encodeCheckpoint(), this::handleSaved));
+  }
+
+  private void handleSaved() {
+    checkpoint = started;
+    inProgress = false;
+    host.metrics().checkpoints++;
+  }
+}

@@ -1,0 +1,51 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.ReplicaSettings;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageCodec;
+import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.Transport;
+import io.lineal.core.spi.Transport.Lane;
+import java.util.List;
+
+/** A replica's settings, clock and network. */
+public record Host(
+    ReplicaSettings settings, Scheduler scheduler, Transport transport, Metrics metrics) {
+
+  public int getSite() {
+    return settings.site();
+  }
+
+  public long getNanos() {
+    return scheduler.getNanos();
+  }
+
+  /** Returns true once the clock has reached {@code nanos}. Correct across overflow. */
+  public boolean hasReached(long nanos) {
+    return getNanos() - nanos >= 0;
+  }
+
+  public void send(int node, Message message) {
+    Lane lane =
+        switch (message) {
+          case Message.StreamBatch _ -> Lane.STREAM;
+          case Message.CopyPage _ -> Lane.COPY;
+          default -> Lane.CONTROL;
+        };
+    transport.send(node, lane, MessageCodec.encode(message));
+  }
+
+  /** Returns this site's replica nodes, preferred leader first. */
+  public List<Integer> getLocalNodes() {
+    return transport.getReplicaNodes(getSite());
+  }
+
+  /** Sends {@code message} to every replica at {@code site} except this one. */
+  public void broadcast(int site, Message message) {
+    for (int node : transport.getReplicaNodes(site)) {
+      if (node != settings.node()) {
+        send(node, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.ReplicaStatus;
+
+/** The live values of {@link ReplicaStatus.Counters}. */
+public final class Metrics {
+  public long requests;
+  public long commits;
+  public long moves;
+  public long forwards;
+  public long appends;
+  public long appendedBytes;
+  public long appliedMutations;
+  public long failovers;
+  public long checkpoints;
+  public long completedCopies;
+  public long copiedRecords;
+  public long copiedBytes;
+
+  public ReplicaStatus.Counters getCounters() {
+    return new ReplicaStatus.Counters(
+        requests,
+        commits,
+        moves,
+        forwards,
+        appends,
+        appendedBytes,
+        appliedMutations,
+        failovers,
+        checkpoints,
+        completedCopies,
+        copiedRecords,
+        copiedBytes);
+  }
+}

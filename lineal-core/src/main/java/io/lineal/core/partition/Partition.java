@@ -1,0 +1,32 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Progress;
+import io.lineal.core.spi.RecordStore;
+
+/** The parts of a replica that every role uses. */
+public record Partition(
+    Host host,
+    RecordStore store,
+    Records records,
+    PartitionState state,
+    Applier applier,
+    Checkpointer checkpointer) {
+
+  /** Resumes from the checkpoint in {@code store}, or from the start of the log. */
+  public static Partition open(Host host, RecordStore store) {
+    byte[] metadata = store.getInitialMetadata();
+    Progress checkpoint =
+        metadata == null
+            ? Progress.createEmpty(host.settings().siteCount())
+            : Progress.parseCheckpoint(metadata);
+    Records records = new Records(host.settings(), store);
+    PartitionState state = new PartitionState(host, records, checkpoint);
+    return new Partition(
+        host,
+        store,
+        records,
+        state,
+        new Applier(host.scheduler(), store, state),
+        new Checkpointer(host, store, state));
+  }
+}

@@ -1,0 +1,171 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.RecentWrite;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.Key;
+import java.util.List;
+
+/** The state machine of a partition: what each committed change does to it (X5, B3, B4, S2). */
+public final class PartitionState {
+  private final Host host;
+  private final Records records;
+  private final RecentWrites recentWrites;
+  private final History history;
+  private final SequenceVector cursor;
+  private final long[] lastCommitTimeMillis;
+  private Progress progress;
+  private boolean complete;
+  private long appliedBytes;
+
+  PartitionState(Host host, Records records, Progress checkpoint) {
+    int siteCount = host.settings().siteCount();
+    this.host = host;
+    this.records = records;
+    this.recentWrites = new RecentWrites(host.scheduler());
+    this.history = new History(siteCount, host.settings().historyBytes());
+    this.cursor = checkpoint.cursor().copy();
+    this.lastCommitTimeMillis = new long[siteCount];
+    this.progress = checkpoint;
+    this.complete = checkpoint.isComplete();
+  }
+
+  /** Returns the progress at the last entry boundary. The records may be ahead of it. */
+  public Progress getProgress() {
+    return progress;
+  }
+
+  public long getPosition() {
+    return progress.position();
+  }
+
+  public boolean isComplete() {
+    return complete;
+  }
+
+  /** Returns the size of the changes that this process has applied, imports included. */
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
+  /** Returns when {@code origin} committed the last of its mutations that was applied, or 0. */
+  public long getLastCommitTimeMillis(int origin) {
+    return lastCommitTimeMillis[origin];
+  }
+
+  public RecentWrites getRecentWrites() {
+    return recentWrites;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  /** Applies a mutation or a record copy, and returns true if the record changed. */
+  boolean applyChange(Change change, Key key, long handle) {
+    appliedBytes += change.getLength();
+    boolean inSequence = change.isMutation() && cursor.isReadyFor(change);
+    if (change.isMutation() && change.getOrigin() == host.getSite()) {
+      // B3: an incomplete replica has the base of its own mutations, though not their `after`.
+      checkOwnSequence(change);
+      inSequence = true;
+    }
+    if (!inSequence && change.getKind() == Change.Kind.DELTA) {
+      return false; // A duplicate, or beyond a missing payload; the stream delivers it again.
+    }
+    long currentVersion = records.getVersion(handle);
+    if (inSequence) {
+      checkVersion(change, key, currentVersion);
+      advanceCursor(change);
+    }
+    rememberWrites(change, key);
+    if (change.getVersion() <= currentVersion) {
+      return false; // C4, S2, S6: the record is ahead of the log.
+    }
+    records.apply(key, handle, change);
+    return true;
+  }
+
+  private void checkOwnSequence(Change mutation) {
+    long expected = cursor.get(host.getSite()) + 1;
+    if (mutation.getSequence() != expected) {
+      throw new IllegalStateException(
+          "entry %d has this site's sequence %d; expected %d"
+              .formatted(getPosition() + 1, mutation.getSequence(), expected));
+    }
+  }
+
+  private static void checkVersion(Change mutation, Key key, long currentVersion) {
+    if (mutation.getVersion() > currentVersion + 1) {
+      throw new IllegalStateException(
+          "mutation %d of site %d has version %d, but its record in slot %d has version %d"
+              .formatted(
+                  mutation.getSequence(),
+                  mutation.getOrigin(),
+                  mutation.getVersion(),
+                  key.getSlot(),
+                  currentVersion));
+    }
+  }
+
+  private void advanceCursor(Change mutation) {
+    int origin = mutation.getOrigin();
+    cursor.set(origin, mutation.getSequence());
+    lastCommitTimeMillis[origin] = mutation.getCommitTimeMillis();
+    history.addMutation(mutation);
+    host.metrics().appliedMutations++;
+  }
+
+  /**
+   * T1. Only a master answers retries, and a move brings it the key's recent writes (B3). So
+   * another site's mutation matters only if it is a move, which a copy from here may have to stand
+   * in for.
+   */
+  private void rememberWrites(Change change, Key key) {
+    for (int index = 0; index < change.getRecentWriteCount(); index++) {
+      RecentWrite write = change.getRecentWrite(index);
+      if (recentWrites.find(key, write.writeId()) == null) {
+        recentWrites.add(key, write);
+      }
+    }
+    int origin = change.getOrigin();
+    if (change.isMutation() && (origin == host.getSite() || origin != change.getNextMasterSite())) {
+      recentWrites.add(
+          key,
+          new RecentWrite(
+              change.getWriteId(),
+              change.getVersion(),
+              change.getAffectedCount(),
+              RecentWrites.RETENTION_MILLIS));
+    }
+  }
+
+  /** S3, B4: the copy omitted what its base covers, so a replica below the base gains no cursor. */
+  void applyCopyEnd(Change copyEnd) {
+    List<SequenceVector> vectors = copyEnd.getCopyVectors();
+    if (cursor.covers(vectors.getFirst())) {
+      cursor.raiseTo(vectors.getLast());
+    }
+  }
+
+  void finishEntry(LogEntry entry) {
+    advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required());
+    history.addEntry(getPosition(), entry.bytes());
+  }
+
+  /** B7: adopts the progress of the local replica whose records have been copied. */
+  void finishLocalCopy(Progress source) {
+    cursor.raiseTo(source.cursor());
+    advanceTo(source.position(), source.loggedBytes(), source.required());
+    history.clear();
+  }
+
+  private void advanceTo(long position, long loggedBytes, SequenceVector newlyRequired) {
+    SequenceVector required = progress.required().copy();
+    required.raiseTo(newlyRequired);
+    progress = new Progress(position, loggedBytes, cursor.copy(), required);
+    complete = progress.isComplete();
+  }
+}

@@ -1,0 +1,131 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.RecentWrite;
+import io.lineal.core.spi.Scheduler;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * T1: the results of recent writes, by write ID and by key.
+ *
+ * <p>Entries sit in a ring in arrival order and are numbered from 1. Two hash tables chain them
+ * from newest to oldest. A chain ends at the first number below {@code oldest}, so expiry only has
+ * to advance that counter, and the collector sees three arrays however many writes there are.
+ */
+public final class RecentWrites {
+  /** Longer than any timeout, with room for clock drift. */
+  public static final int RETENTION_MILLIS = (int) Limits.MAX_TIMEOUT.toMillis() + 1000;
+
+  private static final int INITIAL_CAPACITY = 64;
+
+  private static final int KEY_HASH = 0;
+  private static final int WRITE_ID = 1;
+  private static final int RESULT = 2;
+  private static final int EXPIRY_NANOS = 3;
+  private static final int PREVIOUS_BY_ID = 4;
+  private static final int PREVIOUS_BY_KEY = 5;
+  private static final int ENTRY_LENGTH = 6;
+
+  private final Scheduler scheduler;
+  private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
+  private long[] newestById = new long[INITIAL_CAPACITY];
+  private long[] newestByKey = new long[INITIAL_CAPACITY];
+  private long oldest = 1;
+  private long next = 1;
+
+  public RecentWrites(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public void add(Key key, RecentWrite write) {
+    long nowNanos = scheduler.getNanos();
+    while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
+      oldest++;
+    }
+    if (next - oldest == newestById.length) {
+      grow();
+    }
+    int offset = getOffset(next);
+    entries[offset + KEY_HASH] = key.getHash();
+    entries[offset + WRITE_ID] = write.writeId();
+    entries[offset + RESULT] = write.version() << Short.SIZE | write.affectedCount();
+    entries[offset + EXPIRY_NANOS] =
+        nowNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
+    link(next++);
+  }
+
+  /** Returns the result of {@code writeId}, or null if it is not known or has expired. */
+  public @Nullable RecentWrite find(Key key, long writeId) {
+    long number = newestById[getBucket(key.getHash() ^ writeId)];
+    while (number >= oldest) {
+      int offset = getOffset(number);
+      if (entries[offset + WRITE_ID] == writeId && entries[offset + KEY_HASH] == key.getHash()) {
+        return getUnexpired(offset);
+      }
+      number = entries[offset + PREVIOUS_BY_ID];
+    }
+    return null;
+  }
+
+  /** Returns the writes to {@code key}, or null if there are too many to send with a record. */
+  public @Nullable List<RecentWrite> collect(Key key) {
+    List<RecentWrite> writes = new ArrayList<>();
+    long number = newestByKey[getBucket(key.getHash())];
+    while (number >= oldest && writes.size() <= Change.MAX_RECENT_WRITE_COUNT) {
+      int offset = getOffset(number);
+      RecentWrite write = entries[offset + KEY_HASH] == key.getHash() ? getUnexpired(offset) : null;
+      if (write != null) {
+        writes.add(write);
+      }
+      number = entries[offset + PREVIOUS_BY_KEY];
+    }
+    return writes.size() <= Change.MAX_RECENT_WRITE_COUNT ? writes : null;
+  }
+
+  private @Nullable RecentWrite getUnexpired(int offset) {
+    long remainingNanos = entries[offset + EXPIRY_NANOS] - scheduler.getNanos();
+    if (remainingNanos <= 0) {
+      return null;
+    }
+    long result = entries[offset + RESULT];
+    int remainingMillis = (int) Math.ceilDiv(remainingNanos, TimeUnit.MILLISECONDS.toNanos(1));
+    return new RecentWrite(
+        entries[offset + WRITE_ID], result >>> Short.SIZE, (char) result, remainingMillis);
+  }
+
+  private void link(long number) {
+    int offset = getOffset(number);
+    int idBucket = getBucket(entries[offset + KEY_HASH] ^ entries[offset + WRITE_ID]);
+    int keyBucket = getBucket(entries[offset + KEY_HASH]);
+    entries[offset + PREVIOUS_BY_ID] = newestById[idBucket];
+    entries[offset + PREVIOUS_BY_KEY] = newestByKey[keyBucket];
+    newestById[idBucket] = number;
+    newestByKey[keyBucket] = number;
+  }
+
+  private void grow() {
+    long[] previousEntries = entries;
+    int previousCapacity = newestById.length;
+    entries = new long[2 * previousEntries.length];
+    newestById = new long[2 * previousCapacity];
+    newestByKey = new long[2 * previousCapacity];
+    for (long number = oldest; number < next; number++) {
+      int previousOffset = ((int) number & (previousCapacity - 1)) * ENTRY_LENGTH;
+      System.arraycopy(previousEntries, previousOffset, entries, getOffset(number), ENTRY_LENGTH);
+      link(number);
+    }
+  }
+
+  private int getOffset(long number) {
+    return getBucket(number) * ENTRY_LENGTH;
+  }
+
+  private int getBucket(long hash) {
+    return (int) hash & (newestById.length - 1);
+  }
+}

@@ -1,0 +1,126 @@
+package io.lineal.core.partition;
+
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+
+import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.FieldMerger;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+
+/**
+ * Reads and changes the committed records in a store. A key that never existed reads as a header
+ * with version 0 that names the insert site (M4).
+ *
+ * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}.
+ */
+public final class Records {
+  private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
+
+  private final RecordStore store;
+  private final byte[] absentRecord;
+  private final byte[] header = new byte[HEADER_BYTES];
+  private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
+  private byte[] buffer = new byte[FIELDS_HEADER_END];
+
+  public Records(ReplicaSettings settings, RecordStore store) {
+    this.store = store;
+    this.absentRecord =
+        RecordFormat.createHeader(
+            0, Slots.getInsertSite(settings.partition(), settings.siteCount()));
+  }
+
+  /** Returns the record's header, in an array that the next call overwrites. */
+  public byte[] peekHeader(long handle) {
+    if (handle == RecordStore.ABSENT) {
+      return absentRecord;
+    }
+    store.read(handle, 0, header, 0, HEADER_BYTES);
+    return header;
+  }
+
+  public long getVersion(long handle) {
+    return RecordFormat.getVersion(peekHeader(handle), 0);
+  }
+
+  /** Returns the whole record, in an array that the caller may keep but not modify. */
+  public byte[] copyRecord(long handle) {
+    if (handle == RecordStore.ABSENT) {
+      return absentRecord;
+    }
+    byte[] record = new byte[store.getLength(handle)];
+    store.read(handle, 0, record, 0, record.length);
+    return record;
+  }
+
+  /** Answers a read with the whole record, without allocating. */
+  public void respond(long handle, long requestId, Responder responder) {
+    if (handle == RecordStore.ABSENT) {
+      responder.respond(requestId, Status.OK, 0, absentRecord, HEADER_BYTES);
+    } else {
+      int length = store.getLength(handle);
+      responder.respond(requestId, Status.OK, 0, readPrefix(handle, length), length);
+    }
+  }
+
+  /** Stores the record that {@code change} produces. The caller has checked the versions. */
+  void apply(Key key, long handle, Change change) {
+    byte[] bytes = change.bytes();
+    int recordOffset = change.getRecordOffset();
+    if (change.getKind() != Change.Kind.DELTA) {
+      store.put(key, bytes, recordOffset, change.getRecordLength());
+    } else if (!tryPatch(handle, bytes, recordOffset)) {
+      byte[] previous = readPrefix(handle, store.getLength(handle));
+      byte[] record = new FieldMerger(previous, bytes, recordOffset + HEADER_BYTES).createRecord();
+      System.arraycopy(bytes, recordOffset, record, 0, HEADER_BYTES);
+      store.put(key, record, 0, record.length);
+    }
+  }
+
+  /** Overwrites values in the store if the delta leaves the record's directory as it is. */
+  private boolean tryPatch(long handle, byte[] delta, int deltaOffset) {
+    int valuesOffset =
+        FieldsFormat.getValuesOffset(readPrefix(handle, FIELDS_HEADER_END), HEADER_BYTES);
+    FieldCursor existing =
+        new FieldCursor(readPrefix(handle, HEADER_BYTES + valuesOffset), HEADER_BYTES);
+    FieldCursor change = new FieldCursor(delta, deltaOffset + HEADER_BYTES);
+    for (int index = 0; change.next(); index++) {
+      if (change.isRemoval()
+          || !advanceTo(existing, change)
+          || existing.getValueLength() != change.getValueLength()) {
+        return false;
+      }
+      patchOffsets[index] = existing.getValueOffset();
+    }
+    change = new FieldCursor(delta, deltaOffset + HEADER_BYTES);
+    for (int index = 0; change.next(); index++) {
+      store.patch(
+          handle, patchOffsets[index], delta, change.getValueOffset(), change.getValueLength());
+    }
+    store.patch(handle, 0, delta, deltaOffset, HEADER_BYTES);
+    return true;
+  }
+
+  private static boolean advanceTo(FieldCursor existing, FieldCursor change) {
+    int order = -1;
+    while (order < 0 && existing.next()) {
+      order = existing.compareName(change);
+    }
+    return order == 0;
+  }
+
+  private byte[] readPrefix(long handle, int length) {
+    if (buffer.length < length) {
+      buffer = new byte[Math.min(2 * length, RecordFormat.MAX_BYTES)];
+    }
+    store.read(handle, 0, buffer, 0, length);
+    return buffer;
+  }
+}

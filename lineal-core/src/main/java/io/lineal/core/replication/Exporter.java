@@ -1,0 +1,54 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Serves one site's subscriptions: to this site's mutations, and to any that it wants relayed. */
+final class Exporter {
+  private final Partition partition;
+  private final PartitionLog.Writer log;
+  private final RemoteSite subscriber;
+  private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
+
+  Exporter(Partition partition, PartitionLog.Writer log, RemoteSite subscriber) {
+    this.partition = partition;
+    this.log = log;
+    this.subscriber = subscriber;
+  }
+
+  boolean isLagging() {
+    OutboundStream stream = streamsByOrigin.get(partition.host().getSite());
+    return stream == null || stream.isLagging() || subscriber.getStatus().catchingUp();
+  }
+
+  /** Follows the subscriptions and acknowledgements in the subscriber's last status. */
+  void updateStreams() {
+    SiteStatus status = subscriber.getStatus();
+    for (int origin = 0; origin < partition.host().settings().siteCount(); origin++) {
+      OutboundStream stream = streamsByOrigin.get(origin);
+      if (stream != null && stream.isCurrent()) {
+        stream.acknowledge(status.appended().get(origin));
+        continue;
+      }
+      if (stream != null) {
+        stream.close();
+        streamsByOrigin.remove(origin);
+      }
+      if (status.generations().get(origin) != 0) {
+        streamsByOrigin.put(origin, new OutboundStream(partition, log, subscriber, origin));
+      }
+    }
+    sendMutations();
+  }
+
+  void sendMutations() {
+    streamsByOrigin.values().forEach(OutboundStream::sendMutations);
+  }
+
+  void close() {
+    streamsByOrigin.values().forEach(OutboundStream::close);
+  }
+}

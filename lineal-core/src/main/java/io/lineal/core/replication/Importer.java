@@ -1,0 +1,167 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
+final class Importer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
+
+  private static final int TURN_BYTES = 64 << 10;
+  private static final int COPY_RANGE_COUNT = 16;
+  private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
+  private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Lease lease;
+  private final CopyReceiver copyReceiver;
+  private final List<RemoteSite> sites;
+  private final List<InboundStream> streams;
+  private @Nullable SiteCopy copy;
+  private long copySourceNanos;
+
+  Importer(
+      Partition partition,
+      Appender appender,
+      Lease lease,
+      CopyReceiver copyReceiver,
+      List<RemoteSite> sites) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.lease = lease;
+    this.copyReceiver = copyReceiver;
+    this.sites = sites;
+    this.streams = sites.stream().map(site -> new InboundStream(host, appender, site)).toList();
+  }
+
+  /** Returns the generation of each origin's subscription at {@code source}, or 0 for none. */
+  SequenceVector getGenerations(RemoteSite source) {
+    SequenceVector generations = new SequenceVector(host.settings().siteCount());
+    for (InboundStream stream : streams) {
+      if (stream.getSource().equals(source)) {
+        generations.set(stream.getOrigin().getSite(), stream.getGeneration());
+      }
+    }
+    return generations;
+  }
+
+  void handleBatch(StreamBatch batch) {
+    for (InboundStream stream : streams) {
+      if (stream.getOrigin().getSite() == batch.origin()) {
+        stream.handleBatch(batch);
+      }
+    }
+    importChanges();
+  }
+
+  /** Appends what has arrived, in turns, because each stream may unblock the others. */
+  void importChanges() {
+    boolean imported = lease.isActive() && !isCheckpointBehind();
+    while (imported && appender.hasImportCapacity()) {
+      imported = copy != null && copy.importRecords(TURN_BYTES);
+      for (InboundStream stream : streams) {
+        imported |= stream.importMutations(TURN_BYTES);
+      }
+    }
+  }
+
+  /** X6: a fast copy must not fill the log, which would refuse client writes. */
+  private boolean isCheckpointBehind() {
+    long uncheckpointedBytes =
+        partition.state().getProgress().loggedBytes()
+            - partition.checkpointer().getCheckpoint().loggedBytes();
+    return uncheckpointedBytes
+        > Math.max(
+            LogTrimmer.getExtendedRetentionBytes(host.settings()), MIN_UNCHECKPOINTED_LIMIT_BYTES);
+  }
+
+  void tick() {
+    for (InboundStream stream : streams) {
+      selectSource(stream);
+      stream.restartIfStalled();
+    }
+    if (copy == null) {
+      streams.stream().filter(this::needsCopy).findFirst().ifPresent(this::startCopy);
+    } else if (!copy.getSources().isEmpty()) {
+      copySourceNanos = host.getNanos();
+    } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
+      copyReceiver.cancel();
+      endCopy();
+    }
+    importChanges();
+  }
+
+  /** X4: prefers the origin, and otherwise stays with a relay while it has anything to give. */
+  private void selectSource(InboundStream stream) {
+    RemoteSite origin = stream.getOrigin();
+    RemoteSite source = stream.getSource();
+    long nextSequence = stream.getAppendedSequence() + 1;
+    if (origin.isReachable()) {
+      if (!source.equals(origin)) {
+        stream.restart(origin);
+      }
+    } else if (!source.isReachable() || !source.hasApplied(origin.getSite(), nextSequence)) {
+      findHolder(origin.getSite(), nextSequence).ifPresent(stream::restart);
+    }
+  }
+
+  /**
+   * Returns the reachable site that is furthest in {@code origin}, if it covers {@code sequence}.
+   */
+  private Optional<RemoteSite> findHolder(int origin, long sequence) {
+    return sites.stream()
+        .filter(site -> site.isReachable() && site.hasApplied(origin, sequence))
+        .max(Comparator.comparingLong(site -> site.getStatus().cursor().get(origin)));
+  }
+
+  /** S1: the source has trimmed the next mutation, or no reachable site has its {@code after}. */
+  private boolean needsCopy(InboundStream stream) {
+    RemoteSite source = stream.getSource();
+    if (!source.isReachable()
+        || !source.hasApplied(stream.getOrigin().getSite(), stream.getAppendedSequence() + 1)) {
+      return false;
+    }
+    Change blocked = stream.findBlockedMutation();
+    return stream.isUnavailable()
+        || (blocked != null
+            && sites.stream()
+                .anyMatch(site -> site.getSite() == blocked.getAfterOrigin() && !site.isReachable())
+            && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
+  }
+
+  private void startCopy(InboundStream stream) {
+    SequenceVector base = partition.state().getProgress().cursor();
+    SequenceVector target = stream.getSource().getStatus().cursor();
+    LOGGER.info(
+        "Partition {} copies from other sites: cursor {}, target {}",
+        host.settings().partition(),
+        base,
+        target);
+    copy = new SiteCopy(appender, sites, base, target, this::endCopy);
+    copySourceNanos = host.getNanos();
+    copyReceiver.start(copy, COPY_RANGE_COUNT);
+  }
+
+  private void endCopy() {
+    LOGGER.info(
+        "Partition {} replays from {}", host.settings().partition(), appender.getAppended());
+    copy = null;
+    streams.forEach(stream -> stream.restart(stream.getSource()));
+  }
+}

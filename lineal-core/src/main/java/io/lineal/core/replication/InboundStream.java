@@ -1,0 +1,130 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.log.Appender;
+import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's subscription to one origin's mutations, at the origin or at a relay. */
+final class InboundStream {
+  private static final long MIN_STALL_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_STALL_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final Host host;
+  private final Appender appender;
+  private final RemoteSite origin;
+  private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
+  private RemoteSite source;
+  private long generation = 1;
+  private long receivedSequence;
+  private long activityNanos;
+  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private boolean unavailable;
+
+  InboundStream(Host host, Appender appender, RemoteSite origin) {
+    this.host = host;
+    this.appender = appender;
+    this.origin = origin;
+    this.source = origin;
+    this.receivedSequence = getAppendedSequence();
+    this.activityNanos = host.getNanos();
+  }
+
+  RemoteSite getOrigin() {
+    return origin;
+  }
+
+  RemoteSite getSource() {
+    return source;
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  long getAppendedSequence() {
+    return appender.getAppended().get(origin.getSite());
+  }
+
+  /** S1: returns true if the source covers the next mutation but no longer holds it. */
+  boolean isUnavailable() {
+    return unavailable;
+  }
+
+  /** Returns the next mutation if it is waiting for its {@code after} (X3), else null. */
+  @Nullable Change findBlockedMutation() {
+    Change next = batches.isEmpty() ? null : batches.getFirst().peek();
+    return next == null
+            || appender.getAppended().covers(next.getAfterOrigin(), next.getAfterSequence())
+        ? null
+        : next;
+  }
+
+  /** Subscribes anew, from the appended sequence. */
+  void restart(RemoteSite newSource) {
+    source = newSource;
+    generation++;
+    batches.clear();
+    receivedSequence = getAppendedSequence();
+    activityNanos = host.getNanos();
+    unavailable = false;
+  }
+
+  /**
+   * Restarts the subscription if the source has more and nothing arrives, as after a lost batch.
+   */
+  void restartIfStalled() {
+    if (unavailable
+        || !batches.isEmpty()
+        || !source.isReachable()
+        || !source.hasApplied(origin.getSite(), receivedSequence + 1)) {
+      activityNanos = host.getNanos();
+    } else if (host.hasReached(activityNanos + stallTimeoutNanos)) {
+      stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
+      restart(source);
+    }
+  }
+
+  void handleBatch(StreamBatch batch) {
+    activityNanos = host.getNanos();
+    if (batch.generation() != generation) {
+      return;
+    }
+    ChangeReader mutations = new ChangeReader(batch.mutations(), 0);
+    if (!mutations.hasNext()) {
+      unavailable = true;
+    } else if (mutations.peek().getSequence() > receivedSequence + 1) {
+      restart(source);
+    } else if (batch.lastSequence() > receivedSequence) {
+      batches.add(mutations);
+      receivedSequence = batch.lastSequence();
+      stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+    }
+  }
+
+  /**
+   * X2: appends about {@code maxBytes} of mutations at most, and returns true if there were any.
+   */
+  boolean importMutations(int maxBytes) {
+    int importedBytes = 0;
+    while (importedBytes < maxBytes && !batches.isEmpty()) {
+      ChangeReader mutations = batches.getFirst();
+      Change mutation = mutations.peek();
+      if (appender.getAppended().isReadyFor(mutation)) {
+        appender.addImport(mutation);
+        importedBytes += mutation.getLength();
+      } else if (mutation.getSequence() > getAppendedSequence()) {
+        break;
+      }
+      mutations.next();
+      if (!mutations.hasNext()) {
+        batches.removeFirst();
+      }
+    }
+    return importedBytes > 0;
+  }
+}

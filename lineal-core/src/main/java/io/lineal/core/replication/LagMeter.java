@@ -1,0 +1,82 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Estimates, for operators, how far this replica is behind one origin. */
+final class LagMeter {
+  private static final long RATE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Host host;
+  private final PartitionState state;
+  private final RemoteSite origin;
+  private final List<RemoteSite> sites;
+  private long sampledSequence;
+  private long sampledMillis;
+  private long coveredSampleMillis;
+  private long rateStartNanos;
+  private long rateStartLag;
+  private long remainingMillis;
+
+  LagMeter(Partition partition, RemoteSite origin, List<RemoteSite> sites) {
+    this.host = partition.host();
+    this.state = partition.state();
+    this.origin = origin;
+    this.sites = sites;
+    this.sampledMillis = host.scheduler().getWallMillis();
+    this.rateStartNanos = host.getNanos();
+  }
+
+  void tick() {
+    // An idle origin has no commit times, so also note when its announced cursor was last reached.
+    if (getAppliedSequence() >= sampledSequence) {
+      coveredSampleMillis = sampledMillis;
+      sampledSequence = origin.getStatus().cursor().get(origin.getSite());
+      sampledMillis =
+          host.scheduler().getWallMillis()
+              - TimeUnit.NANOSECONDS.toMillis(origin.getSilenceNanos());
+    }
+    long elapsedNanos = host.getNanos() - rateStartNanos;
+    if (elapsedNanos >= RATE_INTERVAL_NANOS) {
+      long lag = getLagMessages();
+      long gain = rateStartLag - lag;
+      remainingMillis = gain > 0 ? TimeUnit.NANOSECONDS.toMillis(elapsedNanos) * lag / gain : -1;
+      rateStartLag = lag;
+      rateStartNanos += elapsedNanos;
+    }
+  }
+
+  SiteLag getLag(double copyProgress) {
+    long lagMessages = getLagMessages();
+    long currentMillis =
+        Math.max(coveredSampleMillis, state.getLastCommitTimeMillis(origin.getSite()));
+    long lagMillis =
+        lagMessages == 0 && origin.isReachable()
+            ? 0
+            : Math.max(host.scheduler().getWallMillis() - currentMillis, 0);
+    return new SiteLag(
+        origin.getSite(),
+        origin.getEpoch() > 0 && origin.isReachable(),
+        lagMessages,
+        lagMillis,
+        copyProgress,
+        lagMessages == 0 ? 0 : remainingMillis);
+  }
+
+  private long getAppliedSequence() {
+    return state.getProgress().cursor().get(origin.getSite());
+  }
+
+  private long getLagMessages() {
+    long knownSequence = state.getProgress().required().get(origin.getSite());
+    for (RemoteSite site : sites) {
+      knownSequence = Math.max(knownSequence, site.getStatus().cursor().get(origin.getSite()));
+    }
+    return Math.max(knownSequence - getAppliedSequence(), 0);
+  }
+}

@@ -1,0 +1,166 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.log.LogSearch;
+import io.lineal.core.log.StandbyFeed;
+import io.lineal.core.log.Standbys;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * S4, S5, B9: trims the log. An entry is always kept until the live local replicas and one other
+ * site have checkpointed it. Within the retention, it is also kept for every other site and
+ * standby.
+ */
+final class LogTrimmer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogTrimmer.class);
+
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final PartitionLog.Writer log;
+  private final Standbys standbys;
+  private final List<RemoteSite> sites;
+  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0);
+  private long trimmedBytes;
+  private long nextSearchNanos;
+  private boolean searching;
+  private boolean closed;
+
+  /**
+   * @param requiredPosition the lowest checkpoint of a live local replica
+   * @param retainedPosition the lowest checkpoint of any local replica
+   * @param requiredSequence this site's sequence in the highest checkpoint of another site
+   * @param retainedSequence this site's sequence in the lowest checkpoint of another site
+   * @param expiredBytes the {@link LogEntry#loggedBytes} below which entries exceed the retention
+   */
+  private record Bounds(
+      long requiredPosition,
+      long retainedPosition,
+      long requiredSequence,
+      long retainedSequence,
+      long expiredBytes) {}
+
+  LogTrimmer(
+      Partition partition, PartitionLog.Writer log, Standbys standbys, List<RemoteSite> sites) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.log = log;
+    this.standbys = standbys;
+    this.sites = sites;
+    // An underestimate of the log until the first search, so that a new leader refuses no write.
+    this.trimmedBytes = partition.checkpointer().getCheckpoint().loggedBytes();
+    this.nextSearchNanos = host.getNanos() + INTERVAL_NANOS;
+  }
+
+  /** S2: returns the log that is kept while another site takes a copy, for its replay. */
+  static long getExtendedRetentionBytes(ReplicaSettings settings) {
+    return (settings.retentionBytes() + settings.maxLogBytes()) / 2;
+  }
+
+  long getLogBytes() {
+    return partition.state().getProgress().loggedBytes() - trimmedBytes;
+  }
+
+  /** Returns true if the log is near its limit because no other site has checkpointed enough. */
+  boolean needsRemoteCheckpoint() {
+    long ownSequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());
+    return getLogBytes() > getExtendedRetentionBytes(host.settings())
+        && searchedBounds.requiredSequence() < ownSequence;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void tick() {
+    if (searching || !host.hasReached(nextSearchNanos)) {
+      return;
+    }
+    nextSearchNanos = host.getNanos() + INTERVAL_NANOS;
+    Bounds bounds = computeBounds();
+    if (!bounds.equals(searchedBounds)) {
+      searching = true;
+      findFirstKeptEntry(bounds);
+    }
+  }
+
+  private Bounds computeBounds() {
+    long requiredPosition = partition.checkpointer().getCheckpoint().position();
+    long retainedPosition = requiredPosition;
+    for (StandbyFeed feed : standbys.getFeeds()) {
+      retainedPosition = Math.min(retainedPosition, feed.getCheckpointPosition());
+      if (feed.isLive()) {
+        requiredPosition = Math.min(requiredPosition, feed.getCheckpointPosition());
+      }
+    }
+    LongSummaryStatistics sequences =
+        sites.stream()
+            .mapToLong(site -> site.getStatus().checkpointed().get(host.getSite()))
+            .summaryStatistics();
+    long requiredSequence = sites.isEmpty() ? Long.MAX_VALUE : sequences.getMax();
+    boolean anyCatchingUp =
+        sites.stream().anyMatch(site -> site.isReachable() && site.getStatus().catchingUp());
+    long retentionBytes =
+        anyCatchingUp
+            ? getExtendedRetentionBytes(host.settings())
+            : host.settings().retentionBytes();
+    long expiredBytes =
+        getLogBytes() > retentionBytes
+            ? partition.state().getProgress().loggedBytes() - retentionBytes
+            : 0;
+    return new Bounds(
+        requiredPosition, retainedPosition, requiredSequence, sequences.getMin(), expiredBytes);
+  }
+
+  private void findFirstKeptEntry(Bounds bounds) {
+    long firstPosition = log.getFirstPosition();
+    long endPosition = Math.max(bounds.requiredPosition(), firstPosition);
+    new LogSearch(
+            log,
+            (position, entry) -> isKept(bounds, position, entry),
+            position -> trimTo(bounds, position),
+            this::handleFailure)
+        .findFirst(firstPosition, endPosition);
+  }
+
+  private boolean isKept(Bounds bounds, long position, LogEntry entry) {
+    long sequence = entry.required().get(host.getSite());
+    boolean needed = position > bounds.retainedPosition() || sequence > bounds.retainedSequence();
+    return sequence > bounds.requiredSequence()
+        || (needed && entry.loggedBytes() >= bounds.expiredBytes());
+  }
+
+  private void trimTo(Bounds bounds, long position) {
+    if (closed || position > partition.state().getPosition()) {
+      searching = false;
+      return;
+    }
+    log.read(
+        position,
+        position,
+        1,
+        entries -> {
+          searching = false;
+          searchedBounds = bounds;
+          trimmedBytes = LogEntry.parse(entries.getFirst()).loggedBytes();
+          if (!closed) {
+            log.trim(position);
+          }
+        },
+        this::handleFailure);
+  }
+
+  private void handleFailure(Exception cause) {
+    LOGGER.debug("Partition {} could not search its log", host.settings().partition(), cause);
+    searching = false;
+  }
+}

@@ -1,0 +1,183 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.log.LogSearch;
+import io.lineal.core.log.SendWindow;
+import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionState;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.Bytes;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One generation of another site's subscription to one origin. Mutations come from memory or, for
+ * this site's own, from the queue. A relay (X4) has only its memory.
+ */
+final class OutboundStream {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutboundStream.class);
+
+  private static final int WINDOW_BYTES = 8 << 20;
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int LOG_READ_BYTES = 1 << 20;
+  private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long UNKNOWN_POSITION = 0;
+
+  private final Host host;
+  private final PartitionState state;
+  private final PartitionLog.Writer log;
+  private final RemoteSite subscriber;
+  private final int origin;
+  private final long subscriberEpoch;
+  private final long generation;
+  private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private long nextSequence;
+  private long acknowledgedSequence;
+  private long progressNanos;
+  private long logPosition = UNKNOWN_POSITION;
+  private boolean backlogged;
+  private boolean readingLog;
+  private boolean closed;
+
+  OutboundStream(Partition partition, PartitionLog.Writer log, RemoteSite subscriber, int origin) {
+    this.host = partition.host();
+    this.state = partition.state();
+    this.log = log;
+    this.subscriber = subscriber;
+    this.origin = origin;
+    this.subscriberEpoch = subscriber.getEpoch();
+    this.generation = subscriber.getStatus().generations().get(origin);
+    this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
+    this.nextSequence = acknowledgedSequence + 1;
+    this.progressNanos = host.getNanos();
+  }
+
+  /** Returns true if the subscriber's last status still asks for this generation. */
+  boolean isCurrent() {
+    return subscriberEpoch == subscriber.getEpoch()
+        && generation == subscriber.getStatus().generations().get(origin);
+  }
+
+  /** Returns true if a new mutation would not reach the subscriber's log promptly. */
+  boolean isLagging() {
+    return backlogged || host.hasReached(progressNanos + MAX_ACKNOWLEDGEMENT_DELAY_NANOS);
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void acknowledge(long sequence) {
+    if (sequence > acknowledgedSequence || sequence + 1 >= nextSequence) {
+      progressNanos = host.getNanos();
+    }
+    acknowledgedSequence = sequence;
+    window.acknowledge(sequence);
+  }
+
+  void sendMutations() {
+    while (!closed && !readingLog && hasUnsentMutations() && window.isOpen()) {
+      ByteSink mutations = new ByteSink(0);
+      long endSequence =
+          state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
+      if (endSequence > nextSequence) {
+        logPosition = UNKNOWN_POSITION;
+        sendBatch(endSequence, mutations);
+      } else if (origin == host.getSite()) {
+        readLog();
+      } else {
+        reportUnavailable();
+      }
+    }
+    backlogged = hasUnsentMutations();
+  }
+
+  private boolean hasUnsentMutations() {
+    return state.getProgress().cursor().covers(origin, nextSequence);
+  }
+
+  private void sendBatch(long endSequence, ByteSink mutations) {
+    subscriber.send(
+        new StreamBatch(origin, subscriberEpoch, generation, endSequence - 1, mutations.finish()));
+    window.add(endSequence - 1, mutations.size());
+    nextSequence = endSequence;
+  }
+
+  /** S1: makes the subscriber take a copy. */
+  private void reportUnavailable() {
+    subscriber.send(
+        new StreamBatch(origin, subscriberEpoch, generation, nextSequence - 1, Bytes.EMPTY));
+    closed = true;
+  }
+
+  private void readLog() {
+    readingLog = true;
+    if (logPosition == UNKNOWN_POSITION) {
+      new LogSearch(
+              log,
+              (_, entry) -> entry.required().covers(origin, nextSequence),
+              this::readLogFrom,
+              this::handleReadFailure)
+          .findFirst(log.getFirstPosition(), state.getPosition());
+    } else {
+      readLogFrom(logPosition);
+    }
+  }
+
+  private void readLogFrom(long position) {
+    if (!closed) {
+      logPosition = position;
+      log.read(
+          position,
+          state.getPosition(),
+          LOG_READ_BYTES,
+          this::sendLoggedMutations,
+          this::handleReadFailure);
+    }
+  }
+
+  private void sendLoggedMutations(List<byte[]> entries) {
+    readingLog = false;
+    if (closed) {
+      return;
+    }
+    ByteSink mutations = new ByteSink(LOG_READ_BYTES / 2);
+    long endSequence = nextSequence;
+    for (byte[] bytes : entries) {
+      LogEntry entry = LogEntry.parse(bytes);
+      for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
+        Change change = changes.next();
+        if (change.isMutation()
+            && change.getOrigin() == origin
+            && change.getSequence() == endSequence) {
+          change.write(mutations);
+          endSequence++;
+        }
+      }
+      if (entry.required().covers(origin, endSequence)) {
+        reportUnavailable(); // It was in an earlier entry, which is trimmed.
+        return;
+      }
+    }
+    logPosition += entries.size();
+    if (endSequence > nextSequence) {
+      sendBatch(endSequence, mutations);
+    }
+    sendMutations();
+  }
+
+  /** The next status from the subscriber repeats the search, which notices any trimming. */
+  private void handleReadFailure(Exception cause) {
+    LOGGER.debug(
+        "Replay for site {} failed at sequence {}", subscriber.getSite(), nextSequence, cause);
+    logPosition = UNKNOWN_POSITION;
+    readingLog = false;
+  }
+}

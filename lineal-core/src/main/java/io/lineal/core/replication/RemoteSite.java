@@ -1,0 +1,98 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/** What a leader knows of another site's leader, from the last status that it sent. */
+public final class RemoteSite {
+  // Longer than a failover at that site, which requests wait out.
+  private static final long REACHABILITY_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final double MIN_CLOCK_RATE = 0.98;
+  private static final int UNKNOWN_NODE = -1;
+
+  private final Host host;
+  private SiteStatus status;
+  private int leaderNode = UNKNOWN_NODE;
+  private long statusNanos;
+  private long contactNanos;
+
+  RemoteSite(Host host, int site) {
+    SequenceVector zero = new SequenceVector(host.settings().siteCount());
+    this.host = host;
+    this.status = new SiteStatus(site, 0, 0, false, zero, zero, zero, zero, false, false);
+    this.statusNanos = host.getNanos();
+    this.contactNanos = statusNanos;
+  }
+
+  public int getSite() {
+    return status.site();
+  }
+
+  /** Returns the epoch of the site's leader, or 0 before the first status. */
+  public long getEpoch() {
+    return status.epoch();
+  }
+
+  /** F6: returns false once messages have failed for a while in either direction. */
+  public boolean isReachable() {
+    return !host.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
+  }
+
+  public boolean hasApplied(int origin, long sequence) {
+    return status.cursor().covers(origin, sequence);
+  }
+
+  /** T2: converts {@code localNanos} to the clock of the site's leader, rounding early. */
+  public long toRemoteNanos(long localNanos) {
+    return status.clockNanos() + (long) ((localNanos - statusNanos) * MIN_CLOCK_RATE);
+  }
+
+  /** Sends {@code message} to the site's leader, which must be known. */
+  public void send(Message message) {
+    host.send(leaderNode, message);
+  }
+
+  SiteStatus getStatus() {
+    return status;
+  }
+
+  int getLeaderNode() {
+    return leaderNode;
+  }
+
+  long getSilenceNanos() {
+    return host.getNanos() - statusNanos;
+  }
+
+  boolean isReceiving() {
+    return getSilenceNanos() < REACHABILITY_TIMEOUT_NANOS;
+  }
+
+  /** Returns false, and keeps the previous status, if {@code latest} is not newer. */
+  boolean update(int node, SiteStatus latest) {
+    if (latest.epoch() < status.epoch()
+        || (latest.epoch() == status.epoch() && latest.clockNanos() - status.clockNanos() < 0)) {
+      return false;
+    }
+    status = latest;
+    leaderNode = node;
+    statusNanos = host.getNanos();
+    if (latest.receiving()) {
+      contactNanos = statusNanos;
+    }
+    return true;
+  }
+
+  /** Sends to every replica of the site unless its leader has been heard from recently. */
+  void sendStatus(SiteStatus ownStatus) {
+    if (leaderNode == UNKNOWN_NODE || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS) {
+      host.broadcast(getSite(), ownStatus);
+    } else {
+      send(ownStatus);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
+public final class Replication {
+  private final Partition partition;
+  private final Host host;
+  private final long epoch;
+  private final Appender appender;
+  private final CopyReceiver copyReceiver;
+  private final List<RemoteSite> sites;
+  private final List<Exporter> exporters;
+  private final List<LagMeter> lagMeters;
+  private final Importer importer;
+  private final LogTrimmer trimmer;
+
+  public Replication(
+      Partition partition,
+      PartitionLog.Writer log,
+      Appender appender,
+      Lease lease,
+      Standbys standbys,
+      CopyReceiver copyReceiver) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.epoch = log.getEpoch();
+    this.appender = appender;
+    this.copyReceiver = copyReceiver;
+    this.sites =
+        IntStream.range(0, host.settings().siteCount())
+            .filter(site -> site != host.getSite())
+            .mapToObj(site -> new RemoteSite(host, site))
+            .toList();
+    this.exporters = sites.stream().map(site -> new Exporter(partition, log, site)).toList();
+    this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
+    this.importer = new Importer(partition, appender, lease, copyReceiver, sites);
+    this.trimmer = new LogTrimmer(partition, log, standbys, sites);
+  }
+
+  /** Returns every site except this one. */
+  public List<RemoteSite> getSites() {
+    return sites;
+  }
+
+  public RemoteSite getSite(int site) {
+    return sites.get(getIndex(site));
+  }
+
+  /** M5, S6: returns true if a mutation committed now would not reach {@code site} promptly. */
+  public boolean isLagging(int site) {
+    return !getSite(site).isReachable() || exporters.get(getIndex(site)).isLagging();
+  }
+
+  public long getLogBytes() {
+    return trimmer.getLogBytes();
+  }
+
+  public List<SiteLag> getLags() {
+    double copyProgress = copyReceiver.isActive() ? copyReceiver.getProgress() : -1;
+    return lagMeters.stream().map(meter -> meter.getLag(copyProgress)).toList();
+  }
+
+  public void tick() {
+    importer.tick();
+    trimmer.tick();
+    lagMeters.forEach(LagMeter::tick);
+    sites.forEach(this::sendStatus);
+  }
+
+  /** Returns true if {@code status} is the first from a new leader of its site. */
+  public boolean handleStatus(int node, SiteStatus status) {
+    RemoteSite site = getSite(status.site());
+    boolean newLeader = status.epoch() > site.getEpoch();
+    if (site.update(node, status)) {
+      exporters.get(getIndex(status.site())).updateStreams();
+      if (status.needsCheckpoint()
+          && !partition
+              .checkpointer()
+              .getCheckpoint()
+              .cursor()
+              .covers(status.site(), status.checkpointed().get(status.site()))) {
+        partition.checkpointer().requestCheckpoint();
+      }
+    }
+    if (newLeader) {
+      sendStatus(site); // It needs a clock reading and this site's subscriptions at once.
+    }
+    return newLeader;
+  }
+
+  public void handleBatch(StreamBatch batch) {
+    if (batch.subscriberEpoch() == epoch) {
+      importer.handleBatch(batch);
+    }
+  }
+
+  public void importChanges() {
+    importer.importChanges();
+  }
+
+  public void exportMutations() {
+    exporters.forEach(Exporter::sendMutations);
+  }
+
+  public void close() {
+    exporters.forEach(Exporter::close);
+    trimmer.close();
+    copyReceiver.cancel();
+  }
+
+  private void sendStatus(RemoteSite site) {
+    site.sendStatus(
+        new SiteStatus(
+            host.getSite(),
+            epoch,
+            host.getNanos(),
+            site.isReceiving(),
+            partition.state().getProgress().cursor(),
+            appender.getAppended(),
+            partition.checkpointer().getCheckpoint().cursor(),
+            importer.getGenerations(site),
+            copyReceiver.isActive() || !partition.state().isComplete(),
+            trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site)));
+  }
+
+  /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */
+  private boolean isFirstCurrentSite(RemoteSite candidate) {
+    long sequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());
+    return sites.stream()
+        .filter(RemoteSite::isReachable)
+        .max(
+            Comparator.comparingLong(
+                site -> Math.min(site.getStatus().cursor().get(host.getSite()), sequence)))
+        .filter(candidate::equals)
+        .isPresent();
+  }
+
+  private int getIndex(int site) {
+    return site < host.getSite() ? site : site - 1;
+  }
+}

@@ -1,0 +1,93 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.Appender;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** S2, S3: a checkpoint copy from other sites, which passes through this site's log. */
+final class SiteCopy implements CopyReceiver.Copy {
+  private final Appender appender;
+  private final List<RemoteSite> sites;
+  private final SequenceVector base;
+  private final SequenceVector target;
+  private final Runnable onFinished;
+  private final ArrayDeque<Page> pages = new ArrayDeque<>();
+  private int requestCount;
+
+  private record Page(ChangeReader copies, Runnable onConsumed) {}
+
+  SiteCopy(
+      Appender appender,
+      List<RemoteSite> sites,
+      SequenceVector base,
+      SequenceVector target,
+      Runnable onFinished) {
+    this.appender = appender;
+    this.sites = sites;
+    this.base = base;
+    this.target = target;
+    this.onFinished = onFinished;
+  }
+
+  @Override
+  public SequenceVector getBase() {
+    return base;
+  }
+
+  @Override
+  public SequenceVector getTarget() {
+    return target;
+  }
+
+  @Override
+  public long getMinPosition() {
+    return 0;
+  }
+
+  List<RemoteSite> getSources() {
+    return sites.stream()
+        .filter(site -> site.isReachable() && site.getStatus().cursor().covers(target))
+        .toList();
+  }
+
+  @Override
+  public OptionalInt selectSource() {
+    List<RemoteSite> sources = getSources();
+    return sources.isEmpty()
+        ? OptionalInt.empty()
+        : OptionalInt.of(
+            sources.get(Math.floorMod(requestCount++, sources.size())).getLeaderNode());
+  }
+
+  @Override
+  public void consume(byte[] copies, Runnable onConsumed) {
+    pages.add(new Page(new ChangeReader(copies, 0), onConsumed));
+  }
+
+  @Override
+  public void finish() {
+    appender.addCopyEnd(base, target);
+    onFinished.run();
+  }
+
+  /** Appends about {@code maxBytes} of records at most, and returns true if a page was waiting. */
+  boolean importRecords(int maxBytes) {
+    Page page = pages.peekFirst();
+    if (page == null) {
+      return false;
+    }
+    int importedBytes = 0;
+    while (importedBytes < maxBytes && page.copies().hasNext()) {
+      importedBytes += page.copies().peek().getLength();
+      appender.addCopy(page.copies().next());
+    }
+    if (!page.copies().hasNext()) {
+      pages.removeFirst().onConsumed().run();
+    }
+    return true;
+  }
+}

@@ -1,0 +1,84 @@
+package io.lineal.core.request;
+
+import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.WriteRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A request that a leader could not answer at once, with what is known about it so far. */
+final class Call {
+  static final int NO_SITE = -1;
+
+  final Request request;
+  final Responder responder;
+
+  /** The site of the client. If it is another site, this call is a forwarded request. */
+  final int clientSite;
+
+  boolean finished;
+
+  /** True while a commit or a cache load is pending, whose callback resumes the call. */
+  boolean suspended;
+
+  /** True while the call is listed among the waiters for its key. */
+  boolean watchingKey;
+
+  /** R4: true once an entry appended after the request arrived has committed at the master. */
+  boolean confirmed;
+
+  /** R4: true once a remote master has confirmed that this site's copy is the latest version. */
+  boolean localCopyConfirmed;
+
+  /** T3: the attempts of this write, ordered here or forwarded, that may commit or have. */
+  int unresolvedAttempts;
+
+  /** M3: the highest version that another site is known to have, and the master that it names. */
+  long routeVersion;
+
+  int routeSite = NO_SITE;
+
+  /** Set while the call has been forwarded, or could be again. */
+  @Nullable Forwarding forwarding;
+
+  /**
+   * The master's acknowledgement of a forwarded write, held until this site has applied it (R2).
+   */
+  @Nullable ForwardReply acknowledgement;
+
+  /** T5: set once the write has committed here, while it waits for other sites. */
+  @Nullable CommittedWrite awaitedWrite;
+
+  record CommittedWrite(byte[] header, int affectedCount) {}
+
+  /** The last attempt to forward a call. */
+  static final class Forwarding {
+    final long requestId;
+    int site = NO_SITE;
+    long epoch;
+    long routeVersion;
+    long retryNanos;
+    boolean inFlight;
+    boolean needsCopy;
+
+    Forwarding(long requestId) {
+      this.requestId = requestId;
+    }
+  }
+
+  Call(Request request, Responder responder, int clientSite) {
+    this.request = request;
+    this.responder = responder;
+    this.clientSite = clientSite;
+  }
+
+  Key getKey() {
+    return request.key();
+  }
+
+  int getPayloadBytes() {
+    return getKey().getBytes().length
+        + (request instanceof WriteRequest write ? write.fields().length : 0);
+  }
+}

@@ -1,0 +1,56 @@
+package io.lineal.core.request;
+
+import io.lineal.core.catchup.CopySource;
+import io.lineal.core.format.Change;
+import io.lineal.core.message.Message.Forward;
+import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import java.util.Arrays;
+
+/** Returns the reply to a forwarded request, with fields only where the sender lacks them. */
+record ForwardResponder(
+    Partition partition, Replication replication, CopySource copySource, int node, Forward forward)
+    implements Responder {
+
+  @Override
+  public void respond(long requestId, Status status, int affectedCount, byte[] record, int length) {
+    boolean isNewer = length > 0 && RecordFormat.getVersion(record, 0) > forward.localVersion();
+    boolean isLatestRead =
+        status == Status.OK
+            && forward.request() instanceof ReadRequest read
+            && read.level() == ReadLevel.LATEST;
+    // Copied first, because `record` may be a buffer that reading the store overwrites.
+    byte[] result =
+        Arrays.copyOf(
+            record, isNewer && isLatestRead ? length : Math.min(length, RecordFormat.HEADER_BYTES));
+    boolean awaitsStream =
+        isNewer && !isLatestRead && (status == Status.OK || status == Status.NOT_LEADER);
+    byte[] copy =
+        awaitsStream && (forward.needsCopy() || replication.isLagging(forward.site()))
+            ? createCopy()
+            : Bytes.EMPTY;
+    partition
+        .host()
+        .send(
+            node,
+            new ForwardReply(
+                forward.senderEpoch(), requestId, status, affectedCount, result, copy));
+  }
+
+  /** S6. Without a copy the sender waits for its stream, and then asks again. */
+  private byte[] createCopy() {
+    Key key = forward.request().key();
+    long handle = partition.store().find(key);
+    Change copy =
+        handle < 0 ? null : copySource.createCopy(key, partition.records().copyRecord(handle));
+    return copy == null ? Bytes.EMPTY : copy.bytes();
+  }
+}

@@ -1,0 +1,186 @@
+package io.lineal.core.request;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.Forward;
+import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.partition.Host;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+
+/** M3: sends this site's calls to the master of their record, and acts on the replies. */
+final class Forwarder {
+  private static final long REPLY_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
+  private static final long NO_LEADER_RETRY_NANOS = Duration.ofMillis(100).toNanos();
+
+  // S6: how long the stream has to deliver a version before the master is asked for a copy.
+  private static final long STREAM_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Host host;
+  private final long epoch;
+  private final Appender appender;
+  private final Lease lease;
+  private final Replication replication;
+  private final PendingCalls calls;
+
+  Forwarder(
+      Host host,
+      long epoch,
+      Appender appender,
+      Lease lease,
+      Replication replication,
+      PendingCalls calls) {
+    this.host = host;
+    this.epoch = epoch;
+    this.appender = appender;
+    this.lease = lease;
+    this.replication = replication;
+    this.calls = calls;
+  }
+
+  /**
+   * Returns true if a reply is still expected. A second attempt would make a failure indefinite.
+   */
+  boolean isAwaitingReply(Call call) {
+    Call.Forwarding last = call.forwarding;
+    return last != null && last.inFlight && !isRetryDue(last);
+  }
+
+  private boolean isRetryDue(Call.Forwarding last) {
+    return host.hasReached(last.retryNanos)
+        || replication.getSite(last.site).getEpoch() != last.epoch;
+  }
+
+  /**
+   * Forwards {@code call} unless it should wait. {@code header} is this site's copy of the record.
+   */
+  void forward(Call call, byte[] header) {
+    long localVersion = RecordFormat.getVersion(header, 0);
+    if (localVersion >= call.routeVersion) {
+      call.routeVersion = localVersion;
+      call.routeSite = RecordFormat.getMasterSite(header, 0);
+    }
+    Call.Forwarding last = calls.getForwarding(call);
+    if (call.routeSite == host.getSite()) {
+      // M2: the record is on its way here. The site that said so can send a copy.
+      calls.watchKey(call);
+      if (isRetryDue(last)) {
+        send(call, last, last.site, last.routeVersion, localVersion);
+      }
+    } else if (last.site == Call.NO_SITE || isRetryDue(last)) {
+      send(call, last, call.routeSite, call.routeVersion, localVersion);
+    }
+  }
+
+  private void send(
+      Call call, Call.Forwarding attempt, int site, long routeVersion, long localVersion) {
+    RemoteSite master = replication.getSite(site);
+    if (!master.isReachable()) {
+      calls.fail(call, Status.UNREACHABLE); // F6
+      return;
+    }
+    if (master.getEpoch() == 0) {
+      return; // The site's first status routes the call again.
+    }
+    attempt.site = site;
+    attempt.epoch = master.getEpoch();
+    attempt.routeVersion = routeVersion;
+    attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
+    attempt.inFlight = true;
+    long deadlineNanos = master.toRemoteNanos(call.request.deadlineNanos());
+    Request request =
+        switch (call.request) {
+          case ReadRequest read ->
+              new ReadRequest(
+                  attempt.requestId, read.key(), deadlineNanos, read.level(), read.minVersion());
+          case WriteRequest write -> {
+            call.unresolvedAttempts++;
+            yield write.withAttempt(attempt.requestId, deadlineNanos);
+          }
+        };
+    host.metrics().forwards++;
+    master.send(
+        new Forward(
+            host.getSite(),
+            epoch,
+            attempt.epoch,
+            routeVersion,
+            localVersion,
+            attempt.needsCopy,
+            request));
+  }
+
+  void handleReply(ForwardReply reply) {
+    Call call = reply.senderEpoch() == epoch ? calls.findForwarded(reply.requestId()) : null;
+    if (call == null) {
+      return;
+    }
+    if (reply.copy().length > 0 && lease.isActive() && appender.hasCapacity()) {
+      appender.addCopy(new Change(reply.copy(), 0));
+    }
+    Call.Forwarding attempt = calls.getForwarding(call);
+    attempt.inFlight = false;
+    attempt.retryNanos = host.getNanos() + NO_LEADER_RETRY_NANOS;
+    if (call.request instanceof WriteRequest
+        && reply.status() != Status.OK
+        && reply.status() != Status.UNKNOWN) {
+      call.unresolvedAttempts--;
+    }
+    switch (reply.status()) {
+      case OK -> handleSuccess(call, attempt, reply);
+      case NOT_LEADER -> handleRedirect(call, attempt, reply.record());
+      case UNKNOWN -> {}
+      default -> {
+        if (call.acknowledgement == null) {
+          calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
+        }
+      }
+    }
+    calls.route(call);
+  }
+
+  private void handleSuccess(Call call, Call.Forwarding attempt, ForwardReply reply) {
+    byte[] record = reply.record();
+    if (call.request instanceof ReadRequest read && read.level() == ReadLevel.LATEST) {
+      if (record.length == RecordFormat.HEADER_BYTES && RecordFormat.isPresent(record, 0)) {
+        call.localCopyConfirmed = true;
+      } else {
+        calls.reply(call, Status.OK, 0, record, record.length);
+      }
+      return;
+    }
+    // R2, R3: the reply waits until this site has the version, so later reads here see it too.
+    if (call.request instanceof WriteRequest) {
+      call.acknowledgement = reply;
+    }
+    awaitStream(attempt);
+  }
+
+  private void handleRedirect(Call call, Call.Forwarding attempt, byte[] header) {
+    if (header.length == 0) {
+      return; // Not a redirect: that node no longer leads.
+    }
+    if (RecordFormat.getVersion(header, 0) > call.routeVersion) {
+      call.routeVersion = RecordFormat.getVersion(header, 0);
+      call.routeSite = RecordFormat.getMasterSite(header, 0);
+    }
+    if (call.routeSite == host.getSite()) {
+      awaitStream(attempt);
+    } else {
+      attempt.retryNanos = host.getNanos();
+    }
+  }
+
+  private void awaitStream(Call.Forwarding attempt) {
+    attempt.retryNanos = host.getNanos() + STREAM_TIMEOUT_NANOS;
+    attempt.needsCopy = true;
+  }
+}

@@ -1,0 +1,56 @@
+package io.lineal.core.request;
+
+import io.lineal.core.partition.Host;
+import io.lineal.core.replication.Replication;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * M4, M5: decides when a write takes its record to the writer's site. Safety does not depend on it.
+ */
+final class MovePolicy {
+  private static final int CONSECUTIVE_WRITES_TO_MOVE = 3;
+
+  // A move carries its key's recent write IDs (B3), so a very hot key moves once per interval.
+  private static final int HOT_KEY_WRITE_COUNT = 1000;
+  private static final long HOT_KEY_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Host host;
+  private final Replication replication;
+  private final Map<Key, Long> hotKeyExpiryNanos = new HashMap<>();
+
+  MovePolicy(Host host, Replication replication) {
+    this.host = host;
+    this.replication = replication;
+  }
+
+  static int countConsecutiveWrites(byte[] previous, int writerSite) {
+    return RecordFormat.getWriterSite(previous, 0) == writerSite
+        ? RecordFormat.getWriterCount(previous, 0) + 1
+        : 1;
+  }
+
+  int selectMaster(Key key, byte[] previous, int writerSite) {
+    boolean followsWriter =
+        writerSite != host.getSite()
+            && (RecordFormat.getVersion(previous, 0) == 0
+                || countConsecutiveWrites(previous, writerSite) >= CONSECUTIVE_WRITES_TO_MOVE)
+            && !replication.isLagging(writerSite)
+            && !hotKeyExpiryNanos.containsKey(key);
+    return followsWriter ? writerSite : host.getSite();
+  }
+
+  /** Notes how many recent writes a move of {@code key} had to carry. */
+  void recordMove(Key key, int recentWriteCount) {
+    if (recentWriteCount >= HOT_KEY_WRITE_COUNT) {
+      hotKeyExpiryNanos.put(key, host.getNanos() + HOT_KEY_INTERVAL_NANOS);
+    }
+  }
+
+  void tick() {
+    hotKeyExpiryNanos.values().removeIf(host::hasReached);
+  }
+}

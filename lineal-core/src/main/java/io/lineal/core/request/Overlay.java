@@ -1,0 +1,62 @@
+package io.lineal.core.request;
+
+import io.lineal.core.format.RecentWrite;
+import io.lineal.protocol.Key;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** C2: the versions that a leader has assigned and not applied yet. No read sees them. */
+final class Overlay {
+  private final Map<Key, PendingKey> keys = new HashMap<>();
+
+  private static final class PendingKey {
+    private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
+    private byte[] record;
+
+    private PendingKey(byte[] record) {
+      this.record = record;
+    }
+  }
+
+  /**
+   * Returns the whole record after the last ordered write to {@code key}, or null if none is
+   * pending.
+   */
+  byte @Nullable [] findRecord(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending == null ? null : pending.record;
+  }
+
+  List<RecentWrite> getWrites(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending == null ? List.of() : List.copyOf(pending.writes);
+  }
+
+  boolean containsWrite(Key key, long writeId) {
+    PendingKey pending = keys.get(key);
+    return pending != null && pending.writes.stream().anyMatch(write -> write.writeId() == writeId);
+  }
+
+  int getWriteCount(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending == null ? 0 : pending.writes.size();
+  }
+
+  void add(Key key, byte[] record, RecentWrite write) {
+    PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey(record));
+    pending.record = record;
+    pending.writes.add(write);
+  }
+
+  void removeOldest(Key key) {
+    keys.computeIfPresent(
+        key,
+        (_, pending) -> {
+          pending.writes.removeFirst();
+          return pending.writes.isEmpty() ? null : pending;
+        });
+  }
+}

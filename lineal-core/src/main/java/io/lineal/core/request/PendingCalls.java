@@ -1,0 +1,163 @@
+package io.lineal.core.request;
+
+import io.lineal.core.log.Appender;
+import io.lineal.core.partition.Partition;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's unanswered calls: what each waits for, and the one reply that ends it. */
+final class PendingCalls {
+  private static final int MAX_CALL_COUNT = 50_000;
+  private static final long MAX_PAYLOAD_BYTES = 64 << 20;
+
+  private final Partition partition;
+  private final Appender appender;
+  private final Consumer<Call> router;
+  private final Set<Call> calls = new LinkedHashSet<>();
+  private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
+  private final Map<Long, Call> callsByForwardId = new HashMap<>();
+  private final ArrayDeque<Call> notified = new ArrayDeque<>();
+  private long payloadBytes;
+  private long nextForwardId = 1;
+
+  PendingCalls(Partition partition, Appender appender, Consumer<Call> router) {
+    this.partition = partition;
+    this.appender = appender;
+    this.router = router;
+  }
+
+  /** Routes a new call, or refuses it if too many are pending. */
+  void submit(Call call) {
+    calls.add(call);
+    payloadBytes += call.getPayloadBytes();
+    if (calls.size() > MAX_CALL_COUNT || payloadBytes > MAX_PAYLOAD_BYTES) {
+      fail(call, Status.OVERLOADED);
+    } else {
+      router.accept(call);
+    }
+  }
+
+  List<Call> getAll() {
+    return List.copyOf(calls);
+  }
+
+  /** Routes {@code call} again when its record changes. */
+  void watchKey(Call call) {
+    if (!call.watchingKey) {
+      call.watchingKey = true;
+      watchersByKey.computeIfAbsent(call.getKey(), _ -> new LinkedHashSet<>()).add(call);
+    }
+  }
+
+  void notifyChange(Key key) {
+    Set<Call> watchers = watchersByKey.isEmpty() ? null : watchersByKey.remove(key);
+    if (watchers != null) {
+      watchers.forEach(call -> call.watchingKey = false);
+      notified.addAll(watchers);
+    }
+  }
+
+  void routeNotified() {
+    while (!notified.isEmpty()) {
+      router.accept(notified.removeFirst());
+    }
+  }
+
+  /** Routes {@code call} again once everything ordered so far, and one later entry, is applied. */
+  void awaitBarrier(Call call) {
+    call.suspended = true;
+    appender.addBarrier(
+        () -> {
+          call.confirmed = true;
+          resume(call);
+        });
+  }
+
+  void awaitLoad(Call call) {
+    call.suspended = true;
+    partition.store().load(call.getKey(), () -> resume(call));
+  }
+
+  void resume(Call call) {
+    call.suspended = false;
+    route(call);
+  }
+
+  void route(Call call) {
+    router.accept(call);
+  }
+
+  Call.Forwarding getForwarding(Call call) {
+    if (call.forwarding == null) {
+      call.forwarding = new Call.Forwarding(nextForwardId++);
+      callsByForwardId.put(call.forwarding.requestId, call);
+    }
+    return call.forwarding;
+  }
+
+  @Nullable Call findForwarded(long requestId) {
+    return callsByForwardId.get(requestId);
+  }
+
+  void replyWithRecord(Call call, long handle) {
+    if (finish(call)) {
+      partition.records().respond(handle, call.request.requestId(), call.responder);
+    }
+  }
+
+  void replyWithHeader(Call call, Status status, int affectedCount, byte[] record) {
+    reply(call, status, affectedCount, record, RecordFormat.HEADER_BYTES);
+  }
+
+  void fail(Call call, Status status) {
+    reply(call, status, 0, Bytes.EMPTY, 0);
+  }
+
+  void reply(Call call, Status status, int affectedCount, byte[] record, int length) {
+    if (!finish(call)) {
+      return;
+    }
+    if (isDefinite(call, status, record)) {
+      call.responder.respond(call.request.requestId(), status, affectedCount, record, length);
+    } else {
+      call.responder.respond(call.request.requestId(), Status.UNKNOWN, 0, Bytes.EMPTY, 0);
+    }
+  }
+
+  /** T3: a failure is definite only if no attempt that this call made can still commit. */
+  private static boolean isDefinite(Call call, Status status, byte[] record) {
+    return status == Status.OK
+        || call.unresolvedAttempts == 0
+        || (status == Status.CONDITION_FAILED
+            && call.request instanceof WriteRequest write
+            && write.isObsoleteAt(RecordFormat.getVersion(record, 0)));
+  }
+
+  private boolean finish(Call call) {
+    if (call.finished) {
+      return false;
+    }
+    call.finished = true;
+    calls.remove(call);
+    payloadBytes -= call.getPayloadBytes();
+    if (call.forwarding != null) {
+      callsByForwardId.remove(call.forwarding.requestId);
+    }
+    Set<Call> watchers = call.watchingKey ? watchersByKey.get(call.getKey()) : null;
+    if (watchers != null && watchers.remove(call) && watchers.isEmpty()) {
+      watchersByKey.remove(call.getKey());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,239 @@
+package io.lineal.core.request;
+
+import io.lineal.core.catchup.CopySource;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.Forward;
+import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.Records;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+
+/**
+ * Decides what a leader does with a request: answer, order, forward, redirect or wait.
+ *
+ * <p>{@link #route} decides from the current state alone, and may run any number of times. Events
+ * that a call waits for run it again, and so does every tick, so no wait outlives its cause.
+ */
+public final class Router {
+  private final Partition partition;
+  private final Host host;
+  private final Records records;
+  private final long epoch;
+  private final Appender appender;
+  private final Lease lease;
+  private final Replication replication;
+  private final CopySource copySource;
+  private final PendingCalls calls;
+  private final Sequencer sequencer;
+  private final Forwarder forwarder;
+  private boolean renewingLease;
+
+  public Router(
+      Partition partition,
+      long epoch,
+      Appender appender,
+      Lease lease,
+      Replication replication,
+      CopySource copySource) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.records = partition.records();
+    this.epoch = epoch;
+    this.appender = appender;
+    this.lease = lease;
+    this.replication = replication;
+    this.copySource = copySource;
+    this.calls = new PendingCalls(partition, appender, this::route);
+    this.sequencer = new Sequencer(partition, appender, replication, calls);
+    this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
+  }
+
+  public void handleRequest(Request request, Responder responder) {
+    if (request instanceof ReadRequest read && read.level() != ReadLevel.LATEST) {
+      long handle = partition.store().find(read.key());
+      if (handle != RecordStore.NOT_CACHED
+          && hasReadableVersion(read, handle)
+          && isLevelMet(read)) {
+        records.respond(handle, read.requestId(), responder);
+        return;
+      }
+    }
+    calls.submit(new Call(request, responder, host.getSite()));
+  }
+
+  public void handleForward(int node, Forward forward) {
+    Responder responder = new ForwardResponder(partition, replication, copySource, node, forward);
+    if (forward.receiverEpoch() != epoch) {
+      // T2: the deadline is on another process's clock.
+      responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      return;
+    }
+    Call call = new Call(forward.request(), responder, forward.site());
+    call.routeVersion = forward.routeVersion();
+    calls.submit(call);
+  }
+
+  public void handleForwardReply(ForwardReply reply) {
+    forwarder.handleReply(reply);
+  }
+
+  public void handleRecordChange(Key key) {
+    calls.notifyChange(key);
+  }
+
+  public void handleEntryApplied() {
+    calls.routeNotified();
+  }
+
+  public void routeAll() {
+    calls.getAll().forEach(this::route);
+  }
+
+  public void tick() {
+    sequencer.tick();
+    routeAll();
+  }
+
+  /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
+  public void close() {
+    calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));
+  }
+
+  private void route(Call call) {
+    if (host.hasReached(call.request.deadlineNanos())) {
+      calls.fail(call, Status.DEADLINE_EXCEEDED); // T2
+    }
+    if (call.finished || call.suspended) {
+      return;
+    }
+    long handle = partition.store().find(call.getKey());
+    if (handle == RecordStore.NOT_CACHED) {
+      calls.awaitLoad(call);
+      return;
+    }
+    switch (call.request) {
+      case ReadRequest read -> routeRead(call, read, handle);
+      case WriteRequest write -> routeWrite(call, write, handle);
+    }
+  }
+
+  private void routeRead(Call call, ReadRequest read, long handle) {
+    boolean hasVersion = records.getVersion(handle) >= read.minVersion();
+    if (call.localCopyConfirmed
+        || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
+      calls.replyWithRecord(call, handle);
+    } else if (read.level() != ReadLevel.LATEST && hasVersion) {
+      serveLocally(call, read, handle);
+    } else if (lease.isActive()) {
+      if (read.level() != ReadLevel.LATEST) {
+        calls.watchKey(
+            call); // R3: the stream usually delivers the version before the master answers.
+      }
+      if (routeToMaster(call, handle)) {
+        serveAsMaster(call, handle, hasVersion);
+      }
+    }
+  }
+
+  /** R1, R2. An incomplete leader waits for the missing imports (B5). */
+  private void serveLocally(Call call, ReadRequest read, long handle) {
+    if (!hasReadableVersion(read, handle)) {
+      return;
+    }
+    if (isLevelMet(read)) {
+      calls.replyWithRecord(call, handle);
+    } else if (lease.isActive()) {
+      calls.awaitBarrier(call);
+    }
+  }
+
+  /** R4: answers once a later entry has committed while the record still names this site. */
+  private void serveAsMaster(Call call, long handle, boolean hasVersion) {
+    if (!call.confirmed) {
+      calls.awaitBarrier(call);
+    } else if (hasVersion) {
+      calls.replyWithRecord(call, handle);
+    } else {
+      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, 0, records.peekHeader(handle));
+    }
+  }
+
+  private boolean hasReadableVersion(ReadRequest read, long handle) {
+    if (read.minVersion() == 0 && partition.state().isComplete()) {
+      return true;
+    }
+    byte[] header = records.peekHeader(handle);
+    return RecordFormat.getVersion(header, 0) >= read.minVersion()
+        && (partition.state().isComplete()
+            || RecordFormat.getMasterSite(header, 0) == host.getSite());
+  }
+
+  /** Renews the lease before it expires, so that steady reads never wait for a commit. */
+  private boolean isLevelMet(ReadRequest read) {
+    if (read.level() == ReadLevel.ANY) {
+      return true;
+    }
+    long remainingNanos = lease.getRemainingNanos();
+    if (lease.needsRenewal(remainingNanos) && lease.isActive() && !renewingLease) {
+      renewingLease = true;
+      appender.addBarrier(() -> renewingLease = false);
+    }
+    return remainingNanos > 0;
+  }
+
+  private void routeWrite(Call call, WriteRequest write, long handle) {
+    if (!lease.isActive()) {
+      return; // F3
+    }
+    ForwardReply acknowledgement = call.acknowledgement;
+    if (call.awaitedWrite != null) {
+      sequencer.acknowledgeIfReplicated(call, write, call.awaitedWrite);
+    } else if (acknowledgement == null) {
+      if (routeToMaster(call, handle)) {
+        sequencer.handleWrite(call, write, handle);
+      }
+    } else if (records.getVersion(handle) >= RecordFormat.getVersion(acknowledgement.record(), 0)) {
+      calls.replyWithHeader(
+          call, Status.OK, acknowledgement.affectedCount(), acknowledgement.record());
+    } else {
+      calls.watchKey(call);
+      forwarder.forward(call, records.peekHeader(handle));
+    }
+  }
+
+  /** M2, M3: returns true if this site is the master; otherwise forwards, redirects or waits. */
+  private boolean routeToMaster(Call call, long handle) {
+    byte[] header = records.peekHeader(handle);
+    boolean isBehindRoute = RecordFormat.getVersion(header, 0) < call.routeVersion;
+    if (forwarder.isAwaitingReply(call)) {
+      return false;
+    }
+    if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
+      return true;
+    }
+    if (!isForwarded(call)) {
+      forwarder.forward(call, header);
+    } else if (isBehindRoute) {
+      calls.watchKey(call);
+    } else {
+      calls.replyWithHeader(call, Status.NOT_LEADER, 0, header);
+    }
+    return false;
+  }
+
+  private boolean isForwarded(Call call) {
+    return call.clientSite != host.getSite();
+  }
+}

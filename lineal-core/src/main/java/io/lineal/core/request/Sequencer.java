@@ -1,0 +1,214 @@
+package io.lineal.core.request;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.RecentWrite;
+import io.lineal.core.log.Appender;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Orders the writes to records that this site masters (C2, C5, C6, M1, M2, T1, T5). */
+final class Sequencer {
+  // Bounds the search for a pending duplicate, and the write IDs of a move.
+  private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Replication replication;
+  private final PendingCalls calls;
+  private final MovePolicy movePolicy;
+  private final Overlay overlay = new Overlay();
+
+  Sequencer(Partition partition, Appender appender, Replication replication, PendingCalls calls) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.replication = replication;
+    this.calls = calls;
+    this.movePolicy = new MovePolicy(host, replication);
+  }
+
+  void tick() {
+    movePolicy.tick();
+  }
+
+  /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
+  void handleWrite(Call call, WriteRequest write, long handle) {
+    RecentWrite duplicate = partition.state().getRecentWrites().find(write.key(), write.writeId());
+    if (duplicate != null) {
+      acknowledgeDuplicate(call, write, duplicate, partition.records().peekHeader(handle));
+      return;
+    }
+    byte[] pending = overlay.findRecord(write.key());
+    if (pending != null
+        && (RecordFormat.getMasterSite(pending, 0) != host.getSite()
+            || overlay.containsWrite(write.key(), write.writeId()))) {
+      calls.awaitBarrier(call);
+      return;
+    }
+    byte[] previous = pending == null ? partition.records().copyRecord(handle) : pending;
+    WriteEffect effect = WriteEffect.evaluate(write, previous);
+    if (effect.status() == Status.OK) {
+      admit(call, write, previous, effect);
+    } else {
+      reject(call, write, handle);
+    }
+  }
+
+  /** C6: a write that takes no version is a linearizable read of the committed record. */
+  private void reject(Call call, WriteRequest write, long handle) {
+    if (call.confirmed) {
+      byte[] committed = partition.records().copyRecord(handle);
+      Status status = WriteEffect.evaluate(write, committed).status();
+      if (status != Status.OK) {
+        calls.replyWithHeader(call, status, 0, committed);
+        return;
+      }
+    }
+    calls.awaitBarrier(call);
+  }
+
+  private void admit(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+    boolean movesExplicitly =
+        write.masterSite() != WriteRequest.AUTOMATIC_MASTER && write.masterSite() != host.getSite();
+    if (!appender.hasCapacity()
+        || overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY) {
+      calls.fail(call, Status.OVERLOADED);
+    } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
+      calls.fail(call, Status.QUEUE_FULL);
+    } else if (!hasReachableSites(write.siteCount())
+        || (movesExplicitly && !replication.getSite(write.masterSite()).isReachable())) {
+      calls.fail(call, Status.UNREACHABLE);
+    } else if (!movesExplicitly || !replication.isLagging(write.masterSite())) {
+      // M5: otherwise the call waits for the lagging site, which also paces bulk loads.
+      order(call, write, previous, effect);
+    }
+  }
+
+  private boolean hasReachableSites(int siteCount) {
+    return siteCount <= 1
+        || replication.getSites().stream().filter(RemoteSite::isReachable).count() >= siteCount - 1;
+  }
+
+  private void order(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+    Key key = write.key();
+    boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
+    int nextMaster =
+        automatic ? movePolicy.selectMaster(key, previous, call.clientSite) : write.masterSite();
+    List<RecentWrite> carried = nextMaster == host.getSite() ? List.of() : collectRecentWrites(key);
+    if (carried == null) {
+      if (!automatic) {
+        calls.fail(call, Status.OVERLOADED);
+        return;
+      }
+      nextMaster = host.getSite();
+      carried = List.of();
+    }
+    byte[] record = effect.record();
+    long version = RecordFormat.getVersion(previous, 0) + 1;
+    RecordFormat.setState(record, version, nextMaster, effect.isPresent());
+    RecordFormat.setLastMutation(
+        record, host.getSite(), appender.getAppended().get(host.getSite()) + 1);
+    RecordFormat.setWriter(
+        record,
+        call.clientSite,
+        automatic ? MovePolicy.countConsecutiveWrites(previous, call.clientSite) : 0);
+
+    overlay.add(
+        key,
+        record,
+        new RecentWrite(
+            write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS));
+    call.suspended = true;
+    call.unresolvedAttempts++;
+    appender.addOwnMutation(
+        encodeMutation(write, previous, effect, carried), () -> handleCommit(call, write, effect));
+  }
+
+  private @Nullable List<RecentWrite> collectRecentWrites(Key key) {
+    List<RecentWrite> committed = partition.state().getRecentWrites().collect(key);
+    movePolicy.recordMove(
+        key, committed == null ? Change.MAX_RECENT_WRITE_COUNT : committed.size());
+    if (committed == null) {
+      return null;
+    }
+    List<RecentWrite> writes = new ArrayList<>(committed);
+    writes.addAll(overlay.getWrites(key));
+    return writes;
+  }
+
+  private Change encodeMutation(
+      WriteRequest write, byte[] previous, WriteEffect effect, List<RecentWrite> carried) {
+    byte[] record = effect.record();
+    boolean multiSite = write.siteCount() > 1;
+    Change.Metadata metadata =
+        new Change.Metadata(
+            RecordFormat.getOrigin(previous, 0),
+            RecordFormat.getSequence(previous, 0),
+            write.writeId(),
+            effect.affectedCount(),
+            host.scheduler().getWallMillis(),
+            multiSite);
+    // B3, T5: a site that logs a mutation in full must be able to apply it without the earlier
+    // ones.
+    boolean isDelta =
+        write.operation() == Operation.UPDATE
+            && RecordFormat.isPresent(previous, 0)
+            && RecordFormat.getMasterSite(record, 0) == host.getSite()
+            && !multiSite;
+    return isDelta
+        ? Change.createDelta(write.key(), record, write.fields(), metadata)
+        : Change.createImage(write.key(), record, metadata, carried);
+  }
+
+  private void handleCommit(Call call, WriteRequest write, WriteEffect effect) {
+    overlay.removeOldest(write.key());
+    host.metrics().commits++;
+    if (RecordFormat.getMasterSite(effect.record(), 0) != host.getSite()) {
+      host.metrics().moves++;
+    }
+    if (write.siteCount() > 1) {
+      call.awaitedWrite = new Call.CommittedWrite(effect.record(), effect.affectedCount());
+      calls.resume(call);
+    } else {
+      calls.replyWithHeader(call, Status.OK, effect.affectedCount(), effect.record());
+    }
+  }
+
+  /** T1. The current record's last mutation stands in for the write's own, which precedes it. */
+  private void acknowledgeDuplicate(
+      Call call, WriteRequest write, RecentWrite result, byte[] current) {
+    byte[] header = current.clone();
+    RecordFormat.setState(
+        header, result.version(), host.getSite(), write.operation() != Operation.DELETE);
+    call.unresolvedAttempts++;
+    Call.CommittedWrite committed = new Call.CommittedWrite(header, result.affectedCount());
+    call.awaitedWrite = committed;
+    acknowledgeIfReplicated(call, write, committed);
+  }
+
+  /** T5: acknowledges a committed write once enough sites have committed it. */
+  void acknowledgeIfReplicated(Call call, WriteRequest write, Call.CommittedWrite committed) {
+    int origin = RecordFormat.getOrigin(committed.header(), 0);
+    long sequence = RecordFormat.getSequence(committed.header(), 0);
+    long siteCount =
+        1
+            + replication.getSites().stream()
+                .filter(site -> site.hasApplied(origin, sequence))
+                .count();
+    if (siteCount >= write.siteCount()) {
+      calls.replyWithHeader(call, Status.OK, committed.affectedCount(), committed.header());
+    }
+  }
+}

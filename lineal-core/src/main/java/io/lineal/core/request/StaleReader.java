@@ -1,0 +1,43 @@
+package io.lineal.core.request;
+
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+
+/** R1, R3: answers {@code ANY} reads at a readable replica that does not lead. */
+public final class StaleReader {
+  private static final int MAX_PENDING_LOADS = 10_000;
+
+  private final Partition partition;
+  private int pendingLoadCount;
+
+  public StaleReader(Partition partition) {
+    this.partition = partition;
+  }
+
+  public void handleRead(ReadRequest read, Responder responder) {
+    long handle = partition.store().find(read.key());
+    if (handle != RecordStore.NOT_CACHED) {
+      if (partition.records().getVersion(handle) >= read.minVersion()) {
+        partition.records().respond(handle, read.requestId(), responder);
+      } else {
+        responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      }
+    } else if (pendingLoadCount == MAX_PENDING_LOADS) {
+      responder.respond(read.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
+    } else {
+      pendingLoadCount++;
+      partition
+          .store()
+          .load(
+              read.key(),
+              () -> {
+                pendingLoadCount--;
+                handleRead(read, responder);
+              });
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.lineal.core.role;
+
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/** What a replica remembers across roles about its fitness to serve and to lead. */
+public final class Eligibility {
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long STABLE_LEADERSHIP_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long FAILED_HANDOVER_PENALTY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final Host host;
+  private long epoch;
+  private boolean readable;
+  private long backoffNanos;
+  private long promotableNanos;
+  private String problem = "waiting for the partition's leader";
+
+  public Eligibility(Host host) {
+    this.host = host;
+    this.promotableNanos = host.getNanos();
+  }
+
+  /** Returns the highest epoch seen. */
+  public long getEpoch() {
+    return epoch;
+  }
+
+  /** F4: returns true once this process has all that any earlier one could have served. */
+  public boolean isReadable() {
+    return readable;
+  }
+
+  public String getProblem() {
+    return problem;
+  }
+
+  void setEpoch(long epoch) {
+    this.epoch = epoch;
+  }
+
+  void markReadable() {
+    readable = true;
+  }
+
+  void setProblem(String problem) {
+    this.problem = problem;
+  }
+
+  boolean isPromotable() {
+    return readable && host.hasReached(promotableNanos);
+  }
+
+  /**
+   * Keeps a healthy leader from handing over again and again to a node that cannot reach the queue.
+   */
+  void recordFailedHandover() {
+    promotableNanos = host.getNanos() + FAILED_HANDOVER_PENALTY_NANOS;
+  }
+
+  /**
+   * Returns the extra wait before the next attempt to lead. It grows while leaderships are short,
+   * as when two replicas reach the queue but not each other.
+   */
+  long computeBackoffNanos(long leadershipNanos) {
+    backoffNanos =
+        leadershipNanos >= STABLE_LEADERSHIP_NANOS
+            ? MIN_BACKOFF_NANOS
+            : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    return backoffNanos;
+  }
+}

@@ -1,0 +1,216 @@
+package io.lineal.core.role;
+
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.request.Router;
+import io.lineal.core.spi.PartitionLog;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One epoch as the log's writer: from the end of the lease wait until it fails or hands over. */
+public final class Leader implements Role, Appender.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
+
+  // Lets a returning node warm its cache and code before it takes its partitions back.
+  private static final long REBALANCE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final RoleContext context;
+  private final Partition partition;
+  private final Host host;
+  private final PartitionLog.Writer writer;
+  private final long activationNanos;
+  private final Lease lease;
+  private final Appender appender;
+  private final Standbys standbys;
+  private final Replication replication;
+  private final Router router;
+  private long balancedNanos;
+  private boolean leaseWaitEnded;
+  private @Nullable Integer successor;
+  private boolean closed;
+
+  Leader(RoleContext context, PartitionLog.Writer writer, long activationNanos) {
+    this.context = context;
+    this.partition = context.partition();
+    this.host = partition.host();
+    this.writer = writer;
+    this.activationNanos = activationNanos;
+    this.lease = new Lease(host);
+    this.appender = new Appender(partition, writer, lease, this);
+    this.standbys = new Standbys(partition, appender, lease, writer.getEpoch());
+    this.replication =
+        new Replication(partition, writer, appender, lease, standbys, context.copyReceiver());
+    this.router =
+        new Router(
+            partition, writer.getEpoch(), appender, lease, replication, context.copySource());
+    this.balancedNanos = host.getNanos();
+  }
+
+  public Router getRouter() {
+    return router;
+  }
+
+  public Replication getReplication() {
+    return replication;
+  }
+
+  public Standbys getStandbys() {
+    return standbys;
+  }
+
+  @Override
+  public void start() {
+    LOGGER.info(
+        "Partition {} leads in epoch {} from position {}",
+        host.settings().partition(),
+        writer.getEpoch(),
+        writer.getRecoveredPosition());
+    writer.setListener(appender);
+    partition.applier().setChangeListener(router::handleRecordChange);
+    host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::activate);
+    tick();
+  }
+
+  private void activate() {
+    if (closed) {
+      return;
+    }
+    leaseWaitEnded = true;
+    lease.setActive(successor == null);
+    replication.importChanges();
+    router.routeAll();
+  }
+
+  @Override
+  public void tick() {
+    updateReadability();
+    standbys.tick();
+    replication.tick();
+    router.tick();
+    rebalance();
+  }
+
+  @Override
+  public void handleMessage(int node, Message message) {
+    switch (message) {
+      case Message.StreamBatch batch -> replication.handleBatch(batch);
+      case Message.Forward forward -> router.handleForward(node, forward);
+      case Message.ForwardReply reply -> router.handleForwardReply(reply);
+      case Message.StandbyStatus status -> standbys.handleStatus(node, status);
+      case Message.CopyRequest request -> context.copySource().handleRequest(node, request);
+      case Message.SiteStatus status -> {
+        if (replication.handleStatus(node, status)) {
+          router.routeAll();
+        }
+      }
+      case Message.CopyPage _ -> replication.importChanges();
+      case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
+        LOGGER.info(
+            "Partition {} yields to epoch {}", host.settings().partition(), heartbeat.epoch());
+        context.transition().accept(new Standby(context, 0));
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void onAppended() {
+    standbys.pushEntries();
+  }
+
+  @Override
+  public void onApplied() {
+    replication.exportMutations();
+    replication.importChanges();
+    router.handleEntryApplied();
+    if (!context.eligibility().isReadable() && partition.state().isComplete()) {
+      updateReadability();
+      router.routeAll();
+    }
+    finishHandoverIfIdle();
+  }
+
+  /** C3: the outcome of the uncommitted entries is left to the next epoch's recovery. */
+  @Override
+  public void onFailed(Exception cause) {
+    if (!closed) {
+      LOGGER.warn(
+          "Partition {} stops leading in epoch {}: {}",
+          host.settings().partition(),
+          writer.getEpoch(),
+          cause.toString());
+      resign(
+          standbys.findSuccessor(),
+          context.eligibility().computeBackoffNanos(host.getNanos() - activationNanos));
+    }
+  }
+
+  /** Starts to hand over, and returns false if no standby could take over. */
+  public boolean startHandover() {
+    if (successor == null) {
+      successor = standbys.findSuccessor();
+    }
+    if (successor == null) {
+      return false;
+    }
+    lease.setActive(false);
+    finishHandoverIfIdle();
+    return true;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    lease.setActive(false);
+    partition.applier().setChangeListener(_ -> {});
+    appender.close();
+    replication.close();
+    router.close();
+  }
+
+  private void updateReadability() {
+    boolean complete = partition.state().isComplete();
+    if (complete) {
+      context.eligibility().markReadable();
+    }
+    context.eligibility().setProblem(complete ? "" : "fetching imports again from other sites");
+  }
+
+  private void rebalance() {
+    Integer candidate = standbys.findSuccessor();
+    List<Integer> nodes = host.getLocalNodes();
+    int ownRank = nodes.indexOf(host.settings().node());
+    if (candidate == null || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
+      balancedNanos = host.getNanos();
+    } else if (host.hasReached(balancedNanos + REBALANCE_DELAY_NANOS)) {
+      startHandover();
+    }
+  }
+
+  private void finishHandoverIfIdle() {
+    if (!closed && successor != null && appender.isIdle()) {
+      LOGGER.info(
+          "Partition {} hands epoch {} over to node {}",
+          host.settings().partition(),
+          writer.getEpoch(),
+          successor);
+      standbys.sendHeartbeats();
+      resign(successor, 0);
+    }
+  }
+
+  private void resign(@Nullable Integer nextLeader, long backoffNanos) {
+    context.transition().accept(new Standby(context, backoffNanos));
+    if (nextLeader != null) {
+      host.send(nextLeader, new Message.Handover(writer.getEpoch(), leaseWaitEnded));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.lineal.core.role;
+
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message;
+import io.lineal.core.partition.Applier;
+import io.lineal.core.partition.Host;
+import io.lineal.core.spi.PartitionLog;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** F1: applies the log, which this replica has just fenced, up to its end. */
+public final class Recovery implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
+  private static final int READ_BYTES = 4 << 20;
+
+  private final RoleContext context;
+  private final Host host;
+  private final Applier applier;
+  private final PartitionLog.Writer writer;
+  private final Map<Long, LogEntry> pushedEntries;
+  private final long activationNanos;
+  private boolean promoted;
+  private boolean closed;
+
+  Recovery(
+      RoleContext context,
+      PartitionLog.Writer writer,
+      Map<Long, LogEntry> pushedEntries,
+      boolean skipsLeaseWait) {
+    this.context = context;
+    this.host = context.partition().host();
+    this.applier = context.partition().applier();
+    this.writer = writer;
+    this.pushedEntries = pushedEntries;
+    this.activationNanos =
+        host.getNanos() + (skipsLeaseWait ? 0 : Lease.getTakeoverWaitNanos(host));
+  }
+
+  @Override
+  public void start() {
+    if (applier.getSubmittedPosition() > writer.getRecoveredPosition()) {
+      throw new IllegalStateException(
+          "the queue has lost committed entries: its log ends at %d, but this replica has applied %d"
+              .formatted(writer.getRecoveredPosition(), applier.getSubmittedPosition()));
+    }
+    context.eligibility().setEpoch(writer.getEpoch());
+    context.eligibility().setProblem("replaying the log");
+    readNextEntries();
+  }
+
+  @Override
+  public void tick() {
+    host.broadcast(host.getSite(), new Message.Candidacy());
+  }
+
+  @Override
+  public void handleMessage(int node, Message message) {
+    if (message instanceof Message.Heartbeat heartbeat && heartbeat.epoch() > writer.getEpoch()) {
+      context.transition().accept(new Standby(context, 0));
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (!promoted) {
+      writer.close();
+    }
+  }
+
+  private void readNextEntries() {
+    if (closed) {
+      return;
+    }
+    long nextPosition = applier.getSubmittedPosition() + 1;
+    if (nextPosition > writer.getRecoveredPosition()) {
+      applier.afterSubmitted(this::lead);
+    } else {
+      writer.read(
+          nextPosition,
+          writer.getRecoveredPosition(),
+          READ_BYTES,
+          this::submitEntries,
+          this::handleReadFailure);
+    }
+  }
+
+  private void submitEntries(List<byte[]> entries) {
+    if (closed) {
+      return;
+    }
+    for (byte[] bytes : entries) {
+      LogEntry logged = LogEntry.parse(bytes);
+      // B2: the pushed encoding of the same entry also has the payloads of its imports.
+      LogEntry pushed = pushedEntries.get(applier.getSubmittedPosition() + 1);
+      applier.submitEntry(
+          pushed != null && pushed.epoch() == logged.epoch() ? pushed : logged, () -> {});
+    }
+    applier.afterSubmitted(this::readNextEntries);
+  }
+
+  private void handleReadFailure(Exception cause) {
+    if (!closed) {
+      LOGGER.warn(
+          "Partition {} cannot replay its log: {}", host.settings().partition(), cause.toString());
+      context
+          .transition()
+          .accept(new Standby(context, context.eligibility().computeBackoffNanos(0)));
+    }
+  }
+
+  private void lead() {
+    if (!closed) {
+      promoted = true;
+      context.transition().accept(new Leader(context, writer, activationNanos));
+    }
+  }
+}

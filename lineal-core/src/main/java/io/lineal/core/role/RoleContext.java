@@ -1,0 +1,20 @@
+package io.lineal.core.role;
+
+import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.catchup.CopySource;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import java.util.function.Consumer;
+
+/**
+ * What the roles of one replica share.
+ *
+ * @param transition closes the current role and starts the given one
+ */
+public record RoleContext(
+    Partition partition,
+    PartitionLog log,
+    CopySource copySource,
+    CopyReceiver copyReceiver,
+    Eligibility eligibility,
+    Consumer<Role> transition) {}

@@ -1,0 +1,207 @@
+package io.lineal.core.role;
+
+import io.lineal.core.message.Message;
+import io.lineal.core.message.Message.Candidacy;
+import io.lineal.core.message.Message.Handover;
+import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.Push;
+import io.lineal.core.partition.Host;
+import io.lineal.core.spi.LogTrimmedException;
+import io.lineal.core.spi.PartitionLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the site's leader, and fences it when it seems to have failed (F1, F2). */
+public final class Standby implements Role {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
+
+  // A live leader needs this long to connect to a process that has just started.
+  private static final long STARTUP_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long UNREADABLE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long RANK_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+
+  // A longer gap between ticks means that this process paused, which says nothing of the leader.
+  private static final long MAX_COUNTED_TICK_NANOS = Duration.ofMillis(75).toNanos();
+  private static final long NO_EPOCH = -1;
+
+  private final RoleContext context;
+  private final Host host;
+  private final Eligibility eligibility;
+  private @Nullable Follower follower;
+  private long silenceNanos;
+  private long lastTickNanos;
+  private long handoverEpoch = NO_EPOCH;
+  private boolean leaseReleased;
+  private boolean opening;
+  private boolean closed;
+
+  /**
+   * Creates a standby that waits {@code extraDelayNanos} longer than usual for its first leader.
+   */
+  Standby(RoleContext context, long extraDelayNanos) {
+    this.context = context;
+    this.host = context.partition().host();
+    this.eligibility = context.eligibility();
+    this.silenceNanos = -extraDelayNanos;
+    this.lastTickNanos = host.getNanos();
+  }
+
+  /** Creates the first role of a process. */
+  public static Standby createInitial(RoleContext context) {
+    boolean alone = context.partition().host().getLocalNodes().size() == 1;
+    return new Standby(context, alone ? 0 : STARTUP_DELAY_NANOS);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {
+    closed = true;
+    if (follower != null) {
+      follower.close();
+    }
+  }
+
+  @Override
+  public void tick() {
+    long nowNanos = host.getNanos();
+    silenceNanos += Math.min(nowNanos - lastTickNanos, MAX_COUNTED_TICK_NANOS);
+    lastTickNanos = nowNanos;
+    if (follower != null) {
+      follower.sendStatus();
+    }
+    if (opening) {
+      host.broadcast(host.getSite(), new Candidacy());
+    }
+    openIfSuspected();
+  }
+
+  @Override
+  public void handleMessage(int node, Message message) {
+    switch (message) {
+      case Push push -> {
+        Follower current = follow(node, push.epoch());
+        if (current != null) {
+          current.handlePush(push);
+        }
+      }
+      case Heartbeat heartbeat -> {
+        Follower current = follow(node, heartbeat.epoch());
+        if (current != null) {
+          current.handleHeartbeat(heartbeat);
+        }
+      }
+      case Candidacy _ -> silenceNanos = Math.min(silenceNanos, 0);
+      case Handover handover -> acceptHandover(handover);
+      default -> {}
+    }
+  }
+
+  /** Skips the suspicion timeout if the process that has exited is the leader's. */
+  public void handleDisconnect(int node) {
+    if (follower != null && follower.getLeaderNode() == node) {
+      silenceNanos = Math.max(silenceNanos, host.settings().suspicionTimeout().toNanos());
+      openIfSuspected();
+    }
+  }
+
+  /** Returns the follower of {@code epoch}, or null if a later epoch exists. */
+  private @Nullable Follower follow(int node, long epoch) {
+    if (epoch < eligibility.getEpoch()) {
+      return null;
+    }
+    silenceNanos = 0;
+    if (follower == null || follower.getEpoch() != epoch) {
+      if (follower != null) {
+        follower.close();
+      }
+      eligibility.setEpoch(epoch);
+      eligibility.setProblem(
+          eligibility.isReadable() ? "" : "catching up with the partition's leader");
+      follower = new Follower(context, node, epoch);
+      follower.sendStatus();
+    }
+    return follower;
+  }
+
+  private void acceptHandover(Handover handover) {
+    if (handover.epoch() == eligibility.getEpoch()) {
+      handoverEpoch = handover.epoch();
+      leaseReleased = handover.leaseReleased();
+      openLog();
+    }
+  }
+
+  private void openIfSuspected() {
+    long timeoutNanos =
+        host.settings().suspicionTimeout().toNanos()
+            + getRank() * RANK_DELAY_NANOS
+            + (eligibility.isReadable() ? 0 : UNREADABLE_DELAY_NANOS);
+    if (silenceNanos >= timeoutNanos) {
+      openLog();
+    }
+  }
+
+  /** Returns how many other standbys should try to lead before this one. */
+  private long getRank() {
+    List<Integer> nodes = host.getLocalNodes();
+    return nodes.stream()
+        .takeWhile(node -> node != host.settings().node())
+        .filter(node -> follower == null || node != follower.getLeaderNode())
+        .count();
+  }
+
+  private void openLog() {
+    if (opening) {
+      return;
+    }
+    opening = true;
+    host.broadcast(host.getSite(), new Candidacy());
+    long nextPosition = context.partition().applier().getSubmittedPosition() + 1;
+    context.log().open(nextPosition, this::handleOpened, this::handleOpenFailure);
+  }
+
+  private void handleOpened(PartitionLog.Writer writer) {
+    opening = false;
+    if (closed || writer.getEpoch() < eligibility.getEpoch()) {
+      writer.close();
+      return;
+    }
+    boolean handedOver = writer.getEpoch() == handoverEpoch + 1;
+    if (writer.getEpoch() > 1 && !handedOver) {
+      host.metrics().failovers++;
+    }
+    // F3: there is no lease to wait for if nobody has led, or the fenced epoch gave its lease up.
+    boolean skipsLeaseWait = writer.getEpoch() == 1 || (handedOver && leaseReleased);
+    context
+        .transition()
+        .accept(
+            new Recovery(
+                context,
+                writer,
+                follower == null ? Map.of() : follower.getUncommittedEntries(),
+                skipsLeaseWait));
+  }
+
+  private void handleOpenFailure(Exception cause) {
+    opening = false;
+    silenceNanos = 0;
+    if (handoverEpoch == eligibility.getEpoch()) {
+      eligibility.recordFailedHandover();
+      handoverEpoch = NO_EPOCH;
+    }
+    String problem =
+        cause instanceof LogTrimmedException
+            ? "cannot lead without a copy from another replica: " + cause.getMessage()
+            : "cannot open the log: " + cause.getMessage();
+    if (!closed && !problem.equals(eligibility.getProblem())) {
+      LOGGER.warn("Partition {} {}", host.settings().partition(), problem);
+      eligibility.setProblem(problem);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+/**
+ * The roles of a replica (F1 to F4).
+ *
+ * <pre>
+ * Standby  --silence, disconnect or handover; the log opens-->  Recovery
+ * Recovery --the log is replayed-->                             Leader
+ * Recovery --a read fails-->                                    Standby
+ * Leader   --an append fails, a later epoch, or handover-->     Standby
+ * </pre>
+ */
+package io.lineal.core.role;
