@@ -24,7 +24,7 @@ public final class PartitionState {
     int siteCount = host.settings().siteCount();
     this.host = host;
     this.records = records;
-    this.recentWrites = new RecentWrites(host.scheduler());
+    this.recentWrites = new RecentWrites(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.lastCommitTimeMillis = new long[siteCount];

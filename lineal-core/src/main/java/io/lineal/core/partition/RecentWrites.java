@@ -2,12 +2,12 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +31,19 @@ public final class RecentWrites {
   private static final int PREVIOUS_BY_KEY = 5;
   private static final int ENTRY_LENGTH = 6;
 
-  private final Scheduler scheduler;
+  private final LongSupplier clockNanos;
   private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
   private long[] newestById = new long[INITIAL_CAPACITY];
   private long[] newestByKey = new long[INITIAL_CAPACITY];
   private long oldest = 1;
   private long next = 1;
 
-  public RecentWrites(Scheduler scheduler) {
-    this.scheduler = scheduler;
+  public RecentWrites(LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
   }
 
   public void add(Key key, RecentWrite write) {
-    long nowNanos = scheduler.getNanos();
+    long nowNanos = clockNanos.getAsLong();
     while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
       oldest++;
     }
@@ -88,7 +88,7 @@ public final class RecentWrites {
   }
 
   private @Nullable RecentWrite getUnexpired(int offset) {
-    long remainingNanos = entries[offset + EXPIRY_NANOS] - scheduler.getNanos();
+    long remainingNanos = entries[offset + EXPIRY_NANOS] - clockNanos.getAsLong();
     if (remainingNanos <= 0) {
       return null;
     }

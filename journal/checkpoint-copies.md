@@ -1,0 +1,41 @@
+# Checkpoint copies without snapshots
+
+## Problem
+
+A site whose peers have trimmed their logs needs a copy, then a replay. The design had the source
+scan a consistent snapshot. Records are updated in an off-heap cache, so a snapshot would need
+copy-on-write there, or a full flush first, and would tie the copy to one source process.
+
+## Decision
+
+The receiver takes a cursor vector V that a source has announced, and asks for every record whose
+last mutation its own cursor does not cover. The source reads live data. For each mutation up to V,
+the record that it returns is at least that new. A newer one is a record copy (S6), which the protocol
+already allows if the key's recent write IDs come with it, so each record carries them. The final
+entry raises the cursor to V, and replay skips by version what the copy brought early.
+
+What follows from a source having no state:
+
+- Any site that has reached V can serve any page, so a copy is spread over all of them.
+- A killed source or a lost page costs one repeated request.
+- Sixteen slot ranges with one 512 KB page in flight each fill a long link and bound memory.
+- The same code refills a standby that has fallen behind, or has an empty or old disk. Its records
+  bypass the log, and it then adopts the leader's position.
+
+A new leader at the receiver starts again from its cursor. That repeats transfers; resuming would
+need the copy's progress in the log.
+
+## Rejected
+
+| Option | Why not |
+| --- | --- |
+| Ship RocksDB checkpoint files | Sends unchanged records, and would replace the writes that the site took while cut off |
+| Apply pushed entries at a standby during its copy | A delta can arrive before its base record; fixing that needs an order between disk scans and entries |
+| Standbys tail the queue | The queue lacks imported payloads, and earlier measurements put tailing at 6 ms and a second protocol version |
+
+## The insert record
+
+The design gave each partition a movable record that names the master of keys that never existed.
+It needs special cases in copies (S3, S6), routing (M3) and recovery (B6), and only draining a site
+moves it. The insert site is therefore fixed at `partition % siteCount`. Draining a site will need
+the record; its initial value can be that same site, so stored data stays valid.

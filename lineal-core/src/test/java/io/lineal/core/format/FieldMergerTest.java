@@ -1,0 +1,67 @@
+package io.lineal.core.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.RecordFormat;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+
+class FieldMergerTest {
+  private static final Arbitrary<String> TEXT =
+      Arbitraries.strings().withChars("ab").ofMaxLength(3);
+
+  @Provide
+  Arbitrary<Map<String, String>> fields() {
+    return Arbitraries.maps(TEXT, TEXT).ofMaxSize(6);
+  }
+
+  @Provide
+  Arbitrary<Map<String, Optional<String>>> changes() {
+    return Arbitraries.maps(TEXT, TEXT.optional(0.6)).ofMaxSize(6);
+  }
+
+  @Property(seed = "1")
+  void mergesLikeAMap(
+      @ForAll("fields") Map<String, String> fields,
+      @ForAll("changes") Map<String, Optional<String>> changes) {
+    Map<String, String> expected = new HashMap<>(fields);
+    FieldsBuilder encodedChanges = new FieldsBuilder();
+    int expectedAffectedCount = 0;
+    for (Map.Entry<String, Optional<String>> change : changes.entrySet()) {
+      String name = change.getKey();
+      if (change.getValue().isPresent()) {
+        String value = change.getValue().get();
+        encodedChanges.set(name.getBytes(UTF_8), value.getBytes(UTF_8));
+        expectedAffectedCount += expected.put(name, value) == null ? 1 : 0;
+      } else {
+        encodedChanges.remove(name.getBytes(UTF_8));
+        expectedAffectedCount += expected.remove(name) == null ? 0 : 1;
+      }
+    }
+    byte[] record =
+        new ByteSink(0).put(RecordFormat.createHeader(1, 0)).put(encode(fields)).finish();
+    RecordFormat.setState(record, 1, 0, true);
+
+    FieldMerger merger = new FieldMerger(record, encodedChanges.build(), 0);
+
+    byte[] merged = merger.createRecord();
+    assertThat(Arrays.copyOfRange(merged, RecordFormat.HEADER_BYTES, merged.length))
+        .isEqualTo(encode(expected));
+    assertThat(merger.getAffectedCount()).isEqualTo(expectedAffectedCount);
+  }
+
+  private static byte[] encode(Map<String, String> fields) {
+    FieldsBuilder builder = new FieldsBuilder();
+    fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
+    return builder.build();
+  }
+}

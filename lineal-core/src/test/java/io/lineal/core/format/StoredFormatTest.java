@@ -1,0 +1,98 @@
+package io.lineal.core.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Pins the bytes of the stored formats, which every later release must read. */
+class StoredFormatTest {
+  private static final String VECTOR = "02" + "0700000000000000" + "0900000000000000";
+  private static final String MUTATION =
+      "55000000"
+          + "01"
+          + "01"
+          + "0100" // length, IMAGE, multi-site, key length
+          + "0700000000000000"
+          + "2a00000000000000"
+          + "e803000000000000" // after, write ID, time
+          + "0000"
+          + "0200"
+          + "01000000"
+          + "6b" // after origin, affected count, recent count, key
+          + "2900000000000000"
+          + "0400000000000000"
+          + "0100"
+          + "f401" // one recent write
+          + "0500000000000000"
+          + "0900000000000000"
+          + "0100000000000000"; // record header
+  private static final String ENTRY =
+      "01" + "0300000000000000" + "6400000000000000" + VECTOR + MUTATION;
+  private static final String CHECKPOINT =
+      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR;
+
+  @Test
+  void writesLogEntryVersion1() {
+    byte[] record = RecordFormat.createHeader(5, 0);
+    RecordFormat.setLastMutation(record, 1, 9);
+    ByteSink changes = new ByteSink(0);
+    Change.createImage(
+            Key.of("k"),
+            record,
+            new Change.Metadata(0, 7, 42, 2, 1000, true),
+            List.of(new RecentWrite(41, 4, 1, 500)))
+        .write(changes);
+
+    assertThat(LogEntry.create(3, 100, createVector(), changes).bytes())
+        .asHexString()
+        .isEqualToIgnoringCase(ENTRY);
+  }
+
+  @Test
+  void readsLogEntryVersion1() {
+    LogEntry entry = LogEntry.parse(HexFormat.of().parseHex(ENTRY));
+    ChangeReader changes = entry.readChanges();
+    Change mutation = changes.next();
+
+    assertThat(changes.hasNext()).isFalse();
+    assertThat(List.of(entry.epoch(), entry.loggedBytes())).containsExactly(3L, 100L);
+    assertThat(entry.required().toList()).containsExactly(7L, 9L);
+    assertThat(mutation.getKind()).isEqualTo(Change.Kind.IMAGE);
+    assertThat(mutation.getKey()).isEqualTo(Key.of("k"));
+    assertThat(
+            List.of(
+                mutation.getVersion(),
+                mutation.getSequence(),
+                mutation.getAfterSequence(),
+                mutation.getWriteId()))
+        .containsExactly(5L, 9L, 7L, 42L);
+    assertThat(mutation.getRecentWrite(0)).isEqualTo(new RecentWrite(41, 4, 1, 500));
+  }
+
+  @Test
+  void readsAndWritesCheckpointVersion1() {
+    Progress progress = Progress.parseCheckpoint(HexFormat.of().parseHex(CHECKPOINT));
+
+    assertThat(progress.position()).isEqualTo(11);
+    assertThat(progress.cursor().toList()).containsExactly(7L, 9L);
+    assertThat(progress.encodeCheckpoint()).asHexString().isEqualToIgnoringCase(CHECKPOINT);
+  }
+
+  @Test
+  void refusesALaterVersion() {
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {2}))
+        .hasMessageContaining("format version 2");
+  }
+
+  private static SequenceVector createVector() {
+    SequenceVector vector = new SequenceVector(2);
+    vector.set(0, 7);
+    vector.set(1, 9);
+    return vector;
+  }
+}

@@ -1,0 +1,142 @@
+package io.lineal.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class MessageCodecTest {
+  private final Random random = new Random();
+
+  @Property(seed = "1", tries = 100)
+  void decodesWhatItEncodes(@ForAll long seed) {
+    random.setSeed(seed);
+    List<Message> messages = createMessages();
+
+    assertThat(messages.stream().<Class<?>>map(Message::getClass))
+        .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+    for (Message message : messages) {
+      assertThat(MessageCodec.decode(MessageCodec.encode(message)))
+          .usingRecursiveComparison()
+          .isEqualTo(message);
+    }
+  }
+
+  private List<Message> createMessages() {
+    return List.of(
+        new Message.Push(drawLong(), drawLong(), drawLong(), drawBytes()),
+        new Message.Heartbeat(
+            drawLong(),
+            new Progress(drawLong(), drawLong(), drawVector(), drawVector()),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong()),
+        new Message.StandbyStatus(
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            random.nextBoolean(),
+            random.nextBoolean()),
+        new Message.Candidacy(),
+        new Message.Handover(drawLong(), random.nextBoolean()),
+        new Message.SiteStatus(
+            drawSite(),
+            drawLong(),
+            drawLong(),
+            random.nextBoolean(),
+            drawVector(),
+            drawVector(),
+            drawVector(),
+            drawVector(),
+            random.nextBoolean(),
+            random.nextBoolean()),
+        new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
+        new Message.Forward(
+            drawSite(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            drawLong(),
+            random.nextBoolean(),
+            drawRequest()),
+        new Message.ForwardReply(
+            drawLong(),
+            drawLong(),
+            drawElement(Status.values()),
+            random.nextInt(),
+            drawBytes(),
+            drawBytes()),
+        new Message.CopyRequest(
+            drawLong(),
+            drawLong(),
+            drawVector(),
+            drawVector(),
+            drawLong(),
+            drawPosition(),
+            random.nextInt()),
+        new Message.CopyPage(
+            drawLong(), drawLong(), random.nextBoolean() ? drawPosition() : null, drawBytes()));
+  }
+
+  private Request drawRequest() {
+    Key key = Key.of("user:" + drawLong());
+    return random.nextBoolean()
+        ? new ReadRequest(drawLong(), key, drawLong(), drawElement(ReadLevel.values()), drawLong())
+        : new WriteRequest(
+            drawLong(),
+            key,
+            drawLong(),
+            drawLong(),
+            drawElement(Operation.values()),
+            drawBytes(),
+            drawLong(),
+            drawSite(),
+            drawSite() - 1);
+  }
+
+  private ScanPosition drawPosition() {
+    return new ScanPosition(random.nextInt(), drawBytes());
+  }
+
+  private SequenceVector drawVector() {
+    SequenceVector vector = new SequenceVector(3);
+    Stream.of(0, 1, 2).forEach(origin -> vector.set(origin, drawLong()));
+    return vector;
+  }
+
+  private byte[] drawBytes() {
+    byte[] bytes = new byte[random.nextInt(300)];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private <T> T drawElement(T[] values) {
+    return values[random.nextInt(values.length)];
+  }
+
+  private int drawSite() {
+    return random.nextInt(16);
+  }
+
+  private long drawLong() {
+    return random.nextLong();
+  }
+}
