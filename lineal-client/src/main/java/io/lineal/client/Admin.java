@@ -2,11 +2,15 @@ package io.lineal.client;
 
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.wire.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Diagnostics of the storage nodes of a client's site. Calls use the client's default timeout. */
 public interface Admin {
+  /** Returns the most recent view that any node of the site has sent. */
+  Topology getTopology();
+
   int getPartitionCount();
 
   /** Returns the IDs of the site's storage nodes. */

@@ -1,58 +1,70 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Limits;
-import io.lineal.protocol.Status;
+import io.netty.channel.IoEventLoop;
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Configures and connects a {@link LinealClient}. Only the seeds are required. */
 public final class ClientBuilder {
-  private final List<InetSocketAddress> seeds = new ArrayList<>();
+  private final List<String> seeds = new ArrayList<>();
   private Duration timeout = Limits.DEFAULT_TIMEOUT;
   private Duration connectTimeout = Duration.ofSeconds(5);
   private int maxInFlightRequests = 65_536;
   private int maxInFlightBytes = 64 << 20;
+  private @Nullable IoEventLoop eventLoop;
 
   ClientBuilder() {}
 
   /** Adds {@code host:port} native addresses of storage nodes. All seeds must be of one site. */
   public ClientBuilder seeds(List<String> addresses) {
-    return seedAddresses(addresses.stream().map(ClientBuilder::parseAddress).toList());
-  }
-
-  public ClientBuilder seedAddresses(List<InetSocketAddress> addresses) {
+    addresses.forEach(Arguments::parseAddress);
     seeds.addAll(addresses);
     return this;
   }
 
+  public ClientBuilder seedAddresses(List<InetSocketAddress> addresses) {
+    return seeds(addresses.stream().map(NetUtil::toSocketAddressString).toList());
+  }
+
   /** Sets the timeout of operations that have none of their own. The default is 2 s. */
   public ClientBuilder timeout(Duration value) {
-    timeout = Timeouts.checkRange(value);
+    timeout = Arguments.checkTimeout(value);
     return this;
   }
 
   /** Sets how long {@link #connect} retries the seeds. The default is 5 s. */
   public ClientBuilder connectTimeout(Duration value) {
-    checkPositive("connectTimeout in ms", value.toMillis());
+    Arguments.checkRange("connectTimeout in ms", value.toMillis(), 1, Integer.MAX_VALUE);
     connectTimeout = value;
     return this;
   }
 
   /** Limits unfinished operations; further ones are refused at once. The default is 65,536. */
   public ClientBuilder maxInFlightRequests(int value) {
-    checkPositive("maxInFlightRequests", value);
+    Arguments.checkRange("maxInFlightRequests", value, 1, CallTable.MAX_CAPACITY);
     maxInFlightRequests = value;
     return this;
   }
 
   /** Limits the key and field bytes of unfinished operations. The default is 64 MiB. */
   public ClientBuilder maxInFlightBytes(int value) {
-    checkPositive("maxInFlightBytes", value);
+    Arguments.checkRange("maxInFlightBytes", value, 1, Integer.MAX_VALUE);
     maxInFlightBytes = value;
+    return this;
+  }
+
+  /**
+   * Runs the client, with connections of its own, on the I/O thread of {@code owner}, which must be
+   * closed last.
+   */
+  public ClientBuilder shareIoThread(LinealClient owner) {
+    eventLoop = (IoEventLoop) owner.getIoExecutor();
     return this;
   }
 
@@ -71,22 +83,12 @@ public final class ClientBuilder {
     }
     ClientSettings settings =
         new ClientSettings(
-            List.copyOf(seeds), timeout, connectTimeout, maxInFlightRequests, maxInFlightBytes);
-    return CompletableFuture.failedFuture(
-        new RefusedException(Status.UNREACHABLE, "no transport for " + settings));
-  }
-
-  private static InetSocketAddress parseAddress(String address) {
-    URI uri = URI.create("lineal://" + address.strip());
-    if (uri.getHost() == null || uri.getPort() < 0) {
-      throw new IllegalArgumentException("address is '" + address + "'; expected host:port");
-    }
-    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-  }
-
-  private static void checkPositive(String name, long value) {
-    if (value <= 0) {
-      throw new IllegalArgumentException(name + " is " + value + "; expected 1 or more");
-    }
+            List.copyOf(seeds),
+            timeout,
+            connectTimeout,
+            maxInFlightRequests,
+            maxInFlightBytes,
+            eventLoop);
+    return NativeClient.connect(settings);
   }
 }

@@ -1,13 +1,15 @@
 package io.lineal.client;
 
-import java.net.InetSocketAddress;
+import io.netty.channel.IoEventLoop;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The validated values of a {@link ClientBuilder}. */
 record ClientSettings(
-    List<InetSocketAddress> seeds,
+    List<String> seeds,
     Duration timeout,
     Duration connectTimeout,
     int maxInFlightRequests,
-    int maxInFlightBytes) {}
+    int maxInFlightBytes,
+    @Nullable IoEventLoop eventLoop) {}

@@ -1,19 +1,21 @@
 package io.lineal.client;
 
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
-/** The thread that owns a client's connections, and on which nothing may block. */
-final class IoThread extends FastThreadLocalThread {
-  IoThread(Runnable task) {
-    super(task, "lineal-client");
-    setDaemon(true);
+/** Guards the threads that own a client's connections, on which nothing may block. */
+final class IoThread {
+  private static final ThreadLocal<Boolean> MARKED = ThreadLocal.withInitial(() -> false);
+
+  private IoThread() {}
+
+  static void markCurrentThread() {
+    MARKED.set(true);
   }
 
   static void checkBlockingAllowed() {
-    if (Thread.currentThread() instanceof IoThread) {
+    if (MARKED.get()) {
       throw new IllegalStateException(
           "a blocking call on the client's I/O thread would deadlock; use the Async method and a callback");
     }

@@ -25,11 +25,12 @@ public record ReadOptions(
   public static final ReadOptions LATEST = of(ReadLevel.LATEST);
 
   public ReadOptions {
-    if (minVersion < 0) {
-      throw new IllegalArgumentException("minVersion is " + minVersion + "; expected 0 or more");
+    Arguments.checkRange("minVersion", minVersion, 0, Long.MAX_VALUE);
+    if (fieldNames != null) {
+      Arguments.checkFieldNames(fieldNames);
     }
     if (timeout != null) {
-      Timeouts.checkRange(timeout);
+      Arguments.checkTimeout(timeout);
     }
   }
 

@@ -88,7 +88,7 @@ public final class Write {
 
   /** Commits only if the record is at {@code version}; 0 means that the key never existed. */
   public Write ifVersion(long version) {
-    checkRange("version", version, 0, Long.MAX_VALUE);
+    Arguments.checkRange("version", version, 0, Long.MAX_VALUE);
     return withCondition(version);
   }
 
@@ -102,19 +102,19 @@ public final class Write {
 
   /** Delays the acknowledgement until {@code count} sites have committed the write. */
   public Write withSiteCount(int count) {
-    checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
+    Arguments.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
     return new Write(operation, fields, condition, count, masterSite, timeout);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
-    checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
+    Arguments.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
     return new Write(operation, fields, condition, siteCount, site, timeout);
   }
 
   public Write withTimeout(Duration newTimeout) {
     return new Write(
-        operation, fields, condition, siteCount, masterSite, Timeouts.checkRange(newTimeout));
+        operation, fields, condition, siteCount, masterSite, Arguments.checkTimeout(newTimeout));
   }
 
   /** Returns the timeout, or null for the client's default. */
@@ -149,12 +149,5 @@ public final class Write {
     fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
     removedNames.forEach(name -> builder.remove(name.getBytes(UTF_8)));
     return builder.build();
-  }
-
-  private static void checkRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(
-          "%s is %d; expected %d to %d".formatted(name, value, min, max));
-    }
   }
 }

@@ -1,0 +1,91 @@
+package io.lineal.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.ReplyFrame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation across all its attempts. It is its own future, which saves an allocation. After it
+ * has been submitted, only the I/O thread accesses its mutable fields.
+ */
+abstract class Call<T> extends GuardedFuture<T> {
+  /** The value of {@code node} for a call that follows its partition's leader. */
+  static final int ROUTED = -1;
+
+  final int partition;
+  final int node;
+  final long deadlineNanos;
+  final int byteCount;
+
+  /** The request ID of the latest attempt, which {@link CallTable} assigns. */
+  long requestId;
+
+  /** The connection on which the latest attempt awaits its reply, or null between attempts. */
+  @Nullable Connection connection;
+
+  /** The number of replies after which the call was retried. */
+  int retryCount;
+
+  Call(int partition, int node, long timeoutNanos, int byteCount) {
+    this.partition = partition;
+    this.node = node;
+    this.deadlineNanos = System.nanoTime() + timeoutNanos;
+    this.byteCount = byteCount;
+  }
+
+  /** Returns the frame of a new attempt, which the caller sends. */
+  abstract Frame startAttempt(long serverDeadlineNanos);
+
+  /** Returns true if {@code reply}, which may answer any attempt, ends the call. */
+  boolean acceptReply(Frame reply) {
+    return !(reply instanceof ReplyFrame frame) || node != ROUTED || !isRetryable(frame.status());
+  }
+
+  /**
+   * Returns the result for a reply that ended the call.
+   *
+   * @throws LinealException if the reply is a failure
+   */
+  abstract T createResult(Frame reply);
+
+  /** Returns the failure of a call whose deadline has passed. */
+  LinealException createTimeoutFailure() {
+    return connection != null
+        ? new RefusedException(Status.DEADLINE_EXCEEDED)
+        : new RefusedException(
+            Status.DEADLINE_EXCEEDED,
+            "the timeout expired while no storage node could serve the request");
+  }
+
+  boolean isStandbyAllowed() {
+    return false;
+  }
+
+  /** Returns true while an earlier call must end before this one is sent. */
+  boolean isBlocked() {
+    return false;
+  }
+
+  static boolean isRetryable(Status status) {
+    return status == Status.NOT_LEADER || status == Status.UNKNOWN;
+  }
+
+  static byte[] getRecord(ReplyFrame reply) {
+    if (reply.record().length < RecordFormat.HEADER_BYTES) {
+      throw new MalformedFrameException(reply.status() + " reply has no record header");
+    }
+    return reply.record();
+  }
+
+  static RefusedException createRefusal(Frame frame) {
+    ReplyFrame reply = (ReplyFrame) frame;
+    return reply.status() == Status.INVALID && reply.record().length > 0
+        ? new RefusedException(Status.INVALID, new String(reply.record(), UTF_8))
+        : new RefusedException(reply.status());
+  }
+}

@@ -1,0 +1,259 @@
+package io.lineal.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lineal.protocol.wire.ErrorFrame;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.Frames;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.PingFrame;
+import io.lineal.protocol.wire.PongFrame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.protocol.wire.TopologyRequestFrame;
+import io.lineal.protocol.wire.WelcomeFrame;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connection to one shard of one storage node. It reconnects by itself, detects a silent
+ * server, and sends all frames of one event loop pass with one system call. The connection to shard
+ * 0 also subscribes to the node's topology.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class Connection {
+  /** The interval at which the owner calls {@link #checkHealth}. */
+  static final int CHECK_INTERVAL_MILLIS = 50;
+
+  // Silence is counted in checks, not time, so that a pause of this process is not mistaken for it.
+  private static final int SILENT_CHECK_COUNT = 3;
+  private static final int DEAD_CHECK_COUNT = 60;
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long IDLE_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(10);
+  private static final int INITIAL_OUTPUT_BYTES = 8192;
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** Receives the events of a connection, on the I/O thread. */
+  interface Listener {
+    /**
+     * Throws {@link IllegalStateException} if the server is not of the expected cluster and site.
+     */
+    void checkWelcome(WelcomeFrame welcome);
+
+    void onTopology(Connection connection, Topology topology);
+
+    void onReply(Frame reply);
+
+    /** {@link Connection#isUsable} may have changed. */
+    void onUsabilityChanged();
+
+    /** No attempt that was sent on {@code connection} will get a reply. */
+    void onDisconnected(Connection connection);
+  }
+
+  final String address;
+  private final int shard;
+  private final Bootstrap bootstrap;
+  private final Listener listener;
+  private final Runnable flushTask = this::flush;
+
+  private @Nullable Channel channel;
+  private @Nullable ServerClock clock;
+  private @Nullable ByteBuf output;
+  private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
+  private long pingNanos;
+  private boolean awaitingAnswer;
+  private int quietCheckCount;
+  private boolean receivedSinceCheck;
+  private String lastFailure = "no answer";
+
+  Connection(String address, int shard, Bootstrap bootstrap, Listener listener) {
+    this.address = address;
+    this.shard = shard;
+    this.bootstrap = bootstrap;
+    this.listener = listener;
+  }
+
+  /** Returns true if a request can be sent now. If there is no socket, starts to connect. */
+  boolean prepareToSend() {
+    if (channel == null) {
+      connectAfterDelay(MIN_RECONNECT_DELAY_NANOS);
+    }
+    return isUsable();
+  }
+
+  private boolean isUsable() {
+    return clock != null
+        && quietCheckCount < SILENT_CHECK_COUNT
+        && channel != null
+        && channel.isWritable();
+  }
+
+  /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
+  void sendAttempt(Call<?> call) {
+    send(call.startAttempt(requireNonNull(clock).toServerNanos(call.deadlineNanos)));
+  }
+
+  /** Reconnects, pings and detects silence. Pings are frequent only while calls are unfinished. */
+  void checkHealth(boolean callsInFlight) {
+    boolean received = receivedSinceCheck;
+    receivedSinceCheck = false;
+    if (channel == null) {
+      connectAfterDelay(IDLE_RECONNECT_DELAY_NANOS);
+    } else if (!awaitingAnswer) {
+      long nowNanos = System.nanoTime();
+      if ((callsInFlight && !received) || nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
+        pingNanos = nowNanos;
+        awaitingAnswer = true;
+        send(new PingFrame(nowNanos));
+      }
+    } else if (!received) {
+      quietCheckCount++;
+      if (quietCheckCount == SILENT_CHECK_COUNT) {
+        listener.onUsabilityChanged();
+      } else if (quietCheckCount == DEAD_CHECK_COUNT) {
+        closeWithFailure("no answer");
+      }
+    }
+  }
+
+  String describeFailure() {
+    return address + " (" + lastFailure + ")";
+  }
+
+  void close() {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void connectAfterDelay(long delayNanos) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - connectNanos < delayNanos) {
+      return;
+    }
+    connectNanos = nowNanos;
+    pingNanos = nowNanos;
+    awaitingAnswer = true;
+    quietCheckCount = 0;
+    ChannelFuture future =
+        bootstrap.clone().handler(new FrameHandler()).connect(Arguments.parseAddress(address));
+    channel = future.channel();
+    future.addListener(
+        unused -> {
+          if (!future.isSuccess()) {
+            recordFailure(describeCause(future.cause()));
+            channel = null;
+          }
+        });
+  }
+
+  private void send(Frame frame) {
+    if (output == null) {
+      Channel current = requireNonNull(channel);
+      output = current.alloc().directBuffer(INITIAL_OUTPUT_BYTES);
+      current.eventLoop().execute(flushTask);
+    }
+    Frames.write(output, frame);
+  }
+
+  private void flush() {
+    ByteBuf frames = output;
+    if (frames != null && channel != null) {
+      output = null;
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
+  private void handleFrame(Frame frame) {
+    if (frame instanceof PongFrame pong) {
+      awaitingAnswer = false;
+      requireNonNull(clock).addReading(pong.serverNanos(), System.nanoTime());
+    } else if (frame instanceof WelcomeFrame welcome) {
+      listener.checkWelcome(welcome);
+      awaitingAnswer = false;
+      clock = new ServerClock(welcome.serverNanos(), System.nanoTime());
+      listener.onUsabilityChanged();
+    } else if (frame instanceof Topology topology) {
+      listener.onTopology(this, topology);
+    } else if (frame instanceof ErrorFrame error) {
+      closeWithFailure(error.cause());
+    } else {
+      listener.onReply(frame);
+    }
+  }
+
+  private void closeWithFailure(String cause) {
+    recordFailure(cause);
+    close();
+  }
+
+  private void recordFailure(String cause) {
+    lastFailure = cause;
+    LOG.debug("Connection to {}, shard {}, failed: {}", address, shard, cause);
+  }
+
+  private static String describeCause(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return cause != null ? describeCause(cause) : String.valueOf(failure.getMessage());
+  }
+
+  /** Handles the events of one socket. */
+  private final class FrameHandler extends ByteToMessageDecoder {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      channel = context.channel();
+      send(HelloFrame.forClient(shard));
+      if (shard == 0) {
+        send(new TopologyRequestFrame());
+      }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      boolean wasSilent = quietCheckCount >= SILENT_CHECK_COUNT;
+      quietCheckCount = 0;
+      receivedSinceCheck = true;
+      Frame frame;
+      while (context.channel().isOpen() && (frame = Frames.read(in, Frames.MAX_LENGTH)) != null) {
+        handleFrame(frame);
+      }
+      if (wasSilent) {
+        listener.onUsabilityChanged();
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (context.channel().isWritable()) {
+        listener.onUsabilityChanged();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      channel = null;
+      clock = null;
+      if (output != null) {
+        output.release();
+        output = null;
+      }
+      listener.onDisconnected(Connection.this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      recordFailure(describeCause(cause));
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.lineal.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
+import io.lineal.protocol.wire.StatusFrame;
+import io.netty.channel.EventLoop;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+
+/**
+ * Runs each call from its submission to its result: admission, attempts, backoff and deadline. Only
+ * {@link #submit}, {@link #refuseNewCalls} and {@link #isIdle} may be called off the I/O thread.
+ */
+final class Dispatcher {
+  /** The resolution of deadlines and backoff, and the first backoff. */
+  private static final int TICK_MILLIS = 4;
+
+  private static final int MAX_BACKOFF_DOUBLINGS = 4;
+  private static final int SUBMISSION_CHUNK_SIZE = 1024;
+
+  private final EventLoop eventLoop;
+  private final Router router;
+  private final InFlightLimiter limiter;
+  private final CallTable calls = new CallTable();
+  private final WriteOrder writeOrder = new WriteOrder();
+  private final WriteIdGenerator writeIds = new WriteIdGenerator();
+
+  /** Calls from other threads. The limiter bounds its length. */
+  private final Queue<Call<?>> submissions =
+      new MpscUnboundedAtomicArrayQueue<>(SUBMISSION_CHUNK_SIZE);
+
+  private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Runnable drainTask = this::runDrainTask;
+  private boolean tickScheduled;
+  private volatile boolean closed;
+
+  Dispatcher(EventLoop eventLoop, Router router, ClientSettings settings) {
+    this.eventLoop = eventLoop;
+    this.router = router;
+    this.limiter = new InFlightLimiter(settings.maxInFlightRequests(), settings.maxInFlightBytes());
+  }
+
+  <T> CompletableFuture<T> submit(Call<T> call) {
+    // Admission precedes the check of closed, so a closing client waits for every accepted call.
+    if (!limiter.tryAcquire(call.byteCount)) {
+      call.completeExceptionally(
+          new RefusedException(
+              Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
+    } else if (closed) {
+      limiter.release(call.byteCount);
+      call.completeExceptionally(new RefusedException(Status.UNREACHABLE, "the client is closed"));
+    } else if (eventLoop.inEventLoop()) {
+      // T4: a write that another thread submitted earlier must not be overtaken.
+      if (call instanceof WriteCall) {
+        drainSubmissions();
+      }
+      startCall(call);
+    } else {
+      submissions.add(call);
+      if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+        eventLoop.execute(drainTask);
+      }
+    }
+    return call;
+  }
+
+  void refuseNewCalls() {
+    closed = true;
+  }
+
+  boolean isIdle() {
+    return limiter.isIdle();
+  }
+
+  void handleReply(Frame reply) {
+    long requestId = getRequestId(reply);
+    Call<?> call = calls.find(requestId);
+    if (call == null) {
+      return;
+    }
+    if (call.acceptReply(reply)) {
+      completeCall(call, reply);
+    } else if (requestId == call.requestId) {
+      call.connection = null;
+      scheduleRetry(call, System.nanoTime());
+      call.retryCount++;
+    }
+  }
+
+  /** Sends, without backoff, each call that is waiting or whose route has changed. */
+  void rerouteCalls() {
+    long nowNanos = System.nanoTime();
+    calls.forEach(call -> sendBeforeDeadline(call, nowNanos));
+  }
+
+  /** Gives up on the replies to the attempts that were sent on {@code connection}. */
+  void abandonAttempts(Connection connection) {
+    long nowNanos = System.nanoTime();
+    calls.forEach(
+        call -> {
+          if (call.connection == connection) {
+            call.connection = null;
+            scheduleRetry(call, nowNanos);
+          }
+        });
+  }
+
+  private void runDrainTask() {
+    drainScheduled.set(false);
+    drainSubmissions();
+  }
+
+  private void drainSubmissions() {
+    for (Call<?> call = submissions.poll(); call != null; call = submissions.poll()) {
+      startCall(call);
+    }
+  }
+
+  private void startCall(Call<?> call) {
+    calls.add(call);
+    if (call instanceof WriteCall write) {
+      write.writeId = writeIds.generateId();
+      writeOrder.add(write);
+    }
+    sendAttempt(call);
+    scheduleTick();
+  }
+
+  private void sendBeforeDeadline(Call<?> call, long nowNanos) {
+    if (nowNanos - call.deadlineNanos < 0) {
+      sendAttempt(call);
+    }
+  }
+
+  /** Never completes a call, so no callback runs inside a submission. */
+  private void sendAttempt(Call<?> call) {
+    if (call.isBlocked()) {
+      return;
+    }
+    Connection connection = router.selectConnection(call);
+    if (connection == null) {
+      if (call.connection == null) {
+        scheduleRetry(call, System.nanoTime());
+      }
+    } else if (connection != call.connection) {
+      calls.advanceAttempt(call);
+      call.connection = connection;
+      connection.sendAttempt(call);
+    }
+  }
+
+  private void scheduleRetry(Call<?> call, long nowNanos) {
+    long delayMillis = (long) TICK_MILLIS << Math.min(call.retryCount, MAX_BACKOFF_DOUBLINGS);
+    calls.setDueTime(call, nowNanos + MILLISECONDS.toNanos(delayMillis));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The tick is never cancelled or awaited.
+  private void scheduleTick() {
+    if (!tickScheduled && !calls.isEmpty()) {
+      tickScheduled = true;
+      eventLoop.schedule(this::runTick, TICK_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void runTick() {
+    tickScheduled = false;
+    scheduleTick();
+    long nowNanos = System.nanoTime();
+    calls.forEachDue(nowNanos, call -> handleDueCall(call, nowNanos));
+  }
+
+  private void handleDueCall(Call<?> call, long nowNanos) {
+    if (nowNanos - call.deadlineNanos < 0) {
+      sendAttempt(call);
+    } else {
+      removeCall(call);
+      call.completeExceptionally(call.createTimeoutFailure());
+    }
+  }
+
+  private <T> void completeCall(Call<T> call, Frame reply) {
+    T result;
+    try {
+      result = call.createResult(reply);
+    } catch (LinealException failure) {
+      removeCall(call);
+      call.completeExceptionally(failure);
+      return;
+    }
+    removeCall(call);
+    call.complete(result);
+  }
+
+  private void removeCall(Call<?> call) {
+    calls.remove(call);
+    limiter.release(call.byteCount);
+    if (call instanceof WriteCall write) {
+      WriteCall unblocked = writeOrder.remove(write);
+      if (unblocked != null) {
+        sendBeforeDeadline(unblocked, System.nanoTime());
+      }
+    }
+  }
+
+  private static long getRequestId(Frame frame) {
+    if (frame instanceof ReplyFrame reply) {
+      return reply.requestId();
+    } else if (frame instanceof ScanPageFrame page) {
+      return page.requestId();
+    } else if (frame instanceof StatusFrame status) {
+      return status.requestId();
+    }
+    throw new MalformedFrameException(
+        "the server sent an unexpected " + frame.getType() + " frame");
+  }
+}

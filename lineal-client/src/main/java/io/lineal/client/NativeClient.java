@@ -1,0 +1,173 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.wire.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** The client of the native protocol: turns each operation into a {@link Call}. */
+final class NativeClient implements LinealClient, Admin {
+  private final SiteTransport transport;
+  private final long defaultTimeoutNanos;
+  private final int partitionCount;
+  private final SessionToken emptyToken;
+
+  private NativeClient(SiteTransport transport, ClientSettings settings, long clusterId) {
+    this.transport = transport;
+    this.defaultTimeoutNanos = settings.timeout().toNanos();
+    this.partitionCount = transport.router.getTopology().getPartitionCount();
+    this.emptyToken = SessionToken.createEmpty(clusterId);
+  }
+
+  static CompletableFuture<LinealClient> connect(ClientSettings settings) {
+    SiteTransport transport = new SiteTransport(settings);
+    return transport
+        .start()
+        .thenApply(welcome -> new NativeClient(transport, settings, welcome.clusterId()));
+  }
+
+  @Override
+  public Session createSession() {
+    return new Session(this, emptyToken);
+  }
+
+  @Override
+  public CompletableFuture<VersionedRecord> getAsync(
+      Key key, ReadOptions options, @Nullable Session session) {
+    long timeoutNanos = getTimeoutNanos(options.timeout());
+    return transport.dispatcher.submit(
+        new ReadCall(getPartition(key), Call.ROUTED, timeoutNanos, key, options, session));
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> writeAsync(
+      Key key, Write write, @Nullable Session session) {
+    long timeoutNanos = getTimeoutNanos(write.getTimeout());
+    return transport.dispatcher.submit(
+        new WriteCall(getPartition(key), timeoutNanos, key, write, session));
+  }
+
+  @Override
+  public CompletableFuture<RecordPage> scanAsync(ScanPosition position, int limit) {
+    return submitScan(Call.ROUTED, position, limit);
+  }
+
+  @Override
+  public long getClusterId() {
+    return emptyToken.getClusterId();
+  }
+
+  @Override
+  public int getSite() {
+    return getTopology().site();
+  }
+
+  @Override
+  public List<String> getSiteNames() {
+    return List.copyOf(getTopology().siteNames());
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return this;
+  }
+
+  @Override
+  public ScheduledExecutorService getIoExecutor() {
+    return transport.eventLoop;
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+    if (!transport.eventLoop.inEventLoop()) {
+      transport.awaitTermination();
+    }
+  }
+
+  @Override
+  public Topology getTopology() {
+    return transport.router.getTopology();
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  @Override
+  public List<Integer> getNodeIds() {
+    return getTopology().nodes().stream().map(Topology.Node::id).toList();
+  }
+
+  @Override
+  public String getNodeName(int nodeId) {
+    return findNode(nodeId).name();
+  }
+
+  @Override
+  public int getLeader(int partition) {
+    return transport.router.getLeader(partition);
+  }
+
+  @Override
+  public List<Integer> getReplicas(int partition) {
+    return getTopology().partitions().get(partition).replicas().stream()
+        .map(Topology.Replica::node)
+        .toList();
+  }
+
+  @Override
+  public CompletableFuture<String> getNodeStatusAsync(int nodeId) {
+    return transport.dispatcher.submit(new StatusCall(findNode(nodeId).id(), defaultTimeoutNanos));
+  }
+
+  @Override
+  public CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key) {
+    return transport.dispatcher.submit(
+        new ReadCall(
+            getPartition(key),
+            findNode(nodeId).id(),
+            defaultTimeoutNanos,
+            key,
+            ReadOptions.ANY,
+            null));
+  }
+
+  @Override
+  public CompletableFuture<RecordPage> scanNodeAsync(int nodeId, ScanPosition position, int limit) {
+    return submitScan(findNode(nodeId).id(), position, limit);
+  }
+
+  private CompletableFuture<RecordPage> submitScan(int node, ScanPosition position, int limit) {
+    Arguments.checkRange("slot", position.slot(), 0, Slots.COUNT - 1);
+    Arguments.checkRange("afterKey length", position.afterKey().length, 0, Limits.MAX_KEY_BYTES);
+    Arguments.checkRange("limit", limit, 1, Long.MAX_VALUE);
+    return transport.dispatcher.submit(
+        new ScanCall(partitionCount, node, defaultTimeoutNanos, position, limit));
+  }
+
+  private Topology.Node findNode(int nodeId) {
+    return getTopology().nodes().stream()
+        .filter(node -> node.id() == nodeId)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "nodeId is " + nodeId + "; expected one of " + getNodeIds()));
+  }
+
+  private int getPartition(Key key) {
+    return Slots.getPartition(key.getSlot(), partitionCount);
+  }
+
+  private long getTimeoutNanos(@Nullable Duration timeout) {
+    return timeout == null ? defaultTimeoutNanos : timeout.toNanos();
+  }
+}

@@ -1,0 +1,56 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.ReadFrame;
+import io.lineal.protocol.wire.ReplyFrame;
+import org.jspecify.annotations.Nullable;
+
+/** A read of one record. */
+final class ReadCall extends Call<VersionedRecord> {
+  private final Key key;
+  private final ReadOptions options;
+  private final @Nullable Session session;
+  private final @Nullable SessionToken initialToken;
+
+  ReadCall(
+      int partition,
+      int node,
+      long timeoutNanos,
+      Key key,
+      ReadOptions options,
+      @Nullable Session session) {
+    super(partition, node, timeoutNanos, key.getBytes().length);
+    this.key = key;
+    this.session = session;
+    this.initialToken = session == null ? null : session.getToken();
+    this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
+  }
+
+  @Override
+  Frame startAttempt(long serverDeadlineNanos) {
+    return new ReadFrame(
+        new ReadRequest(requestId, key, serverDeadlineNanos, options.level(), options.minVersion()),
+        options.fieldNames());
+  }
+
+  @Override
+  VersionedRecord createResult(Frame frame) {
+    if (!(frame instanceof ReplyFrame reply) || reply.status() != Status.OK) {
+      throw createRefusal(frame);
+    }
+    VersionedRecord record = new VersionedRecord(key, getRecord(reply));
+    if (session != null && initialToken != null) {
+      session.observeVersion(key, record.getVersion(), initialToken);
+    }
+    return record;
+  }
+
+  @Override
+  boolean isStandbyAllowed() {
+    return options.level() == ReadLevel.ANY;
+  }
+}

@@ -1,0 +1,169 @@
+package io.lineal.client;
+
+import io.lineal.protocol.wire.Topology;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the connections, and chooses one for each attempt.
+ *
+ * <p>The client subscribes to every node, so a frozen node cannot hide a failover. A partition's
+ * leader is the one with the highest epoch in the views of the connected nodes.
+ */
+final class Router {
+  static final int NO_LEADER = -1;
+
+  private record Endpoint(String address, int shard) {}
+
+  /** {@code readers} starts with the leader, if there is one. */
+  private record Route(int leaderNode, List<Connection> readers) {}
+
+  private final BiFunction<String, Integer, Connection> connectionFactory;
+  private final Map<Endpoint, Connection> connections = new HashMap<>();
+  private final Map<Connection, Topology> views = new HashMap<>();
+  private Map<Integer, String> nodeAddresses = Map.of();
+
+  // Written by the I/O thread and read by any.
+  private volatile List<Route> routes = List.of();
+  private volatile Topology topology = new Topology(List.of(), 0, List.of(), List.of());
+
+  Router(BiFunction<String, Integer, Connection> connectionFactory) {
+    this.connectionFactory = connectionFactory;
+  }
+
+  /** Opens the connection on which the node at {@code address} pushes its view. */
+  void subscribe(String address) {
+    getConnection(address, 0).prepareToSend();
+  }
+
+  Collection<Connection> getConnections() {
+    return List.copyOf(connections.values());
+  }
+
+  Topology getTopology() {
+    return topology;
+  }
+
+  int getLeader(int partition) {
+    return routes.get(partition).leaderNode();
+  }
+
+  void updateView(Connection source, Topology view) {
+    views.put(source, view);
+    topology = view;
+    updateRoutes();
+  }
+
+  void removeView(Connection source) {
+    if (views.remove(source) != null) {
+      updateRoutes();
+    }
+  }
+
+  /** Returns the connection on which {@code call} should be sent now, or null if it must wait. */
+  @Nullable Connection selectConnection(Call<?> call) {
+    if (call.node != Call.ROUTED) {
+      return selectNodeConnection(call.node, call.partition);
+    }
+    Route route = routes.get(call.partition);
+    List<Connection> readers = route.readers();
+    int count = call.isStandbyAllowed() ? readers.size() : route.leaderNode() == NO_LEADER ? 0 : 1;
+    for (int index = 0; index < count; index++) {
+      // Starting at retryCount passes over a replica that has just refused the call.
+      Connection connection = readers.get((call.retryCount + index) % count);
+      if (connection.prepareToSend()) {
+        return connection;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Connection selectNodeConnection(int node, int partition) {
+    String address = nodeAddresses.get(node);
+    if (address == null) {
+      return null;
+    }
+    int shard =
+        topology.partitions().get(partition).replicas().stream()
+            .filter(replica -> replica.node() == node)
+            .mapToInt(Topology.Replica::shard)
+            .findFirst()
+            .orElse(0);
+    Connection connection = getConnection(address, shard);
+    return connection.prepareToSend() ? connection : null;
+  }
+
+  private void updateRoutes() {
+    if (!views.isEmpty()) {
+      updateNodes();
+    }
+    List<Route> newRoutes = new ArrayList<>();
+    for (int partition = 0; partition < topology.getPartitionCount(); partition++) {
+      newRoutes.add(computeRoute(partition));
+    }
+    routes = newRoutes;
+  }
+
+  /** Subscribes to the nodes that any view lists, and disconnects from all other addresses. */
+  private void updateNodes() {
+    nodeAddresses =
+        views.values().stream()
+            .flatMap(view -> view.nodes().stream())
+            .collect(
+                Collectors.toMap(
+                    Topology.Node::id, Topology.Node::nativeAddress, (first, second) -> first));
+    Set<String> addresses = Set.copyOf(nodeAddresses.values());
+    addresses.forEach(this::subscribe);
+    // A seed may be an alias of a listed address. Its view is needed until a listed node sends one.
+    if (views.keySet().stream().anyMatch(source -> addresses.contains(source.address))) {
+      List<Connection> obsolete =
+          connections.values().stream()
+              .filter(connection -> !addresses.contains(connection.address))
+              .toList();
+      connections.values().removeAll(obsolete);
+      obsolete.forEach(Connection::close);
+    }
+  }
+
+  private Route computeRoute(int partition) {
+    Topology.Replica leader = null;
+    Set<Connection> readable = new LinkedHashSet<>();
+    for (Topology view : views.values()) {
+      for (Topology.Replica replica : view.partitions().get(partition).replicas()) {
+        if (replica.leader() && (leader == null || replica.epoch() > leader.epoch())) {
+          leader = replica;
+        }
+        if (replica.readable()) {
+          readable.add(getConnection(replica));
+        }
+      }
+    }
+    Set<Connection> readers = new LinkedHashSet<>();
+    if (leader != null) {
+      readers.add(getConnection(leader));
+    }
+    readers.addAll(readable);
+    return new Route(leader == null ? NO_LEADER : leader.node(), new ArrayList<>(readers));
+  }
+
+  private Connection getConnection(Topology.Replica replica) {
+    String address = nodeAddresses.get(replica.node());
+    if (address == null) {
+      throw new IllegalStateException("the topology does not list node " + replica.node());
+    }
+    return getConnection(address, replica.shard());
+  }
+
+  private Connection getConnection(String address, int shard) {
+    return connections.computeIfAbsent(
+        new Endpoint(address, shard), unused -> connectionFactory.apply(address, shard));
+  }
+}

@@ -1,0 +1,166 @@
+package io.lineal.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.protocol.wire.WelcomeFrame;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Promise;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of a client's I/O thread, and the wiring of connections, router and dispatcher.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are never cancelled or awaited.
+final class SiteTransport implements Connection.Listener {
+  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
+  private static final int MIN_RECEIVE_BYTES = 4 << 10;
+  private static final int MAX_RECEIVE_BYTES = 128 << 10;
+
+  final IoEventLoop eventLoop;
+  final Router router;
+  final Dispatcher dispatcher;
+
+  private final ClientSettings settings;
+  private final Promise<Boolean> terminated;
+  private final CompletableFuture<WelcomeFrame> connected = new GuardedFuture<>();
+  private @Nullable WelcomeFrame identity;
+  private boolean closing;
+
+  SiteTransport(ClientSettings settings) {
+    IoEventLoop sharedLoop = settings.eventLoop();
+    this.settings = settings;
+    this.eventLoop = sharedLoop != null ? sharedLoop : createEventLoop();
+    boolean epoll = eventLoop.isIoType(EpollIoHandler.class);
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(
+                    MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES));
+    this.router = new Router((address, shard) -> new Connection(address, shard, bootstrap, this));
+    this.dispatcher = new Dispatcher(eventLoop, router, settings);
+    this.terminated = eventLoop.newPromise();
+  }
+
+  /** Connects to the seeds. The result is the first welcome, once a topology has arrived too. */
+  CompletableFuture<WelcomeFrame> start() {
+    eventLoop.execute(IoThread::markCurrentThread);
+    eventLoop.execute(() -> settings.seeds().forEach(router::subscribe));
+    eventLoop.execute(this::checkConnections);
+    eventLoop.schedule(this::checkConnected, settings.connectTimeout().toMillis(), MILLISECONDS);
+    return connected;
+  }
+
+  /** Refuses new calls, and stops the thread once all others have ended. */
+  synchronized void close() {
+    if (!closing) {
+      closing = true;
+      dispatcher.refuseNewCalls();
+      eventLoop.execute(this::shutDownWhenIdle);
+    }
+  }
+
+  void awaitTermination() {
+    terminated.awaitUninterruptibly(2 * Limits.MAX_TIMEOUT.toSeconds(), SECONDS);
+  }
+
+  @Override
+  public void checkWelcome(WelcomeFrame welcome) {
+    if (identity == null) {
+      identity = welcome;
+    } else if (welcome.clusterId() != identity.clusterId() || welcome.site() != identity.site()) {
+      throw new IllegalStateException("node " + welcome.node() + " is of another cluster or site");
+    }
+  }
+
+  @Override
+  public void onTopology(Connection connection, Topology topology) {
+    router.updateView(connection, topology);
+    dispatcher.rerouteCalls();
+    connected.complete(requireNonNull(identity));
+  }
+
+  @Override
+  public void onReply(Frame reply) {
+    dispatcher.handleReply(reply);
+  }
+
+  @Override
+  public void onUsabilityChanged() {
+    dispatcher.rerouteCalls();
+  }
+
+  @Override
+  public void onDisconnected(Connection connection) {
+    if (!terminated.isDone()) {
+      router.removeView(connection);
+      dispatcher.abandonAttempts(connection);
+      dispatcher.rerouteCalls();
+    }
+  }
+
+  private void checkConnections() {
+    if (!terminated.isDone()) {
+      eventLoop.schedule(this::checkConnections, Connection.CHECK_INTERVAL_MILLIS, MILLISECONDS);
+      boolean callsInFlight = !dispatcher.isIdle();
+      router.getConnections().forEach(connection -> connection.checkHealth(callsInFlight));
+    }
+  }
+
+  private void checkConnected() {
+    if (!connected.isDone()) {
+      String failures =
+          router.getConnections().stream().map(Connection::describeFailure).collect(joining(", "));
+      close();
+      connected.completeExceptionally(
+          new RefusedException(
+              Status.UNREACHABLE,
+              "no storage node answered within %d ms: %s"
+                  .formatted(settings.connectTimeout().toMillis(), failures)));
+    }
+  }
+
+  private void shutDownWhenIdle() {
+    if (!dispatcher.isIdle()) {
+      eventLoop.schedule(this::shutDownWhenIdle, 1, MILLISECONDS);
+      return;
+    }
+    router.getConnections().forEach(Connection::close);
+    if (settings.eventLoop() == null) {
+      eventLoop.shutdownGracefully(0, 1, SECONDS);
+    }
+    terminated.setSuccess(true);
+  }
+
+  private static IoEventLoop createEventLoop() {
+    IoHandlerFactory handlers =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    ThreadFactory threads = new DefaultThreadFactory("lineal-client", /* daemon= */ true);
+    return new MultiThreadIoEventLoopGroup(1, threads, handlers).next();
+  }
+}

@@ -1,0 +1,92 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.protocol.wire.WriteFrame;
+import org.jspecify.annotations.Nullable;
+
+/** A write, and the rule that decides when its outcome is definite (T3). */
+final class WriteCall extends Call<WriteResult> {
+  final Key key;
+  final @Nullable Session session;
+  private final @Nullable SessionToken initialToken;
+  private final Write write;
+
+  /** T1: the same in every attempt. */
+  long writeId;
+
+  /** The neighbours in the {@link WriteOrder} queue of this key and session. */
+  @Nullable WriteCall previous;
+
+  @Nullable WriteCall next;
+
+  /** Attempts that were sent, and of which no reply has said that they will not be applied. */
+  private int unresolvedAttemptCount;
+
+  WriteCall(int partition, long timeoutNanos, Key key, Write write, @Nullable Session session) {
+    super(partition, ROUTED, timeoutNanos, key.getBytes().length + write.getFieldsLength());
+    this.key = key;
+    this.write = write;
+    this.session = session;
+    this.initialToken = session == null ? null : session.getToken();
+  }
+
+  @Override
+  Frame startAttempt(long serverDeadlineNanos) {
+    unresolvedAttemptCount++;
+    return new WriteFrame(write.toRequest(requestId, key, serverDeadlineNanos, writeId));
+  }
+
+  @Override
+  boolean acceptReply(Frame frame) {
+    ReplyFrame reply = (ReplyFrame) frame;
+    Status status = reply.status();
+    if (status == Status.OK || (status == Status.CONDITION_FAILED && isObsolete(reply))) {
+      return true;
+    }
+    if (status != Status.UNKNOWN) {
+      unresolvedAttemptCount--;
+    }
+    return unresolvedAttemptCount == 0 && !isRetryable(status);
+  }
+
+  @Override
+  WriteResult createResult(Frame frame) {
+    ReplyFrame reply = (ReplyFrame) frame;
+    Status status = reply.status();
+    if (status != Status.OK && status != Status.UNCHANGED && status != Status.CONDITION_FAILED) {
+      throw createRefusal(reply);
+    }
+    byte[] header = getRecord(reply);
+    long version = RecordFormat.getVersion(header, 0);
+    int masterSite = RecordFormat.getMasterSite(header, 0);
+    // C6: a failed condition is a read, so the session has seen its version too.
+    if (session != null && initialToken != null) {
+      session.observeVersion(key, version, initialToken);
+    }
+    if (status == Status.CONDITION_FAILED) {
+      throw new ConditionFailedException(version, masterSite, RecordFormat.isPresent(header, 0));
+    }
+    return new WriteResult(version, masterSite, status == Status.OK, reply.affectedCount());
+  }
+
+  @Override
+  LinealException createTimeoutFailure() {
+    return unresolvedAttemptCount > 0
+        ? new UnknownOutcomeException()
+        : super.createTimeoutFailure();
+  }
+
+  @Override
+  boolean isBlocked() {
+    return previous != null;
+  }
+
+  private boolean isObsolete(ReplyFrame reply) {
+    long version = RecordFormat.getVersion(getRecord(reply), 0);
+    return write.toRequest(requestId, key, deadlineNanos, writeId).isObsoleteAt(version);
+  }
+}

@@ -1,0 +1,213 @@
+package io.lineal.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.ScriptedNode.Attempt;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
+import io.lineal.protocol.wire.StatusFrame;
+import io.lineal.protocol.wire.StatusRequestFrame;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ClientOperationsTest extends ScriptedSite {
+  @Test
+  void readReturnsFields() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, encodeRecord(3, "Ada")));
+    VersionedRecord record = client.get("user:1");
+    assertThat(record.toMap()).isEqualTo(Map.of("name", "Ada"));
+    assertThat(record.getString("name")).isEqualTo("Ada");
+    assertThat(record.getString("email")).isNull();
+    assertThat(record).hasToString("user:1 at version 3");
+  }
+
+  @Test
+  void concurrentReadsEachGetTheirOwnReply() {
+    leader.setHandler(
+        attempt -> attempt.reply(Status.OK, encodeRecord(1, attempt.getRead().key().toString())));
+    List<Boolean> matches =
+        IntStream.range(0, 20_000)
+            .parallel()
+            .mapToObj(index -> client.getAsync(Key.of("user:" + index), ReadOptions.MONOTONIC))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .map(record -> record.getKey().toString().equals(record.getString("name")))
+            .toList();
+    assertThat(matches).containsOnly(true);
+  }
+
+  @Test
+  void lateReplyDoesNotCompleteAnotherCall() throws Exception {
+    awaitRoundTrip();
+    CompletableFuture<VersionedRecord> expired =
+        client.getAsync(KEY, ReadOptions.LATEST.withTimeout(Duration.ofMillis(300)));
+    Attempt expiredAttempt = leader.takeAttempt();
+    assertRefused(expired, Status.DEADLINE_EXCEEDED);
+    CompletableFuture<VersionedRecord> read = client.getAsync(KEY, ReadOptions.LATEST);
+    Attempt attempt = leader.takeAttempt();
+    expiredAttempt.reply(Status.OK, 1);
+    attempt.reply(Status.OK, 2);
+    assertThat(read.join().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void multiReadAnswersPerKey() {
+    leader.setHandler(
+        attempt ->
+            attempt.reply(attempt.getRead().key().equals(KEY) ? Status.OK : Status.UNREACHABLE, 4));
+    List<ReadResult> results = client.getAll(List.of(Key.of("other"), KEY), ReadOptions.LATEST);
+    assertThat(results.get(0).failure()).isInstanceOf(RefusedException.class);
+    assertThat(results.get(1).getOrThrow().getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void restoredSessionReadsAtLeastItsWrite() throws Exception {
+    Session session = client.createSession();
+    CompletableFuture<WriteResult> write = session.writeAsync(KEY, UPDATE);
+    leader.takeAttempt().reply(Status.OK, 8);
+    write.join();
+
+    Session restored = client.restoreSession(session.getToken().encode());
+    CompletableFuture<VersionedRecord> read = restored.getAsync(KEY, ReadOptions.MONOTONIC);
+    Attempt attempt = leader.takeAttempt();
+    attempt.reply(Status.OK, 9);
+    read.join();
+    assertThat(attempt.getRead().minVersion()).isEqualTo(8);
+    assertThat(restored.getToken().getVersion(KEY)).isEqualTo(9);
+  }
+
+  @Test
+  void slowReadDoesNotRelistEvictedKeyAtLowerVersion() throws Exception {
+    Session session = client.createSession();
+    CompletableFuture<VersionedRecord> slowRead = session.getAsync(KEY, ReadOptions.MONOTONIC);
+    Attempt slowAttempt = leader.takeAttempt();
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 5));
+    session.write(KEY, UPDATE);
+    for (int index = 0; index < SessionToken.MAX_KEY_COUNT; index++) {
+      session.get("other:" + index);
+    }
+    slowAttempt.reply(Status.OK, 4);
+    slowRead.join();
+    assertThat(session.getToken().constrainRead(KEY, ReadOptions.MONOTONIC))
+        .isEqualTo(ReadOptions.LATEST);
+  }
+
+  @Test
+  void tokenOfAnotherClusterIsRejected() {
+    String token = SessionToken.createEmpty(ScriptedNode.CLUSTER_ID + 1).encode();
+    assertThatThrownBy(() -> client.restoreSession(token))
+        .isInstanceOf(InvalidTokenException.class)
+        .hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void scanOmitsTombstonesHonoursLimitAndCrossesPartitions() {
+    List<ScanPage.Entry> entries =
+        List.of(
+            new ScanPage.Entry(Key.of("deleted"), RecordFormat.createHeader(2, 0)),
+            new ScanPage.Entry(KEY, encodeRecord(1, "Ada")),
+            new ScanPage.Entry(Key.of("last"), encodeRecord(1, "Grace")));
+    leader.setHandler(
+        attempt ->
+            attempt.send(
+                new ScanPageFrame(
+                    ((ScanFrame) attempt.frame()).requestId(), new ScanPage(entries, null))));
+    ScanPosition secondPartition = ScanPosition.atSlot(Slots.COUNT / 2);
+
+    RecordPage limited = client.scan(ScanPosition.atSlot(0), 1);
+    assertThat(limited.records()).extracting(VersionedRecord::getKey).containsExactly(KEY);
+    assertThat(limited.next()).usingRecursiveComparison().isEqualTo(ScanPosition.after(KEY));
+    assertThat(client.scan(ScanPosition.atSlot(0), 10).next()).isEqualTo(secondPartition);
+    assertThat(client.scan(secondPartition, 10).next()).isNull();
+
+    RecordPage replicaPage = client.getAdmin().scanNodeAsync(0, ScanPosition.atSlot(0), 10).join();
+    assertThat(replicaPage.records()).hasSize(3);
+    assertThat(replicaPage.next()).isNull();
+  }
+
+  @Test
+  void nodeStatusComesFromChosenNode() {
+    standby.setHandler(
+        attempt ->
+            attempt.send(
+                new StatusFrame(((StatusRequestFrame) attempt.frame()).requestId(), "{}")));
+    assertThat(client.getAdmin().getNodeStatusAsync(1).join()).isEqualTo("{}");
+  }
+
+  @Test
+  void callsBeyondInFlightLimitsAreRefusedAtOnce() throws Exception {
+    try (LinealClient limited =
+        createBuilder().maxInFlightRequests(1).maxInFlightBytes(100).connect()) {
+      assertRefused(
+          limited.writeAsync(KEY, Write.update(Map.of("name", "x".repeat(100)))),
+          Status.OVERLOADED);
+      CompletableFuture<WriteResult> admitted = limited.writeAsync(KEY, UPDATE);
+      assertRefused(limited.getAsync(KEY, ReadOptions.ANY), Status.OVERLOADED);
+      Attempt attempt = leader.takeAttempt();
+      leader.setHandler(read -> read.reply(Status.OK, 1));
+      attempt.reply(Status.OK, 1);
+      admitted.join();
+      assertThat(limited.get("user:1").getVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void blockingOnIoThreadThrows() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 1));
+    assertThatThrownBy(client.getIoExecutor().submit(() -> client.get("user:1"))::get)
+        .hasMessageContaining("I/O thread");
+    assertThatThrownBy(
+            client
+                    .getIoExecutor()
+                    .submit(
+                        () ->
+                            client
+                                .getAsync(KEY, ReadOptions.LATEST)
+                                .thenApply(VersionedRecord::getVersion)
+                                .join())
+                ::get)
+        .hasMessageContaining("I/O thread");
+  }
+
+  @Test
+  void closeLetsStartedCallEndAndRefusesNewOnes() throws Exception {
+    CompletableFuture<WriteResult> write = client.writeAsync(KEY, UPDATE);
+    Attempt attempt = leader.takeAttempt();
+    client.getIoExecutor().submit(client::close).get();
+    assertRefused(client.getAsync(KEY, ReadOptions.ANY), Status.UNREACHABLE);
+    attempt.reply(Status.OK, 1);
+    assertThat(write.join().version()).isEqualTo(1);
+  }
+
+  @Test
+  void closingClientLeavesSharedIoThreadRunning() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 1));
+    try (LinealClient guest = createBuilder().shareIoThread(client).connect()) {
+      assertThat(guest.getIoExecutor()).isSameAs(client.getIoExecutor());
+      assertThat(guest.get("user:1").getVersion()).isEqualTo(1);
+    }
+    assertThat(client.get("user:1").getVersion()).isEqualTo(1);
+  }
+
+  private static byte[] encodeRecord(long version, String name) {
+    byte[] header = new byte[RecordFormat.HEADER_BYTES];
+    RecordFormat.setState(header, version, 0, true);
+    byte[] fields = new FieldsBuilder().set("name".getBytes(UTF_8), name.getBytes(UTF_8)).build();
+    return ByteBuffer.allocate(header.length + fields.length).put(header).put(fields).array();
+  }
+}

@@ -1,0 +1,94 @@
+package io.lineal.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class RoutingTest extends ScriptedSite {
+  @Test
+  void readFollowsFailoverFromFrozenLeader() throws Exception {
+    CompletableFuture<VersionedRecord> read = client.getAsync(KEY, ReadOptions.MONOTONIC);
+    leader.takeAttempt();
+    leader.freeze();
+    standby.publishTopology(createTopology(1, 2));
+    standby.takeAttempt().reply(Status.OK, 7);
+    assertThat(read.join().getVersion()).isEqualTo(7);
+  }
+
+  @Test
+  void viewWithLowerEpochDoesNotChangeLeader() {
+    standby.publishTopology(createTopology(1, 5));
+    await().until(() -> client.getAdmin().getLeader(0) == 1);
+    Topology staleView = createTopology(0, 4);
+    leader.publishTopology(staleView);
+    await().until(() -> client.getAdmin().getTopology().equals(staleView));
+    standby.setHandler(attempt -> attempt.reply(Status.OK, 3));
+    assertThat(client.get("user:1").getVersion()).isEqualTo(3);
+    leader.assertNoAttempt();
+  }
+
+  @Test
+  void anyReadFallsBackToStandbyWhenLeaderIsSilent() throws Exception {
+    awaitRoundTrip();
+    leader.freeze();
+    standby.setHandler(attempt -> attempt.reply(Status.OK, 2));
+    assertThat(client.get(KEY, ReadOptions.ANY).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyAnyReadFallsBackToStandbyWhenLeaderIsDown() {
+    leader.close();
+    standby.setHandler(attempt -> attempt.reply(Status.OK, 2));
+    assertThat(client.get(KEY, ReadOptions.ANY).getVersion()).isEqualTo(2);
+    assertRefused(
+        client.getAsync(KEY, ReadOptions.MONOTONIC.withTimeout(Duration.ofMillis(100))),
+        Status.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void anyReadTriesStandbyAfterNotLeader() {
+    leader.setHandler(attempt -> attempt.reply(Status.NOT_LEADER));
+    standby.setHandler(attempt -> attempt.reply(Status.OK, 2));
+    assertThat(client.get(KEY, ReadOptions.ANY).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void readFromNodeUsesOnlyThatNode() throws Exception {
+    CompletableFuture<VersionedRecord> read = client.getAdmin().getFromNodeAsync(1, KEY);
+    standby.takeAttempt().reply(Status.NOT_LEADER);
+    assertRefused(read, Status.NOT_LEADER);
+    leader.assertNoAttempt();
+  }
+
+  @Test
+  void replyWithoutRecordClosesConnectionAndReadIsRetried() throws Exception {
+    CompletableFuture<VersionedRecord> read = client.getAsync(KEY, ReadOptions.MONOTONIC);
+    leader.takeAttempt().reply(Status.OK);
+    leader.takeAttempt().reply(Status.OK, 5);
+    assertThat(read.join().getVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void connectFailureNamesSeed() {
+    String address = standby.getAddress();
+    standby.freeze();
+    ClientBuilder builder =
+        LinealClient.builder().seeds(List.of(address)).connectTimeout(Duration.ofMillis(200));
+    assertThatThrownBy(builder::connect)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining(address);
+  }
+
+  @Test
+  void seedWithoutPortIsRejected() {
+    assertThatThrownBy(() -> LinealClient.connect("localhost"))
+        .hasMessage("address is 'localhost'; expected host:port");
+  }
+}
