@@ -12,6 +12,7 @@ import java.util.Objects;
  * @param storageThreads the shard threads of each storage node
  * @param cacheBytes the record cache of each storage node
  * @param historyBytes the memory for recent log entries, per storage node
+ * @param rebuildDelay how long a storage node is down before other nodes rebuild its replicas
  * @param retentionBytes the uncompressed log that a site keeps for other sites
  * @param maxLogBytes the uncompressed log, per site, at which writes are refused
  * @param redisReadsLatest true if Redis reads are {@code LATEST} instead of {@code MONOTONIC}
@@ -24,6 +25,7 @@ public record Settings(
     Duration appendInterval,
     Duration suspicionTimeout,
     Duration leaseDuration,
+    Duration rebuildDelay,
     long retentionBytes,
     long maxLogBytes,
     boolean redisReadsLatest) {
@@ -35,6 +37,7 @@ public record Settings(
   public static final String APPEND_INTERVAL = "replication.append_interval";
   public static final String SUSPICION_TIMEOUT = "failover.suspicion_timeout";
   public static final String LEASE = "failover.lease";
+  public static final String REBUILD_DELAY = "failover.rebuild_delay";
   public static final String RETENTION_SIZE = "queue.retention_size";
   public static final String MAX_SIZE = "queue.max_size";
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
@@ -48,12 +51,14 @@ public record Settings(
           Duration.ofMillis(4),
           Duration.ofMillis(300),
           Duration.ofMillis(150),
+          Duration.ofMinutes(1),
           3 * Units.GIB,
           6 * Units.GIB,
           false);
 
   private static final int MAX_THREADS = 256;
   private static final Duration MAX_DURATION = Duration.ofMinutes(1);
+  private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
@@ -64,6 +69,7 @@ public record Settings(
     checkDuration(APPEND_INTERVAL, appendInterval, Duration.ZERO);
     checkDuration(SUSPICION_TIMEOUT, suspicionTimeout, Duration.ofMillis(100));
     checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
+    checkDuration(REBUILD_DELAY, rebuildDelay, Duration.ofSeconds(1), MAX_REBUILD_DELAY);
   }
 
   /** Returns a copy in which {@code key} has the value that {@code text} denotes. */
@@ -81,6 +87,7 @@ public record Settings(
         Units.parseDuration(getValue(values, APPEND_INTERVAL)),
         Units.parseDuration(getValue(values, SUSPICION_TIMEOUT)),
         Units.parseDuration(getValue(values, LEASE)),
+        Units.parseDuration(getValue(values, REBUILD_DELAY)),
         Units.parseSize(getValue(values, RETENTION_SIZE)),
         Units.parseSize(getValue(values, MAX_SIZE)),
         Units.parseBoolean(getValue(values, REDIS_READS_LATEST)));
@@ -109,6 +116,7 @@ public record Settings(
     values.put(APPEND_INTERVAL, Units.formatDuration(appendInterval));
     values.put(SUSPICION_TIMEOUT, Units.formatDuration(suspicionTimeout));
     values.put(LEASE, Units.formatDuration(leaseDuration));
+    values.put(REBUILD_DELAY, Units.formatDuration(rebuildDelay));
     values.put(RETENTION_SIZE, Units.formatSize(retentionBytes));
     values.put(MAX_SIZE, Units.formatSize(maxLogBytes));
     values.put(REDIS_READS_LATEST, Boolean.toString(redisReadsLatest));
@@ -136,13 +144,18 @@ public record Settings(
   }
 
   private static void checkDuration(String key, Duration value, Duration minimum) {
-    if (value.compareTo(minimum) < 0 || value.compareTo(MAX_DURATION) > 0) {
+    checkDuration(key, value, minimum, MAX_DURATION);
+  }
+
+  private static void checkDuration(
+      String key, Duration value, Duration minimum, Duration maximum) {
+    if (value.compareTo(minimum) < 0 || value.compareTo(maximum) > 0) {
       throw new ConfigException(
           "%s must be from %s to %s, but is %s"
               .formatted(
                   key,
                   Units.formatDuration(minimum),
-                  Units.formatDuration(MAX_DURATION),
+                  Units.formatDuration(maximum),
                   Units.formatDuration(value)));
     }
   }

@@ -14,6 +14,9 @@ import io.netty.buffer.ByteBuf;
 public record HelloFrame(int shard, int node, String clusterIdentity) implements Frame {
   public static final int CLIENT = -1;
 
+  /** The shard for messages between nodes that concern no partition. */
+  public static final int CONTROL_SHARD = 0xffff;
+
   /** The limit on the length of a connection's first frame. */
   public static final int MAX_LENGTH = 4096;
 

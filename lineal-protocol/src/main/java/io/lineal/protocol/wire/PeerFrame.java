@@ -10,6 +10,9 @@ import io.netty.buffer.ByteBuf;
 public record PeerFrame(int partition, byte[] message) implements Frame {
   public static final int NODE = -1;
 
+  /** The bytes of the frame before the message. */
+  public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Short.BYTES;
+
   @Override
   public FrameType getType() {
     return FrameType.PEER;

@@ -1,5 +1,6 @@
 package io.lineal.protocol.wire;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Status;
 import io.netty.buffer.ByteBuf;
 
@@ -15,6 +16,10 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
   public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Long.BYTES + 1 + Short.BYTES;
 
   private static final Status[] STATUSES = Status.values();
+
+  public static ReplyFrame createRefusal(long requestId, Status status) {
+    return new ReplyFrame(requestId, status, 0, Bytes.EMPTY);
+  }
 
   /** Appends a whole frame, taking the record from the start of a reused array. */
   public static void write(

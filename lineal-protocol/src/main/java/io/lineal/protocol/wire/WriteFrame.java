@@ -9,6 +9,13 @@ import io.netty.buffer.ByteBuf;
 public record WriteFrame(WriteRequest request) implements Frame {
   private static final Operation[] OPERATIONS = Operation.values();
 
+  /** Returns true if the frame header at the start of {@code in} is that of a too large write. */
+  public static boolean isOversized(ByteBuf in) {
+    int start = in.readerIndex();
+    return in.getUnsignedIntLE(start) > Frames.MAX_REQUEST_LENGTH
+        && in.getByte(start + Integer.BYTES) == Encoding.getCode(FrameType.WRITE);
+  }
+
   @Override
   public FrameType getType() {
     return FrameType.WRITE;
