@@ -3,7 +3,7 @@ package io.lineal.config;
 import java.util.regex.Pattern;
 
 /** Validation that the configuration records share. */
-final class Checks {
+public final class Checks {
   /** Names appear in paths, ZooKeeper nodes, metric labels and SOCKS user names. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
@@ -27,7 +27,7 @@ final class Checks {
     return host;
   }
 
-  static void checkRange(String key, long value, long minimum, long maximum) {
+  public static void checkRange(String key, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new ConfigException(
           "%s must be from %d to %d, but is %d".formatted(key, minimum, maximum, value));

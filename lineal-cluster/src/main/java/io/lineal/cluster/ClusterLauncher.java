@@ -1,0 +1,148 @@
+package io.lineal.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.config.ClusterConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** Starts the processes of a cluster that are down, and waits for them. */
+final class ClusterLauncher {
+  private static final int MAX_REPORTED_PROBLEM_COUNT = 5;
+  private static final int LOG_TAIL_BYTES = 2000;
+
+  private final ClusterConfig config;
+  private final ClusterDirectory directory;
+  private final ProcessTable processes;
+
+  ClusterLauncher(ClusterConfig config, ClusterDirectory directory, ProcessTable processes) {
+    this.config = config;
+    this.directory = directory;
+    this.processes = processes;
+  }
+
+  /** Writes the configuration and starts what is down. The caller holds the directory's lock. */
+  static void launchCluster(
+      ClusterOptions options, ClusterDirectory directory, ProcessTable processes)
+      throws IOException {
+    Path configFile = directory.getConfigFile();
+    ClusterConfig existing = Files.exists(configFile) ? directory.readConfig() : null;
+    ClusterConfig config =
+        existing == null
+            ? planCluster(options, directory)
+            : ClusterPlanner.updateConfig(existing, options);
+    boolean changed = !config.equals(existing);
+    if (changed && !processes.findProcesses().isEmpty()) {
+      throw new IOException(
+          "all nodes must share their settings; run 'lineal cluster stop' before changing them");
+    }
+    ClusterLauncher launcher = new ClusterLauncher(config, directory, processes);
+    List<ProcessSpec> specs = launcher.findStartableProcesses();
+    if (changed) {
+      config.write(configFile);
+    }
+    launcher.startProcesses(specs, LocalCluster.START_TIMEOUT);
+  }
+
+  private static ClusterConfig planCluster(ClusterOptions options, ClusterDirectory directory)
+      throws IOException {
+    boolean searchPorts = options.directory() == null && options.basePort() == null;
+    long freeDiskBytes = Files.getFileStore(directory.root()).getUsableSpace();
+    return new ClusterPlanner(
+            searchPorts ? options.withBasePort(Ports.findFreeBasePort()) : options, directory)
+        .createConfig(Machine.detect(), freeDiskBytes);
+  }
+
+  /** Checks all ports first, so that a conflict starts nothing and records no base port. */
+  private List<ProcessSpec> findStartableProcesses() throws IOException {
+    Set<String> running = processes.findProcesses().keySet();
+    List<ProcessSpec> missing =
+        ProcessSpec.listProcesses(config, directory).stream()
+            .filter(spec -> !running.contains(spec.name()))
+            .toList();
+    for (ProcessSpec spec : missing) {
+      Ports.checkAvailable(spec.name(), spec.addresses());
+    }
+    return missing;
+  }
+
+  /** Starts storage nodes last: until the queue is up, they would only compete for the CPU. */
+  private void startProcesses(List<ProcessSpec> specs, Duration timeout) throws IOException {
+    List<ProcessSpec> first = specs.stream().filter(spec -> spec.role() != Role.STORAGE).toList();
+    for (ProcessSpec spec : first) {
+      processes.startProcess(spec);
+    }
+    waitForNoProblems(first, timeout, StatusCollector::collectQueueProblems);
+    for (ProcessSpec spec : specs) {
+      if (spec.role() == Role.STORAGE) {
+        processes.startProcess(spec);
+      }
+    }
+    waitForNoProblems(specs, timeout, collector -> collector.collectStatus().problems());
+  }
+
+  void startProcess(ProcessSpec spec) throws IOException {
+    synchronized (processes) {
+      try (Closeable _ = directory.acquireLock()) {
+        if (processes.findProcess(spec.name()).isPresent()) {
+          throw new IOException(spec.name() + " is already running");
+        }
+        Ports.checkAvailable(spec.name(), spec.addresses());
+        processes.startProcess(spec);
+      }
+    }
+  }
+
+  /** Fails at once if one of {@code required} exits. */
+  void waitForNoProblems(
+      List<ProcessSpec> required,
+      Duration timeout,
+      Function<StatusCollector, List<String>> problemFinder)
+      throws IOException {
+    AtomicReference<List<String>> lastProblems = new AtomicReference<>(List.of());
+    Polling.Condition hasNoProblem =
+        () -> {
+          Map<String, ProcessHandle> running = processes.findProcesses();
+          checkRunning(required, running.keySet());
+          List<String> problems =
+              problemFinder.apply(new StatusCollector(config, directory, running));
+          lastProblems.set(problems);
+          return problems.isEmpty();
+        };
+    if (!Polling.waitUntil(timeout, hasNoProblem)) {
+      throw new IOException(
+          "not ready after %d s: %s; the logs are in %s"
+              .formatted(
+                  timeout.toSeconds(),
+                  String.join(
+                      "; ", lastProblems.get().stream().limit(MAX_REPORTED_PROBLEM_COUNT).toList()),
+                  directory.getLogDirectory()));
+    }
+  }
+
+  private void checkRunning(List<ProcessSpec> required, Set<String> running) throws IOException {
+    for (ProcessSpec spec : required) {
+      if (!running.contains(spec.name())) {
+        Path logFile = directory.getLogFile(spec.name());
+        throw new IOException(
+            "%s exited; %s ends with:%n%s".formatted(spec.name(), logFile, readTail(logFile)));
+      }
+    }
+  }
+
+  private static String readTail(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(Math.max(0, Files.size(file) - LOG_TAIL_BYTES));
+      return new String(input.readNBytes(LOG_TAIL_BYTES), UTF_8).strip();
+    }
+  }
+}

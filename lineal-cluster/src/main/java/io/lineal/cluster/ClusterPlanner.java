@@ -1,0 +1,171 @@
+package io.lineal.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.lineal.config.Address;
+import io.lineal.config.Checks;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.Settings;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.config.Units;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the names, ports and sizes of a new local cluster. */
+final class ClusterPlanner {
+  static final String HOST = "127.0.0.1";
+  static final int DEFAULT_BASE_PORT = 7000;
+  static final int MAX_PORT_COUNT = 500;
+
+  private static final List<String> SITE_NAMES =
+      List.of("us-west", "us-east", "eu-west", "ap-south", "ap-east");
+
+  /** Row i holds the round trips from site i to the sites before it. */
+  private static final int[][] ROUND_TRIP_MILLIS = {
+    {}, {60}, {85, 70}, {150, 130, 110}, {120, 140, 95, 75}
+  };
+
+  // Site s owns the 100 ports from base + 100 s: storage nodes first, then queue nodes.
+  private static final int PORTS_PER_SITE = MAX_PORT_COUNT / SITE_NAMES.size();
+  private static final int PORTS_PER_STORAGE_NODE = 3;
+  private static final int PORTS_PER_QUEUE_NODE = 4;
+  private static final int QUEUE_PORT_OFFSET = 70;
+  private static final int PROXY_PORT_OFFSET = 98;
+  private static final int MAX_STORAGE_NODE_COUNT = QUEUE_PORT_OFFSET / PORTS_PER_STORAGE_NODE;
+  private static final int MAX_QUEUE_NODE_COUNT = 5;
+  private static final int MIN_BASE_PORT = 1024;
+
+  /** The memory of a JVM beside its heap and its cache; about all of a queue node's. */
+  private static final long PROCESS_OVERHEAD_BYTES = 350 * Units.MIB;
+
+  private static final long MIN_CACHE_BYTES = 128 * Units.MIB;
+  private static final long MAX_CACHE_BYTES = 6 * Units.GIB;
+  private static final long MIN_LOG_BYTES = 256 * Units.MIB;
+  private static final int MIN_CORES_FOR_TWO_THREADS = 16;
+
+  private final ClusterOptions options;
+  private final ClusterDirectory directory;
+  private final int siteCount;
+  private final int storageNodeCount;
+  private final int queueNodeCount;
+  private final int basePort;
+
+  ClusterPlanner(ClusterOptions options, ClusterDirectory directory) {
+    this.options = options;
+    this.directory = directory;
+    siteCount = requireNonNullElse(options.siteCount(), SITE_NAMES.size());
+    storageNodeCount = requireNonNullElse(options.storageNodeCount(), 2);
+    queueNodeCount = requireNonNullElse(options.queueNodeCount(), 3);
+    basePort = requireNonNullElse(options.basePort(), DEFAULT_BASE_PORT);
+    Checks.checkRange("--sites", siteCount, 1, SITE_NAMES.size());
+    Checks.checkRange("--storage-nodes", storageNodeCount, 1, MAX_STORAGE_NODE_COUNT);
+    Checks.checkRange("--queue-nodes", queueNodeCount, 1, MAX_QUEUE_NODE_COUNT);
+    Checks.checkRange("--base-port", basePort, MIN_BASE_PORT, Address.MAX_PORT - MAX_PORT_COUNT);
+  }
+
+  ClusterConfig createConfig(Machine machine, long freeDiskBytes) {
+    Settings settings = createSettings(machine, freeDiskBytes).withOverrides(options.settings());
+    return new ClusterConfig(
+        // Nodes refuse peers of another name, such as a later cluster on the same ports.
+        "local-" + UUID.randomUUID().toString().substring(0, 8),
+        requireNonNullElse(options.partitionCount(), storageNodeCount * settings.storageThreads()),
+        Math.min(ClusterConfig.DEFAULT_REPLICA_COUNT, storageNodeCount),
+        false,
+        Optional.of(new Address(HOST, basePort + PROXY_PORT_OFFSET)),
+        settings,
+        IntStream.range(0, siteCount).mapToObj(this::createSite).toList());
+  }
+
+  /** Applies the settings of {@code options} to an existing cluster, whose shape is fixed. */
+  static ClusterConfig updateConfig(ClusterConfig config, ClusterOptions options) {
+    SiteConfig site = config.sites().getFirst();
+    checkUnchanged("--sites", options.siteCount(), config.sites().size());
+    checkUnchanged("--storage-nodes", options.storageNodeCount(), site.storageNodes().size());
+    checkUnchanged("--queue-nodes", options.queueNodeCount(), site.queueNodes().size());
+    checkUnchanged("--partitions", options.partitionCount(), config.partitionCount());
+    checkUnchanged("--base-port", options.basePort(), site.storageNodes().getFirst().nativePort());
+    return config.withOverrides(options.settings());
+  }
+
+  private Settings createSettings(Machine machine, long freeDiskBytes) {
+    int storageTotal = siteCount * storageNodeCount;
+    int processTotal = storageTotal + siteCount * queueNodeCount;
+    long heapBytes = JvmOptions.computeStorageHeapBytes(machine, storageTotal);
+    long spareBytes =
+        machine.memoryBytes() - storageTotal * heapBytes - processTotal * PROCESS_OVERHEAD_BYTES;
+    // A third of the spare memory is left to the page cache and the load generator.
+    long cacheBytes =
+        Math.clamp(spareBytes * 2 / 3 / storageTotal, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
+    Settings defaults = Settings.DEFAULTS;
+    long maxLogBytes =
+        Math.clamp(freeDiskBytes / (2L * siteCount), MIN_LOG_BYTES, defaults.maxLogBytes());
+    return new Settings(
+        machine.coreCount() >= MIN_CORES_FOR_TWO_THREADS ? 2 : 1,
+        roundDownToMebibytes(cacheBytes),
+        defaults.importsByValue(),
+        roundDownToMebibytes(heapBytes / 8),
+        defaults.appendInterval(),
+        // With a dozen JVMs per core, a healthy leader can wait longer than the default for a CPU.
+        machine.isSmall() ? Duration.ofSeconds(2) : defaults.suspicionTimeout(),
+        defaults.leaseDuration(),
+        roundDownToMebibytes(maxLogBytes / 2),
+        roundDownToMebibytes(maxLogBytes),
+        defaults.redisReadsLatest());
+  }
+
+  private SiteConfig createSite(int site) {
+    String siteName = SITE_NAMES.get(site);
+    int firstPort = basePort + site * PORTS_PER_SITE;
+    List<StorageNodeConfig> storageNodes = new ArrayList<>();
+    for (int index = 0; index < storageNodeCount; index++) {
+      String name = siteName + "-storage-" + (index + 1);
+      int port = firstPort + index * PORTS_PER_STORAGE_NODE;
+      int id = site * storageNodeCount + index;
+      storageNodes.add(
+          new StorageNodeConfig(
+              id, site, name, HOST, port, port + 1, port + 2, directory.getDataDirectory(name)));
+    }
+    List<QueueNodeConfig> queueNodes = new ArrayList<>();
+    for (int index = 0; index < queueNodeCount; index++) {
+      String name = siteName + "-queue-" + (index + 1);
+      int port = firstPort + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
+      queueNodes.add(
+          new QueueNodeConfig(
+              site,
+              name,
+              HOST,
+              port,
+              port + 1,
+              port + 2,
+              port + 3,
+              directory.getDataDirectory(name)));
+    }
+    Map<String, Duration> roundTrips = new HashMap<>();
+    for (int other = 0; other < site; other++) {
+      roundTrips.put(SITE_NAMES.get(other), Duration.ofMillis(ROUND_TRIP_MILLIS[site][other]));
+    }
+    return new SiteConfig(site, siteName, storageNodes, queueNodes, roundTrips);
+  }
+
+  private static long roundDownToMebibytes(long bytes) {
+    return bytes - bytes % Units.MIB;
+  }
+
+  private static void checkUnchanged(String option, @Nullable Integer requested, int existing) {
+    if (requested != null && requested != existing) {
+      throw new ConfigException(
+          "the directory holds a cluster with %s %d, which cannot change to %d"
+              .formatted(option, existing, requested));
+    }
+  }
+}

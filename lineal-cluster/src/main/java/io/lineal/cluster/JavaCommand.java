@@ -1,0 +1,34 @@
+package io.lineal.cluster;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Builds the command of a child JVM that has this JVM's runtime and class path. */
+final class JavaCommand {
+  private JavaCommand() {}
+
+  /** The child gets a session of its own, so a terminal's Ctrl-C or hangup does not reach it. */
+  static ProcessBuilder createBuilder(List<String> jvmOptions, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add("setsid");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmOptions);
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    // Not an argument: ProcessHandle reports no arguments for a command line over 4 KiB.
+    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", JvmOptions.MALLOC_ARENA_COUNT);
+    return builder;
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Pattern.compile(File.pathSeparator)
+        .splitAsStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

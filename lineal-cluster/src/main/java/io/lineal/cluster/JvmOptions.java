@@ -1,0 +1,114 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.wan.WanProxy;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.config.Units;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The JVM options of every long-running process, in a local cluster and in production. */
+public final class JvmOptions {
+  /** Set for every node: otherwise glibc keeps up to eight arenas per core. */
+  static final String MALLOC_ARENA_COUNT = "4";
+
+  private static final long MIN_STORAGE_HEAP_BYTES = 384 * Units.MIB;
+  private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+ExitOnOutOfMemoryError",
+          // Writes to the memory-mapped counters file can stall a safepoint behind disk I/O.
+          "-XX:-UsePerfData",
+          "-Xlog:disable",
+          "-Xlog:all=error:stderr",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--add-opens=java.base/java.io=ALL-UNNAMED",
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          "-Djava.net.preferIPv4Stack=true",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private static final List<String> MINIMAL_RUNTIME =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "-Xms32m");
+
+  private static final List<String> OPTIMIZING_COMPILER =
+      List.of("-XX:CICompilerCount=2", "-XX:+UseTransparentHugePages");
+
+  private JvmOptions() {}
+
+  /** Sizes {@code node} for {@code machine}, which it shares with the nodes of the same host. */
+  public static List<String> forNode(ClusterConfig config, NodeConfig node, Machine machine) {
+    int storageNodeCount = countOnHost(config.getStorageNodes(), node.host());
+    boolean minimal =
+        machine.isSmall() && countOnHost(config.getNodes(), node.host()) > machine.coreCount();
+    List<String> runtime = minimal ? MINIMAL_RUNTIME : OPTIMIZING_COMPILER;
+    List<String> logging = List.of("-Dlineal.log.level=INFO");
+    if (!(node instanceof StorageNodeConfig)) {
+      return concatenate(COMMON, logging, runtime, getQueueMemoryOptions(minimal));
+    }
+    // The history is on the heap, and a concurrent collector needs headroom beside it.
+    long heapBytes =
+        Math.max(
+            computeStorageHeapBytes(machine, storageNodeCount),
+            4 * config.settings().historyBytes());
+    List<String> memory =
+        List.of(
+            "-Xmx" + heapBytes / Units.MIB + "m",
+            "-XX:MaxDirectMemorySize=" + (config.settings().cacheBytes() + 2 * heapBytes));
+    return concatenate(COMMON, logging, runtime, memory, minimal ? List.of() : getZgcOptions(2));
+  }
+
+  /** Returns the options of a load generator, whose pauses would count as latency. */
+  public static List<String> forGenerator(Machine machine) {
+    long heapBytes = Math.clamp(machine.memoryBytes() / 8, Units.GIB, 12 * Units.GIB);
+    List<String> heap = List.of("-Xmx" + heapBytes / Units.MIB + "m");
+    return machine.isSmall()
+        ? concatenate(COMMON, heap, MINIMAL_RUNTIME)
+        : concatenate(COMMON, heap, List.of("-XX:+UseTransparentHugePages"), getZgcOptions(4));
+  }
+
+  static List<String> forProxy(Machine machine) {
+    return concatenate(
+        COMMON,
+        machine.isSmall() ? MINIMAL_RUNTIME : concatenate(OPTIMIZING_COMPILER, getZgcOptions(2)),
+        List.of(
+            "-Dlineal.log.level=INFO",
+            "-Xmx256m",
+            "-XX:MaxDirectMemorySize=" + (WanProxy.MAX_DIRECT_BYTES + 64 * Units.MIB)));
+  }
+
+  static List<String> forWatchdog() {
+    return concatenate(COMMON, MINIMAL_RUNTIME, List.of("-Xmx64m"));
+  }
+
+  static long computeStorageHeapBytes(Machine machine, int storageNodeCount) {
+    return Math.clamp(
+        machine.memoryBytes() / (6L * storageNodeCount),
+        MIN_STORAGE_HEAP_BYTES,
+        MAX_STORAGE_HEAP_BYTES);
+  }
+
+  /** A queue node keeps little on the heap, so a small young generation pauses only briefly. */
+  private static List<String> getQueueMemoryOptions(boolean minimal) {
+    return minimal
+        ? List.of("-Xmx160m", "-XX:MaxDirectMemorySize=384m")
+        : List.of(
+            "-XX:+UseSerialGC", "-Xms256m", "-Xmx256m", "-Xmn48m", "-XX:MaxDirectMemorySize=768m");
+  }
+
+  private static List<String> getZgcOptions(int threadCount) {
+    return List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + threadCount, "-XX:ParallelGCThreads=2");
+  }
+
+  private static int countOnHost(List<? extends NodeConfig> nodes, String host) {
+    return (int) nodes.stream().filter(node -> node.host().equals(host)).count();
+  }
+
+  @SafeVarargs
+  @SuppressWarnings("varargs") // The array is only read.
+  private static List<String> concatenate(List<String>... lists) {
+    return Stream.of(lists).flatMap(List::stream).toList();
+  }
+}

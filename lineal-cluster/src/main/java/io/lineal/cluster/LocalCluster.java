@@ -1,0 +1,246 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.wan.WanControl;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All sites on one Linux machine: every node is a process with its own directory and log file, and
+ * traffic between sites passes through a WAN proxy. It is safe for use by several threads.
+ *
+ * <p>The class path must contain lineal-cli, whose {@code server} command the nodes run.
+ */
+public final class LocalCluster implements AutoCloseable {
+  /** The name by which the methods for nodes address the WAN proxy. */
+  public static final String PROXY_NAME = "wan-proxy";
+
+  /** Long enough for 25 JVMs on two cores, and for replaying a full log. */
+  public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(15);
+
+  private final ClusterConfig config;
+  private final ClusterDirectory directory;
+  private final ProcessTable processes;
+  private final @Nullable Watchdog watchdog;
+  private final List<ProcessSpec> specs;
+  private final ClusterLauncher launcher;
+
+  private LocalCluster(
+      ClusterDirectory directory, ProcessTable processes, @Nullable Watchdog watchdog) {
+    this.config = directory.readConfig();
+    this.directory = directory;
+    this.processes = processes;
+    this.watchdog = watchdog;
+    this.specs = ProcessSpec.listProcesses(config, directory);
+    this.launcher = new ClusterLauncher(config, directory, processes);
+  }
+
+  /**
+   * Creates a cluster, or starts the processes of an existing one that are down. It returns when
+   * the cluster is ready. If it fails and no process was running before, none is left.
+   */
+  public static LocalCluster start(ClusterOptions options) throws IOException {
+    Path path = options.directory();
+    ClusterDirectory directory =
+        ClusterDirectory.create(path == null ? Files.createTempDirectory("lineal-") : path);
+    ProcessTable processes = new ProcessTable(directory);
+    try (Closeable _ = directory.acquireLock()) {
+      if (!processes.findProcesses().isEmpty()) {
+        if (options.owned()) {
+          throw new IOException("the cluster in %s is already running".formatted(path));
+        }
+        ClusterLauncher.launchCluster(options, directory, processes);
+        return new LocalCluster(directory, processes, null);
+      }
+      Watchdog watchdog = Watchdog.start(directory, processes, path == null);
+      try {
+        ClusterLauncher.launchCluster(options, directory, processes);
+      } catch (IOException | RuntimeException e) {
+        watchdog.removeCluster();
+        throw e;
+      }
+      if (!options.owned()) {
+        watchdog.dismiss();
+      }
+      return new LocalCluster(directory, processes, options.owned() ? watchdog : null);
+    }
+  }
+
+  /** Opens the cluster in {@code path}, whether or not it is running. */
+  public static LocalCluster attach(Path path) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.open(path);
+    return new LocalCluster(directory, new ProcessTable(directory), null);
+  }
+
+  public static ClusterConfig readConfig(Path path) throws IOException {
+    return ClusterDirectory.open(path).readConfig();
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Path getDirectory() {
+    return directory.root();
+  }
+
+  public Path getLogFile(String name) {
+    return directory.getLogFile(getSpec(name).name());
+  }
+
+  public ClusterStatus getStatus() {
+    return createCollector().collectStatus();
+  }
+
+  /** Returns the name of the node that leads {@code partition} at {@code site}. */
+  public Optional<String> findLeader(int site, int partition) {
+    return createCollector().collectLeader(site, partition);
+  }
+
+  /**
+   * Waits until every node is ready, every partition has a leader and current standbys, and all
+   * sites reach each other except over links that are cut. It fails at once if a node is down.
+   */
+  public void waitUntilReady(Duration timeout) throws IOException {
+    launcher.waitForNoProblems(specs, timeout, collector -> collector.collectStatus().problems());
+  }
+
+  /** Waits until one node is ready, whatever the state of the others. */
+  public void waitUntilNodeReady(String name, Duration timeout) throws IOException {
+    ProcessSpec spec = getSpec(name);
+    launcher.waitForNoProblems(
+        List.of(spec), timeout, collector -> collector.collectProcessProblems(spec.name()));
+  }
+
+  /** Starts a node that is down, with whatever its data directory holds. It does not wait. */
+  public void startNode(String name) throws IOException {
+    launcher.startProcess(getSpec(name));
+  }
+
+  /** Sends SIGKILL to those of the nodes that are running, and waits for their exit. */
+  public void killNode(String... names) throws IOException {
+    List<ProcessHandle> targets = new ArrayList<>();
+    for (String name : names) {
+      findProcess(name).ifPresent(targets::add);
+    }
+    processes.killProcesses(targets);
+  }
+
+  /** Sends SIGTERM, which lets a storage node hand over its partitions, and waits for the exit. */
+  public void stopNode(String name) throws IOException {
+    processes.terminateProcesses(findProcess(name).stream().toList(), STOP_GRACE_PERIOD);
+  }
+
+  public void freezeNode(String name) throws IOException {
+    processes.sendSignal(getProcess(name), "STOP");
+  }
+
+  public void resumeNode(String name) throws IOException {
+    processes.sendSignal(getProcess(name), "CONT");
+  }
+
+  /** Empties the data directory of a node that is down, as a replaced disk would. */
+  public void wipeNode(String name) throws IOException {
+    if (isRunning(name)) {
+      throw new IOException("%s is running; stop it before wiping its data".formatted(name));
+    }
+    Path dataDirectory = config.getNode(name).dataDirectory();
+    FileTrees.deleteTree(dataDirectory);
+    Files.createDirectories(dataDirectory);
+  }
+
+  public boolean isRunning(String name) {
+    return findProcess(name).isPresent();
+  }
+
+  public OptionalLong getPid(String name) {
+    return findProcess(name).stream().mapToLong(ProcessHandle::pid).findFirst();
+  }
+
+  public List<Long> getPids(Role role) {
+    return findProcesses(role).stream().map(ProcessHandle::pid).toList();
+  }
+
+  /** Returns the user and system time of the running processes of {@code role}. */
+  public Duration getCpuTime(Role role) {
+    return findProcesses(role).stream()
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  public long getResidentBytes(Role role) {
+    return findProcesses(role).stream().mapToLong(ProcessStatistics::getResidentBytes).sum();
+  }
+
+  /** Returns the size of the files in the data directories of {@code role}. */
+  public long getDiskBytes(Role role) throws IOException {
+    long totalBytes = 0;
+    for (NodeConfig node : config.getNodes()) {
+      totalBytes += Role.of(node) == role ? FileTrees.computeSize(node.dataDirectory()) : 0;
+    }
+    return totalBytes;
+  }
+
+  /** Fails if the proxy is down, because another cluster may be using its ports. */
+  public WanControl getWan() throws IOException {
+    var _ = getProcess(PROXY_NAME);
+    return new WanControl(config.wanProxy().orElseThrow());
+  }
+
+  /** Stops every process and keeps the data. Storage nodes go first, as they need the queue. */
+  public void stop() throws IOException {
+    processes.terminateProcesses(findProcesses(Role.STORAGE), STOP_GRACE_PERIOD);
+    processes.terminateProcesses(processes.findProcesses().values(), STOP_GRACE_PERIOD);
+  }
+
+  /** Kills an owned cluster and deletes a temporary one. Any other cluster keeps running. */
+  @Override
+  public void close() throws IOException {
+    if (watchdog != null) {
+      watchdog.removeCluster();
+    }
+  }
+
+  private StatusCollector createCollector() {
+    return new StatusCollector(config, directory, processes.findProcesses());
+  }
+
+  private ProcessSpec getSpec(String name) {
+    String exactName = name.equalsIgnoreCase(PROXY_NAME) ? PROXY_NAME : config.getNode(name).name();
+    return specs.stream()
+        .filter(spec -> spec.name().equals(exactName))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the configuration sets no wan_proxy"));
+  }
+
+  private Optional<ProcessHandle> findProcess(String name) {
+    return processes.findProcess(getSpec(name).name());
+  }
+
+  private ProcessHandle getProcess(String name) throws IOException {
+    return findProcess(name)
+        .orElseThrow(() -> new IOException("%s in %s is down".formatted(name, directory.root())));
+  }
+
+  private List<ProcessHandle> findProcesses(Role role) {
+    Map<String, ProcessHandle> running = processes.findProcesses();
+    return specs.stream()
+        .filter(spec -> spec.role() == role)
+        .map(spec -> running.get(spec.name()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+}

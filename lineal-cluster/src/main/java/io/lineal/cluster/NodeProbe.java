@@ -1,0 +1,69 @@
+package io.lineal.cluster;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lineal.config.Address;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.Optional;
+
+/** Asks one node for its state. A node that does not answer in time counts as not ready. */
+final class NodeProbe {
+  private static final int TIMEOUT_MILLIS = 2000;
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+
+  /** The parts of {@code GET /v1/status} that a cluster's status needs. */
+  record StorageReport(String node, boolean ready, List<Replica> replicas) {}
+
+  record Replica(
+      int partition,
+      boolean leader,
+      long epoch,
+      int synchronizedStandbyCount,
+      List<Origin> sites,
+      String problem) {}
+
+  record Origin(int site, boolean reachable, long lagMessages, long lagMillis) {}
+
+  private NodeProbe() {}
+
+  static Optional<StorageReport> fetchReport(StorageNodeConfig node) {
+    try {
+      URI uri = URI.create("http://" + node.getHttpAddress() + "/v1/status");
+      URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(TIMEOUT_MILLIS);
+      connection.setReadTimeout(TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        return Optional.of(Json.parse(body.readNBytes(MAX_REPLY_BYTES), StorageReport.class));
+      }
+    } catch (IOException unavailable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns true if the ZooKeeper peer is in a quorum and the bookie accepts connections. */
+  static boolean isReady(QueueNodeConfig node) {
+    try (Socket _ = connect(node.getBookieAddress());
+        Socket zookeeper = connect(node.getZookeeperAddress())) {
+      zookeeper.getOutputStream().write("srvr".getBytes(US_ASCII));
+      byte[] reply = zookeeper.getInputStream().readNBytes(MAX_REPLY_BYTES);
+      return new String(reply, US_ASCII).contains("Mode: ");
+    } catch (IOException unavailable) {
+      return false;
+    }
+  }
+
+  private static Socket connect(Address address) throws IOException {
+    Socket socket = new Socket(Proxy.NO_PROXY);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
+    socket.connect(address.toSocketAddress(), TIMEOUT_MILLIS); // Closes the socket if it fails.
+    return socket;
+  }
+}

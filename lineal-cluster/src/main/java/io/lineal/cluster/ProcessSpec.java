@@ -1,0 +1,55 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.wan.WanProxy;
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How to start one process of a local cluster.
+ *
+ * @param arguments the main class and its arguments
+ */
+record ProcessSpec(
+    String name,
+    Role role,
+    List<Address> addresses,
+    List<String> jvmOptions,
+    List<String> arguments) {
+
+  /** Named instead of referenced, because the module of the commands depends on this one. */
+  private static final String SERVER_MAIN_CLASS = "io.lineal.cli.Lineal";
+
+  /** Returns the proxy, the queue nodes and the storage nodes, in that order. */
+  static List<ProcessSpec> listProcesses(ClusterConfig config, ClusterDirectory directory) {
+    Machine machine = Machine.detect();
+    String configFile = directory.getConfigFile().toString();
+    List<ProcessSpec> processes = new ArrayList<>();
+    config
+        .wanProxy()
+        .ifPresent(
+            address ->
+                processes.add(
+                    new ProcessSpec(
+                        LocalCluster.PROXY_NAME,
+                        Role.PROXY,
+                        List.of(address, WanProxy.getControlAddress(address)),
+                        JvmOptions.forProxy(machine),
+                        List.of(
+                            WanProxy.class.getName(),
+                            configFile,
+                            directory.getWanStateFile().toString()))));
+    for (NodeConfig node : config.getNodes()) {
+      processes.add(
+          new ProcessSpec(
+              node.name(),
+              Role.of(node),
+              node.getAddresses(),
+              JvmOptions.forNode(config, node, machine),
+              List.of(SERVER_MAIN_CLASS, "server", "--config", configFile, "--node", node.name())));
+    }
+    return List.copyOf(processes);
+  }
+}

@@ -1,0 +1,202 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.NodeProbe.Origin;
+import io.lineal.cluster.NodeProbe.Replica;
+import io.lineal.cluster.NodeProbe.StorageReport;
+import io.lineal.cluster.wan.LinkStatus;
+import io.lineal.cluster.wan.WanControl;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the running nodes once, in parallel, and derives a {@link ClusterStatus}. */
+final class StatusCollector {
+  private record Leader(String node, Replica replica) {}
+
+  private final ClusterConfig config;
+  private final ClusterDirectory directory;
+  private final Map<String, ProcessHandle> processes;
+  private final Map<String, StorageReport> reports = new ConcurrentHashMap<>();
+  private final Set<String> readyNodes = ConcurrentHashMap.newKeySet();
+  private final List<String> problems = new ArrayList<>();
+  private List<LinkStatus> links = List.of();
+
+  StatusCollector(
+      ClusterConfig config, ClusterDirectory directory, Map<String, ProcessHandle> processes) {
+    this.config = config;
+    this.directory = directory;
+    this.processes = processes;
+  }
+
+  ClusterStatus collectStatus() {
+    probeNodes(config.getNodes());
+    config.wanProxy().map(WanControl::new).ifPresent(this::probeProxy);
+    config.getNodes().forEach(this::checkNode);
+    List<ClusterStatus.Site> sites = config.sites().stream().map(this::describeSite).toList();
+    return new ClusterStatus(
+        problems.isEmpty(), problems, sites, findPid(LocalCluster.PROXY_NAME), links);
+  }
+
+  Optional<String> collectLeader(int site, int partition) {
+    probeNodes(config.getReplicas(site, partition));
+    return findLeader(site, partition).map(Leader::node);
+  }
+
+  /** Returns the problems of the queue nodes alone. */
+  List<String> collectQueueProblems() {
+    probeNodes(config.getQueueNodes());
+    config.getQueueNodes().forEach(this::checkNode);
+    return problems;
+  }
+
+  List<String> collectProcessProblems(String name) {
+    if (name.equals(LocalCluster.PROXY_NAME)) {
+      config.wanProxy().map(WanControl::new).ifPresent(this::probeProxy);
+    } else {
+      probeNodes(List.of(config.getNode(name)));
+      checkNode(config.getNode(name));
+    }
+    return problems;
+  }
+
+  /** Skips nodes that are down, because another cluster may be using their ports. */
+  private void probeNodes(Collection<? extends NodeConfig> nodes) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes.stream()
+          .filter(node -> processes.containsKey(node.name()))
+          .forEach(node -> executor.execute(() -> probeNode(node)));
+    }
+  }
+
+  private void probeNode(NodeConfig node) {
+    boolean ready =
+        switch (node) {
+          case QueueNodeConfig queueNode -> NodeProbe.isReady(queueNode);
+          case StorageNodeConfig storageNode -> {
+            Optional<StorageReport> report = NodeProbe.fetchReport(storageNode);
+            report.ifPresent(value -> reports.put(node.name(), value));
+            yield report.map(StorageReport::ready).orElse(false);
+          }
+        };
+    if (ready) {
+      readyNodes.add(node.name());
+    }
+  }
+
+  private void probeProxy(WanControl control) {
+    if (!processes.containsKey(LocalCluster.PROXY_NAME)) {
+      problems.add(LocalCluster.PROXY_NAME + " is down");
+      return;
+    }
+    try {
+      links = control.getLinks();
+    } catch (IOException e) {
+      problems.add(LocalCluster.PROXY_NAME + " does not answer");
+    }
+  }
+
+  private void checkNode(NodeConfig node) {
+    if (!processes.containsKey(node.name())) {
+      problems.add(node.name() + " is down");
+    } else if (!readyNodes.contains(node.name())) {
+      List<String> causes =
+          streamReplicas(node.name())
+              .map(Replica::problem)
+              .filter(problem -> !problem.isEmpty())
+              .distinct()
+              .toList();
+      problems.add(node.name() + " is not ready" + (causes.isEmpty() ? "" : " " + causes));
+    }
+  }
+
+  private ClusterStatus.Site describeSite(SiteConfig site) {
+    return new ClusterStatus.Site(
+        site.name(),
+        Stream.<NodeConfig>concat(site.storageNodes().stream(), site.queueNodes().stream())
+            .map(this::describeNode)
+            .toList(),
+        IntStream.range(0, config.partitionCount())
+            .mapToObj(partition -> describePartition(site, partition))
+            .toList());
+  }
+
+  private ClusterStatus.Node describeNode(NodeConfig node) {
+    StorageNodeConfig storage = node instanceof StorageNodeConfig value ? value : null;
+    return new ClusterStatus.Node(
+        node.name(),
+        Role.of(node),
+        findPid(node.name()),
+        readyNodes.contains(node.name()),
+        node.dataDirectory().toString(),
+        directory.getLogFile(node.name()).toString(),
+        storage == null ? null : storage.getNativeAddress().toString(),
+        storage == null ? null : storage.getHttpAddress().toString(),
+        storage == null ? null : storage.getRespAddress().toString());
+  }
+
+  private ClusterStatus.Partition describePartition(SiteConfig site, int partition) {
+    String subject = "partition %d at %s".formatted(partition, site.name());
+    Leader leader = findLeader(site.id(), partition).orElse(null);
+    if (leader == null) {
+      problems.add(subject + " has no leader");
+      return new ClusterStatus.Partition(partition, null, 0, 0, 0, 0);
+    }
+    Replica replica = leader.replica();
+    if (replica.synchronizedStandbyCount() < config.replicaCount() - 1) {
+      problems.add(subject + " has a standby that is not current");
+    }
+    for (SiteConfig other : config.sites()) {
+      boolean reachable =
+          replica.sites().stream().anyMatch(lag -> lag.site() == other.id() && lag.reachable());
+      if (other.id() != site.id() && !reachable && !isCut(site.id(), other.id())) {
+        problems.add(subject + " does not reach " + other.name());
+      }
+    }
+    return new ClusterStatus.Partition(
+        partition,
+        leader.node(),
+        replica.epoch(),
+        replica.synchronizedStandbyCount(),
+        replica.sites().stream().mapToLong(Origin::lagMessages).max().orElse(0),
+        replica.sites().stream().mapToLong(Origin::lagMillis).max().orElse(0));
+  }
+
+  /** A fenced leader may not know it yet, so the highest epoch wins. */
+  private Optional<Leader> findLeader(int site, int partition) {
+    return config.getReplicas(site, partition).stream()
+        .flatMap(node -> streamReplicas(node.name()).map(item -> new Leader(node.name(), item)))
+        .filter(leader -> leader.replica().leader() && leader.replica().partition() == partition)
+        .max(Comparator.comparingLong(leader -> leader.replica().epoch()));
+  }
+
+  private Stream<Replica> streamReplicas(String nodeName) {
+    return Stream.ofNullable(reports.get(nodeName)).flatMap(report -> report.replicas().stream());
+  }
+
+  private boolean isCut(int firstSite, int secondSite) {
+    Set<Integer> pair = Set.of(firstSite, secondSite);
+    return links.stream()
+        .anyMatch(link -> link.cut() && pair.equals(Set.of(link.from(), link.to())));
+  }
+
+  private @Nullable Long findPid(String name) {
+    ProcessHandle process = processes.get(name);
+    return process == null ? null : process.pid();
+  }
+}

@@ -1,0 +1,14 @@
+package io.lineal.cluster.wan;
+
+import java.util.List;
+
+/** The one JSON document of a control connection. Without changes, it only asks for a report. */
+record ControlRequest(int format, List<LinkChange> changes) {
+  static final int MAX_BYTES = 1 << 20;
+  static final int TIMEOUT_MILLIS = 10_000;
+
+  ControlRequest {
+    LinkReport.checkFormat(format);
+    changes = List.copyOf(changes);
+  }
+}

@@ -1,0 +1,103 @@
+package io.lineal.cluster.wan;
+
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sets up a connection between two sites, as slowly as a TCP handshake over their link. */
+final class TunnelConnector {
+  /** How long a connection attempt hangs on a cut link, in place of TCP's SYN retries. */
+  private static final Duration CUT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration CUT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  private record Endpoint(String host, int port) {}
+
+  private record Target(int site, InetSocketAddress address) {}
+
+  private final Map<String, Integer> siteByName = new HashMap<>();
+  private final Map<Endpoint, Target> targets = new HashMap<>();
+  private final LinkTable links;
+  private final List<RelayLoop> loops;
+
+  TunnelConnector(ClusterConfig config, LinkTable links, List<RelayLoop> loops) {
+    this.links = links;
+    this.loops = loops;
+    config.sites().forEach(site -> siteByName.put(site.name(), site.id()));
+    for (var node : config.getStorageNodes()) {
+      for (Address address : node.getAddresses()) {
+        Target target = new Target(node.site(), address.toSocketAddress());
+        String literal = target.address().getAddress().getHostAddress();
+        targets.put(new Endpoint(address.host(), address.port()), target);
+        targets.put(new Endpoint(literal, address.port()), target);
+      }
+    }
+  }
+
+  /** Hands {@code client} to a relay loop, which calls {@code closeListener} at the end. */
+  void connectClient(SocketChannel client, Runnable closeListener)
+      throws IOException, InterruptedException {
+    SocksHandshake handshake = new SocksHandshake(client.socket());
+    SocksHandshake.Request request = handshake.readRequest();
+    Integer sourceSite = siteByName.get(request.userName());
+    Target target = targets.get(new Endpoint(request.host(), request.port()));
+    if (sourceSite == null || target == null || sourceSite == target.site()) {
+      handshake.writeReply(SocksHandshake.NOT_ALLOWED);
+      throw new ProtocolException(
+          "the user name must be a site, and the target a storage node of another site");
+    }
+    Link outbound = links.getLink(sourceSite, target.site());
+    Link inbound = links.getLink(target.site(), sourceSite);
+    waitForRoundTrip(outbound, inbound);
+    SocketChannel server = SocketChannel.open();
+    try {
+      connectServer(server, target, handshake);
+      selectLoop(sourceSite, target.site())
+          .addTunnel(new Tunnel(client, server, outbound, inbound, closeListener));
+    } catch (IOException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  private static void connectServer(SocketChannel server, Target target, SocksHandshake handshake)
+      throws IOException {
+    try {
+      server.socket().connect(target.address(), CONNECT_TIMEOUT_MILLIS);
+    } catch (IOException e) {
+      handshake.writeReply(SocksHandshake.CONNECTION_REFUSED);
+      throw e;
+    }
+    handshake.writeReply(SocksHandshake.SUCCEEDED);
+  }
+
+  private static void waitForRoundTrip(Link outbound, Link inbound)
+      throws ConnectException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + CUT_TIMEOUT.toNanos();
+    for (Link link : List.of(outbound, inbound)) {
+      Thread.sleep(Duration.ofNanos(link.getDelayNanos()));
+      while (link.isCut()) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new ConnectException("the link is cut");
+        }
+        Thread.sleep(CUT_POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** All connections of a pair of sites share a loop, so their bandwidth cap needs no lock. */
+  private RelayLoop selectLoop(int firstSite, int secondSite) {
+    int higherSite = Math.max(firstSite, secondSite);
+    int pairIndex = higherSite * (higherSite - 1) / 2 + Math.min(firstSite, secondSite);
+    return loops.get(pairIndex % loops.size());
+  }
+}
