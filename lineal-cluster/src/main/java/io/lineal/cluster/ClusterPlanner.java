@@ -38,7 +38,7 @@ final class ClusterPlanner {
   // Site s owns the 100 ports from base + 100 s: storage nodes first, then queue nodes.
   private static final int PORTS_PER_SITE = MAX_PORT_COUNT / SITE_NAMES.size();
   private static final int PORTS_PER_STORAGE_NODE = 3;
-  private static final int PORTS_PER_QUEUE_NODE = 4;
+  private static final int PORTS_PER_QUEUE_NODE = 5;
   private static final int QUEUE_PORT_OFFSET = 70;
   private static final int PROXY_PORT_OFFSET = 98;
   private static final int MAX_STORAGE_NODE_COUNT = QUEUE_PORT_OFFSET / PORTS_PER_STORAGE_NODE;
@@ -118,6 +118,7 @@ final class ClusterPlanner {
         // With a dozen JVMs per core, a healthy leader can wait longer than the default for a CPU.
         machine.isSmall() ? Duration.ofSeconds(2) : defaults.suspicionTimeout(),
         defaults.leaseDuration(),
+        defaults.rebuildDelay(),
         roundDownToMebibytes(maxLogBytes / 2),
         roundDownToMebibytes(maxLogBytes),
         defaults.redisReadsLatest());
@@ -148,6 +149,7 @@ final class ClusterPlanner {
               port + 1,
               port + 2,
               port + 3,
+              port + 4,
               directory.getDataDirectory(name)));
     }
     Map<String, Duration> roundTrips = new HashMap<>();

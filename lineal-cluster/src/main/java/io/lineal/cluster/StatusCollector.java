@@ -186,7 +186,8 @@ final class StatusCollector {
   }
 
   private Stream<Replica> streamReplicas(String nodeName) {
-    return Stream.ofNullable(reports.get(nodeName)).flatMap(report -> report.replicas().stream());
+    StorageReport report = reports.get(nodeName);
+    return report == null ? Stream.empty() : report.replicas().stream();
   }
 
   private boolean isCut(int firstSite, int secondSite) {

@@ -122,6 +122,7 @@ final class ConfigReader {
         "zookeeper_port",
         "quorum_port",
         "election_port",
+        "repair_port",
         "data_directory");
     QueueNodeConfig node =
         new QueueNodeConfig(
@@ -132,6 +133,7 @@ final class ConfigReader {
             readPort(section, "zookeeper_port"),
             readPort(section, "quorum_port"),
             readPort(section, "election_port"),
+            readPort(section, "repair_port"),
             section.getValue("data_directory", this::resolveDirectory));
     return section.createValidated(() -> validator.addNode(node));
   }

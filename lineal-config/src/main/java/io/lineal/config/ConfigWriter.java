@@ -47,6 +47,7 @@ final class ConfigWriter {
       appendValue("zookeeper_port", node.zookeeperPort());
       appendValue("quorum_port", node.quorumPort());
       appendValue("election_port", node.electionPort());
+      appendValue("repair_port", node.repairPort());
     }
   }
 

@@ -12,6 +12,7 @@ public record QueueNodeConfig(
     int zookeeperPort,
     int quorumPort,
     int electionPort,
+    int repairPort,
     Path dataDirectory)
     implements NodeConfig {
 
@@ -33,6 +34,7 @@ public record QueueNodeConfig(
         getBookieAddress(),
         getZookeeperAddress(),
         new Address(host, quorumPort),
-        new Address(host, electionPort));
+        new Address(host, electionPort),
+        new Address(host, repairPort));
   }
 }
