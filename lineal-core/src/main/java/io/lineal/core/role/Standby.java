@@ -37,6 +37,7 @@ public final class Standby implements Role {
   private long handoverEpoch = NO_EPOCH;
   private boolean leaseReleased;
   private boolean opening;
+  private boolean failedToOpen;
   private boolean closed;
 
   /**
@@ -76,7 +77,7 @@ public final class Standby implements Role {
       follower.sendStatus();
     }
     if (opening) {
-      host.broadcast(host.getSite(), new Candidacy());
+      announceCandidacy();
     }
     openIfSuspected();
   }
@@ -116,6 +117,7 @@ public final class Standby implements Role {
       return null;
     }
     silenceNanos = 0;
+    failedToOpen = false;
     if (follower == null || follower.getEpoch() != epoch) {
       if (follower != null) {
         follower.close();
@@ -161,9 +163,19 @@ public final class Standby implements Role {
       return;
     }
     opening = true;
-    host.broadcast(host.getSite(), new Candidacy());
+    announceCandidacy();
     long nextPosition = context.partition().applier().getSubmittedPosition() + 1;
     context.log().open(nextPosition, this::handleOpened, this::handleOpenFailure);
+  }
+
+  /**
+   * A replica that cannot open the log must not keep the others from trying, so it retries
+   * silently.
+   */
+  private void announceCandidacy() {
+    if (!failedToOpen) {
+      host.broadcast(host.getSite(), new Candidacy());
+    }
   }
 
   private void handleOpened(PartitionLog.Writer writer) {
@@ -190,6 +202,7 @@ public final class Standby implements Role {
 
   private void handleOpenFailure(Exception cause) {
     opening = false;
+    failedToOpen = true;
     silenceNanos = 0;
     if (handoverEpoch == eligibility.getEpoch()) {
       eligibility.recordFailedHandover();
