@@ -13,5 +13,11 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.errorprone</groupId>
+      <artifactId>error_prone_annotations</artifactId>
+      <version>2.53.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,115 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MICROSECOND;
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends attempts of an operation until one has a final reply or the deadline passes (T1). */
+final class Client {
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private final Cluster cluster;
+  private final Environment environment;
+
+  Client(Cluster cluster) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
+  }
+
+  Call read(int site, ReadRequest read) {
+    return new Call(
+            site,
+            read.deadlineNanos(),
+            /* needsLeader= */ read.level() != ReadLevel.ANY,
+            (node, onReply) -> cluster.replyChecker.submitRead(node, read, onReply))
+        .start();
+  }
+
+  Call write(int site, Write write) {
+    return new Call(
+            site,
+            write.request.deadlineNanos(),
+            /* needsLeader= */ true,
+            (node, onReply) -> cluster.replyChecker.submitWrite(node, write, onReply))
+        .start();
+  }
+
+  /** One operation in progress. */
+  final class Call {
+    private final int site;
+    private final long deadlineNanos;
+    private final boolean needsLeader;
+    private final BiConsumer<Node, Consumer<Reply>> submitAttempt;
+    private int attemptCount;
+    private @Nullable Reply finalReply;
+
+    private Call(
+        int site,
+        long deadlineNanos,
+        boolean needsLeader,
+        BiConsumer<Node, Consumer<Reply>> submitAttempt) {
+      this.site = site;
+      this.deadlineNanos = deadlineNanos;
+      this.needsLeader = needsLeader;
+      this.submitAttempt = submitAttempt;
+    }
+
+    boolean isDone() {
+      return finalReply != null || environment.loop.getNanos() >= deadlineNanos;
+    }
+
+    @Nullable Reply getFinalReply() {
+      return finalReply;
+    }
+
+    private Call start() {
+      sendAttempt();
+      return this;
+    }
+
+    /** The next attempt does not wait for this one's reply, so attempts overlap. */
+    private void sendAttempt() {
+      if (isDone() || ++attemptCount > MAX_ATTEMPT_COUNT) {
+        return;
+      }
+      Node node = selectNode();
+      long latency =
+          environment.drawFault(0.03)
+              ? environment.drawDuration(MILLISECOND, 15 * SECOND)
+              : environment.random.nextLong(200 * MICROSECOND);
+      SimulatedProcess process = node.getProcess();
+      environment.loop.schedule(
+          latency,
+          () -> {
+            if (process.isAlive()) {
+              submitAttempt.accept(node, this::handleReply);
+            }
+          });
+      long remainingNanos = deadlineNanos - environment.loop.getNanos();
+      environment.loop.schedule(
+          environment.drawDuration(5 * MILLISECOND, 10 * MILLISECOND + remainingNanos),
+          this::sendAttempt);
+    }
+
+    private Node selectNode() {
+      int attemptSite =
+          environment.drawFault(0.1) ? environment.random.nextInt(cluster.getSiteCount()) : site;
+      return needsLeader && !environment.drawFault(0.1)
+          ? cluster.selectLeader(attemptSite)
+          : environment.drawElement(cluster.getNodes(attemptSite));
+    }
+
+    private void handleReply(Reply reply) {
+      boolean isLost = environment.drawFault(0.25);
+      if (finalReply == null && reply.isFinal() && !isLost) {
+        finalReply = reply;
+      }
+    }
+  }
+}

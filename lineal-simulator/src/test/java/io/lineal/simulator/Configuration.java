@@ -1,0 +1,68 @@
+package io.lineal.simulator;
+
+import io.lineal.core.ReplicaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The shape and the settings of a simulated cluster.
+ *
+ * @param replicaCounts the number of replicas at each site
+ */
+record Configuration(
+    List<Integer> replicaCounts,
+    boolean importsByValue,
+    Duration suspicionTimeout,
+    Duration leaseDuration,
+    long historyBytes,
+    long retentionBytes,
+    long maxLogBytes,
+    FaultRates rates) {
+  private static final Duration APPEND_INTERVAL = Duration.ofMillis(4);
+
+  static Configuration draw(Environment environment) {
+    int siteCount = environment.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 3, 4, 5));
+    List<Integer> replicaCounts =
+        Stream.generate(() -> environment.drawElement(List.of(1, 1, 2, 2, 2, 3)))
+            .limit(siteCount)
+            .toList();
+    long retentionBytes = environment.drawElement(List.of(500L, 500L, 4000L, 1L << 20));
+    return new Configuration(
+        replicaCounts,
+        environment.drawBoolean(0.3),
+        Duration.ofMillis(environment.drawElement(List.of(120, 250, 250))),
+        Duration.ofMillis(environment.drawElement(List.of(150, 150, 600))),
+        environment.drawElement(List.of(1000L, 5000L, 1L << 20)),
+        retentionBytes,
+        environment.drawBoolean(0.1) ? Math.max(4 * retentionBytes, 8000) : 1L << 30,
+        FaultRates.draw(environment));
+  }
+
+  int getSiteCount() {
+    return replicaCounts.size();
+  }
+
+  /** Wall clocks differ by a minute per site, which must not matter. */
+  static long getWallOriginMillis(int site) {
+    return 1_800_000_000_000L + 60_000L * site;
+  }
+
+  /** The only partition is 0, so site 0 masters the keys that never existed. */
+  ReplicaSettings createSettings(int site, int node, long incarnation) {
+    return new ReplicaSettings(
+        site,
+        getSiteCount(),
+        node,
+        /* partition= */ 0,
+        /* partitionCount= */ 1,
+        incarnation,
+        importsByValue,
+        suspicionTimeout,
+        leaseDuration,
+        APPEND_INTERVAL,
+        historyBytes,
+        retentionBytes,
+        maxLogBytes);
+  }
+}

@@ -1,0 +1,196 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/** Starts faults of processes, disks, links and queues, and ends each after a random time. */
+final class FaultInjector {
+  private enum Fault {
+    CRASH,
+    SITE_CRASH,
+    PAUSE,
+    GRACEFUL_STOP,
+    DISK_LOSS,
+    FALSE_DISCONNECT,
+    QUEUE_OUTAGE,
+    QUEUE_CUT,
+    SITE_CUT,
+    LINK_CUT,
+    ONE_WAY_CUT,
+    NODE_CUT,
+    LOCAL_SPLIT
+  }
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final List<Fault> enabledFaults;
+  private final List<Runnable> pendingRepairs = new ArrayList<>();
+  private final Map<Node, SimulatedDisk> oldDisks = new HashMap<>();
+  private final Map<Integer, DiskLoss> lastDiskLosses = new HashMap<>();
+  private boolean ended;
+
+  /** The loss of a node's disk while its site's log ended at {@code position}. */
+  private record DiskLoss(Node node, long position) {}
+
+  FaultInjector(Cluster cluster) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
+    Fault required = environment.drawElement(List.of(Fault.values()));
+    double probability = environment.drawElement(List.of(0.15, 0.4, 1.0));
+    this.enabledFaults =
+        Stream.of(Fault.values())
+            .filter(fault -> fault == required || environment.drawBoolean(probability))
+            .toList();
+  }
+
+  void injectFault() {
+    if (ended) {
+      return;
+    }
+    int site = environment.random.nextInt(cluster.getSiteCount());
+    Node node =
+        environment.drawBoolean(0.6)
+            ? cluster.selectLeader(site)
+            : environment.drawElement(cluster.getNodes(site));
+    int other = environment.random.nextInt(cluster.getSiteCount());
+    Fault fault = environment.drawElement(enabledFaults);
+    environment.trace("fault %s at %s, other site %d", fault, node, other);
+    switch (fault) {
+      case CRASH -> crash(node);
+      case SITE_CRASH -> cluster.getNodes(site).forEach(this::crash);
+      case PAUSE -> pause(node);
+      case GRACEFUL_STOP -> stop(node);
+      case DISK_LOSS -> loseDisk(node);
+      case FALSE_DISCONNECT -> sendDisconnectHints(node);
+      case QUEUE_OUTAGE -> scheduleRepair(fault, cluster.getLog(site).startOutage(_ -> true));
+      case QUEUE_CUT -> scheduleRepair(fault, cutFromQueue(node));
+      case SITE_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site != site);
+      case LINK_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site == other);
+      case ONE_WAY_CUT -> cut(fault, (from, to) -> from.site == site && to.site == other);
+      case NODE_CUT -> cutBothWays(fault, (from, _) -> from == node);
+      case LOCAL_SPLIT -> cut(fault, (from, to) -> from == node && to.site == site);
+    }
+  }
+
+  /** Ends every fault now. A node that is still stopping restarts as soon as it has exited. */
+  void repairAll() {
+    ended = true;
+    while (!pendingRepairs.isEmpty()) {
+      pendingRepairs.removeFirst().run();
+    }
+  }
+
+  /** Disables one replica at a site that has others, and returns the action that restores it. */
+  Runnable disableNode(Node node) {
+    environment.trace("%s is disabled", node);
+    List<Fault> faults = List.of(Fault.CRASH, Fault.PAUSE, Fault.QUEUE_CUT, Fault.NODE_CUT);
+    return switch (environment.drawElement(faults)) {
+      case CRASH -> {
+        node.crash();
+        yield node::start;
+      }
+      case PAUSE -> {
+        node.getProcess().pause();
+        yield node.getProcess()::resume;
+      }
+      case QUEUE_CUT -> cutFromQueue(node);
+      default ->
+          cluster.network.cutLinks(
+              (from, to) -> from == node || to == node, /* buffersMessages= */ false);
+    };
+  }
+
+  private Runnable cutFromQueue(Node node) {
+    return cluster.getLog(node.site).startOutage(process -> process == node.getProcess());
+  }
+
+  private void crash(Node node) {
+    if (node.isRunning()) {
+      node.crash();
+      handleExit(node);
+    }
+  }
+
+  private void stop(Node node) {
+    if (node.isRunning()) {
+      node.stop(() -> handleExit(node));
+    }
+  }
+
+  private void handleExit(Node node) {
+    if (environment.random.nextBoolean()) {
+      sendDisconnectHints(node);
+    }
+    scheduleRepair(Fault.CRASH, node::start);
+  }
+
+  private void pause(Node node) {
+    if (node.isRunning()) {
+      node.getProcess().pause();
+      scheduleRepair(Fault.PAUSE, node.getProcess()::resume);
+    }
+  }
+
+  private void sendDisconnectHints(Node node) {
+    for (Node peer : cluster.nodes) {
+      if (peer != node) {
+        environment.loop.schedule(
+            environment.drawDuration(MILLISECOND / 10, 100 * MILLISECOND),
+            () -> peer.run(replica -> replica.handleDisconnect(node.id)));
+      }
+    }
+  }
+
+  /** Restarts {@code node} with an empty disk, or with the image that an earlier call took. */
+  private void loseDisk(Node node) {
+    SimulatedDisk oldDisk = oldDisks.put(node, node.getDisk().createCrashImage(environment));
+    if (!node.isRunning() || !canLoseDisk(node)) {
+      return;
+    }
+    crash(node);
+    environment.count(oldDisk == null ? Coverage.EMPTY_DISK : Coverage.OLD_DISK);
+    node.replaceDisk(oldDisk == null ? new SimulatedDisk() : oldDisk);
+    lastDiskLosses.put(node.site, new DiskLoss(node, cluster.getLog(node.site).getLastPosition()));
+  }
+
+  /** A site survives the loss only if the previous one is repaired and another disk can replay. */
+  private boolean canLoseDisk(Node node) {
+    DiskLoss previous = lastDiskLosses.get(node.site);
+    long trimPosition = cluster.getLog(node.site).getTrimPosition();
+    return (previous == null || previous.node.getDurablePosition() >= previous.position)
+        && cluster.getNodes(node.site).stream()
+            .anyMatch(peer -> peer != node && peer.getDurablePosition() + 1 >= trimPosition);
+  }
+
+  private void cutBothWays(Fault fault, BiPredicate<Node, Node> links) {
+    cut(fault, (from, to) -> links.test(from, to) || links.test(to, from));
+  }
+
+  private void cut(Fault fault, BiPredicate<Node, Node> links) {
+    scheduleRepair(fault, cluster.network.cutLinks(links, environment.drawBoolean(0.3)));
+  }
+
+  /** The long faults outlast a checkpoint, so the log is trimmed meanwhile. */
+  private void scheduleRepair(Fault fault, Runnable repair) {
+    long duration =
+        environment.drawBoolean(0.2)
+            ? environment.random.nextLong(5 * SECOND, 35 * SECOND)
+            : environment.drawDuration(10 * MILLISECOND, 3 * SECOND);
+    pendingRepairs.add(repair);
+    environment.loop.schedule(
+        ended ? 0 : duration,
+        () -> {
+          if (pendingRepairs.remove(repair)) {
+            environment.trace("end of %s", fault);
+            repair.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,151 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import io.lineal.core.PartitionReplica;
+import io.lineal.core.Replica;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.format.Progress;
+import io.lineal.core.spi.Transport;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A storage node: a disk, and the process that currently runs the real replica on it. */
+final class Node {
+  private static final long STOP_TIMEOUT = 5 * SECOND;
+
+  final int id;
+  final int site;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private SimulatedDisk disk = new SimulatedDisk();
+  private SimulatedProcess process;
+  private Replica replica;
+  private boolean stopping;
+
+  Node(Cluster cluster, int id, int site) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
+    this.id = id;
+    this.site = site;
+    start();
+  }
+
+  /** Starts a new process. The previous one must have exited. */
+  void start() {
+    environment.trace("%s starts", this);
+    process = new SimulatedProcess(environment, Configuration.getWallOriginMillis(site));
+    SimulatedStore store =
+        new SimulatedStore(
+            environment,
+            cluster.configuration.rates(),
+            process,
+            disk,
+            cluster.timelines::checkRecord);
+    process.setOnTaskEnd(store::endTask);
+    Replica started =
+        new PartitionReplica(
+            cluster.configuration.createSettings(site, id, environment.random.nextLong()),
+            process,
+            new NodeTransport(),
+            cluster.getLog(site).connect(process),
+            store);
+    replica = started;
+    stopping = false;
+    process.deliverNow(() -> started.start(this::traceStatus));
+  }
+
+  void crash() {
+    if (process.isAlive()) {
+      environment.trace("%s exits", this);
+      process.exit();
+      disk = disk.createCrashImage(environment);
+    }
+  }
+
+  /** Stops the replica gracefully, and runs {@code onExit} when the process has exited. */
+  void stop(Runnable onExit) {
+    environment.trace("%s stops", this);
+    stopping = true;
+    SimulatedProcess stopped = process;
+    Runnable exit =
+        () -> {
+          if (stopped.isAlive()) {
+            crash();
+            onExit.run();
+          }
+        };
+    run(target -> target.stop(() -> environment.loop.schedule(0, exit)));
+    environment.loop.schedule(STOP_TIMEOUT, exit);
+  }
+
+  /** Runs {@code call} as a task of the current process. */
+  void run(Consumer<Replica> call) {
+    Replica target = replica;
+    process.deliverNow(() -> call.accept(target));
+  }
+
+  void receiveMessage(Node source, byte[] message) {
+    if (process.isAlive()) {
+      cluster.messageObserver.observe(source, this, message);
+      run(target -> target.handleMessage(source.id, message));
+    }
+  }
+
+  /** Returns true if the process is alive, and neither paused nor stopping. */
+  boolean isRunning() {
+    return process.isAlive() && !process.isPaused() && !stopping;
+  }
+
+  boolean isLeader() {
+    return process.isAlive() && getStatus().leader();
+  }
+
+  ReplicaStatus getStatus() {
+    return replica.getStatus();
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** The process must have exited. */
+  void replaceDisk(SimulatedDisk replacement) {
+    environment.trace("%s gets another disk", this);
+    disk = replacement;
+  }
+
+  /** Returns the position after which a restart would replay the log. */
+  long getDurablePosition() {
+    byte[] metadata = disk.getMetadata();
+    return metadata == null ? 0 : Progress.parseCheckpoint(metadata).position();
+  }
+
+  private void traceStatus() {
+    if (environment.isTracing()) {
+      environment.trace("%s %s", this, getStatus());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "node" + id + "@" + site;
+  }
+
+  private final class NodeTransport implements Transport {
+    @Override
+    public void send(int node, Lane lane, byte[] message) {
+      cluster.network.send(Node.this, cluster.network.getNode(node), lane, message);
+    }
+
+    @Override
+    public List<Integer> getReplicaNodes(int replicaSite) {
+      return cluster.getNodeIds(replicaSite);
+    }
+  }
+}

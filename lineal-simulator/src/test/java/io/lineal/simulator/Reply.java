@@ -1,0 +1,24 @@
+package io.lineal.simulator;
+
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+
+/** A replica's reply to one attempt. */
+record Reply(Status status, int affectedCount, byte[] record) {
+  long getVersion() {
+    return RecordFormat.getVersion(record, 0);
+  }
+
+  /** Returns true if the client has its answer, and false if it retries. */
+  boolean isFinal() {
+    return switch (status) {
+      case OK, UNCHANGED, CONDITION_FAILED, VERSION_NOT_FOUND, TOO_LARGE, INVALID -> true;
+      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN -> false;
+    };
+  }
+
+  @Override
+  public String toString() {
+    return record.length == 0 ? status.name() : status + " version " + getVersion();
+  }
+}

@@ -1,0 +1,269 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static io.lineal.simulator.Violation.require;
+
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Passes requests to replicas and checks the replies against the timelines.
+ *
+ * <p>An attempt lasts from {@code handleRequest} to {@code respond}. That is the shortest interval
+ * that any client could observe, so the checks are stricter than those of a client history.
+ */
+final class ReplyChecker {
+  private static final long MAX_REPLY_DELAY = 5 * SECOND;
+
+  private final Environment environment;
+  private final Timelines timelines;
+  private final Map<Scope, Long> nodeFloors = new HashMap<>();
+  private final Map<Scope, Long> siteFloors = new HashMap<>();
+  private final Set<Attempt> unanswered = new LinkedHashSet<>();
+  private long attemptCount;
+
+  /** A key at one node or at one site. */
+  private record Scope(int id, Key key) {}
+
+  /** One attempt, with the versions that were known when the replica received it. */
+  private record Attempt(
+      long id,
+      Node node,
+      SimulatedProcess process,
+      Key key,
+      long deadlineNanos,
+      long nodeFloor,
+      long siteFloor,
+      long latestFloor) {}
+
+  ReplyChecker(Environment environment, Timelines timelines) {
+    this.environment = environment;
+    this.timelines = timelines;
+  }
+
+  /** Submits one attempt of {@code read}, whose deadline is in simulated time. */
+  void submitRead(Node node, ReadRequest read, Consumer<Reply> onReply) {
+    node.run(
+        replica -> {
+          Attempt attempt = startAttempt(node, read);
+          environment.trace("%s attempt %d: %s", node, attempt.id, read);
+          long deadline = attempt.process.toLocalNanos(read.deadlineNanos());
+          replica.handleRequest(
+              new ReadRequest(attempt.id, read.key(), deadline, read.level(), read.minVersion()),
+              createResponder(attempt, reply -> checkRead(attempt, read, reply), onReply));
+        });
+  }
+
+  void submitWrite(Node node, Write write, Consumer<Reply> onReply) {
+    node.run(
+        replica -> {
+          Attempt attempt = startAttempt(node, write.request);
+          environment.trace("%s attempt %d: %s", node, attempt.id, write);
+          write.openAttemptCount++;
+          long deadline = attempt.process.toLocalNanos(write.request.deadlineNanos());
+          replica.handleRequest(
+              write.request.withAttempt(attempt.id, deadline),
+              createResponder(attempt, reply -> checkWrite(attempt, write, reply), onReply));
+        });
+  }
+
+  void submitScan(Node node, ScanPosition from) {
+    node.run(
+        replica -> {
+          Map<Scope, Long> floors = Map.copyOf(nodeFloors);
+          replica.handleScan(
+              from,
+              /* maxBytes= */ 1000,
+              page -> {
+                environment.count(Coverage.SCAN_PAGE);
+                page.entries()
+                    .forEach(
+                        entry -> {
+                          long version =
+                              timelines.checkRecord(entry.key(), entry.record()).number();
+                          long floor = floors.getOrDefault(new Scope(node.id, entry.key()), 0L);
+                          requireAtLeast("scan went back", entry.key(), version, floor);
+                        });
+              });
+        });
+  }
+
+  /** Checks that no running replica has left an attempt unanswered long after its deadline. */
+  void checkAllAnswered() {
+    for (Attempt attempt : unanswered) {
+      require(
+          !attempt.process.isAlive()
+              || environment.loop.getNanos() < attempt.deadlineNanos + MAX_REPLY_DELAY,
+          "no reply",
+          "%s never answered attempt %d",
+          attempt.node,
+          attempt.id);
+    }
+  }
+
+  private Attempt startAttempt(Node node, Request request) {
+    Key key = request.key();
+    Attempt attempt =
+        new Attempt(
+            ++attemptCount,
+            node,
+            node.getProcess(),
+            key,
+            request.deadlineNanos(),
+            nodeFloors.getOrDefault(new Scope(node.id, key), 0L),
+            siteFloors.getOrDefault(new Scope(node.site, key), 0L),
+            timelines.getLatest(key).number());
+    unanswered.add(attempt);
+    return attempt;
+  }
+
+  private Responder createResponder(
+      Attempt attempt, Consumer<Reply> check, Consumer<Reply> onReply) {
+    return (requestId, status, affectedCount, record, recordLength) -> {
+      Reply reply = new Reply(status, affectedCount, Arrays.copyOf(record, recordLength));
+      environment.trace("%s answers attempt %d: %s", attempt.node, attempt.id, reply);
+      require(
+          requestId == attempt.id && unanswered.remove(attempt),
+          "second reply",
+          "attempt %d got %s with request ID %d",
+          attempt.id,
+          reply,
+          requestId);
+      require(
+          status != Status.INVALID && status != Status.TOO_LARGE,
+          "valid request rejected",
+          "attempt %d got %s",
+          attempt.id,
+          reply);
+      check.accept(reply);
+      onReply.accept(reply);
+    };
+  }
+
+  private void checkRead(Attempt attempt, ReadRequest read, Reply reply) {
+    Key key = attempt.key;
+    if (reply.status() == Status.VERSION_NOT_FOUND) {
+      environment.count(Coverage.VERSION_NOT_FOUND);
+      timelines.checkHeader(key, reply.record());
+      requireAtLeast("existing version not found", key, read.minVersion(), attempt.latestFloor + 1);
+    }
+    if (reply.status() != Status.OK) {
+      return;
+    }
+    long version = timelines.checkRecord(key, reply.record()).number();
+    environment.count(Coverage.STALE_READ, version < attempt.latestFloor ? 1 : 0);
+    requireAtLeast("below the minimum version", key, version, read.minVersion());
+    requireAtLeast("replica went back", key, version, attempt.nodeFloor);
+    switch (read.level()) {
+      case ANY -> {}
+      case MONOTONIC -> {
+        requireAtLeast("stale MONOTONIC read", key, version, attempt.siteFloor);
+        siteFloors.merge(new Scope(attempt.node.site, key), version, Math::max);
+      }
+      case LATEST -> requireAtLeast("stale LATEST read", key, version, attempt.latestFloor);
+    }
+    // The other reads may return another site's copy of the record.
+    if (read.level() != ReadLevel.LATEST && read.minVersion() == 0) {
+      nodeFloors.merge(new Scope(attempt.node.id, key), version, Math::max);
+    }
+  }
+
+  private void checkWrite(Attempt attempt, Write write, Reply reply) {
+    switch (reply.status()) {
+      case OK -> checkAcknowledgement(attempt, write, reply);
+      case UNKNOWN -> {}
+      case CONDITION_FAILED, UNCHANGED -> {
+        checkUnappliedWrite(attempt, write, reply);
+        checkRefusal(write, reply);
+      }
+      default -> checkRefusal(write, reply);
+    }
+  }
+
+  private void checkAcknowledgement(Attempt attempt, Write write, Reply reply) {
+    require(
+        write.isCommitted() && write.version == reply.getVersion(),
+        "acknowledged but not committed",
+        "%s got %s; it committed version %d",
+        write,
+        reply,
+        write.version);
+    Version version = timelines.getVersion(attempt.key, write.version);
+    require(
+        write.request.operation() != Operation.UPDATE
+            || reply.affectedCount() == version.affectedCount(),
+        "wrong affected count",
+        "%s got %d; expected %s",
+        write,
+        reply.affectedCount(),
+        version);
+    long siteCount = timelines.countSitesWith(attempt.key, write.version);
+    require(
+        siteCount >= write.request.siteCount(),
+        "too few sites",
+        "%s is in %d sites' queues",
+        write,
+        siteCount);
+    environment.count(Coverage.ACKNOWLEDGED_WRITE);
+    environment.count(
+        Coverage.DUPLICATE_ACKNOWLEDGED, attempt.latestFloor >= write.version ? 1 : 0);
+    environment.count(Coverage.MULTI_SITE_ACKNOWLEDGED, write.request.siteCount() > 1 ? 1 : 0);
+    write.acknowledged = true;
+    siteFloors.merge(new Scope(attempt.node.site, attempt.key), write.version, Math::max);
+  }
+
+  /** C6, T1: the reply is a read of the latest version, which this write had not produced. */
+  private void checkUnappliedWrite(Attempt attempt, Write write, Reply reply) {
+    Version version = timelines.checkHeader(attempt.key, reply.record());
+    WriteRequest request = write.request;
+    requireAtLeast("stale " + reply.status(), attempt.key, version.number(), attempt.latestFloor);
+    boolean isConditionMet = request.isConditionMet(version.number(), version.isPresent());
+    Version result = version.apply(request, version.masterSite());
+    require(
+        reply.status() == Status.CONDITION_FAILED
+            ? !isConditionMet
+            : isConditionMet
+                && result.isPresent() == version.isPresent()
+                && result.fields().equals(version.fields()),
+        "wrong " + reply.status(),
+        "%s at %s",
+        write,
+        version);
+    require(
+        !write.isCommitted() || write.version > version.number(),
+        "duplicate not detected",
+        "%s committed version %d, and then got %s",
+        write,
+        write.version,
+        reply);
+    environment.count(Coverage.CONDITION_FAILED, isConditionMet ? 0 : 1);
+  }
+
+  private void checkRefusal(Write write, Reply reply) {
+    environment.count(Coverage.QUEUE_FULL, reply.status() == Status.QUEUE_FULL ? 1 : 0);
+    require(
+        --write.openAttemptCount > 0 || !write.isCommitted(),
+        "refused write applied",
+        "%s committed version %d, and its only open attempt got %s",
+        write,
+        write.version,
+        reply);
+  }
+
+  private static void requireAtLeast(String property, Key key, long version, long floor) {
+    require(version >= floor, property, "%s version %d; expected at least %d", key, version, floor);
+  }
+}

@@ -1,0 +1,161 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scripted races on three sites of two replicas. The property checks run throughout. */
+@ParameterizedClass(name = "importsByValue={0}")
+@ValueSource(booleans = {false, true})
+class ScenarioTest {
+  private static final Key KEY = Key.of("user");
+  private static final Key OTHER_KEY = Key.of("other");
+  private static final long TIMEOUT = 5 * SECOND;
+
+  private final Environment environment = new Environment(1);
+  private final Cluster cluster;
+  private final Client client;
+  private final LivenessChecker liveness;
+
+  ScenarioTest(boolean importsByValue) {
+    Configuration configuration =
+        new Configuration(
+            List.of(2, 2, 2),
+            importsByValue,
+            /* suspicionTimeout= */ Duration.ofMillis(250),
+            /* leaseDuration= */ Duration.ofMillis(150),
+            /* historyBytes= */ 4000,
+            /* retentionBytes= */ 1000,
+            /* maxLogBytes= */ 1 << 20,
+            FaultRates.NONE);
+    cluster = new Cluster(environment, configuration);
+    client = new Client(cluster);
+    liveness = new LivenessChecker(cluster, client);
+  }
+
+  @BeforeEach
+  void insertRecordAtSiteZero() {
+    liveness.checkConvergence();
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(1);
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void writesThatRaceWithMoveGetDistinctVersions() {
+    Client.Call move = write(0, KEY, Operation.MOVE, Bytes.EMPTY, /* masterSite= */ 1);
+    environment.loop.runFor(MILLISECOND / 2);
+    List<Client.Call> calls =
+        List.of(move, update(0, KEY, "a"), update(1, KEY, "b"), update(2, KEY, "c"));
+
+    assertThat(calls).map(this::awaitVersion).containsExactlyInAnyOrder(2L, 3L, 4L, 5L);
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.getLatest(KEY).masterSite()).isEqualTo(1);
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "a", "b", "c");
+  }
+
+  @Test
+  void writeReachesAllSitesIfItsLeaderCrashesBetweenCommitAndPublication() {
+    Node leader = cluster.selectLeader(0);
+    cluster.network.cutLinks((source, _) -> source == leader, /* buffersMessages= */ false);
+    assertThat(awaitVersion(update(0, KEY, "password"))).isEqualTo(2);
+    leader.crash();
+    assertThat(awaitVersion(readAny(1, KEY))).isEqualTo(1);
+
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(List.of(0, 1, 2)).map(site -> awaitVersion(readAny(site, KEY))).containsOnly(2L);
+  }
+
+  @Test
+  void isolatedSiteCatchesUpByCopyThenReplayAndKeepsItsOwnWrites() {
+    awaitVersion(write(2, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 2));
+    liveness.checkConvergence();
+    Runnable heal = cluster.network.isolateSite(2);
+    assertThat(awaitVersion(update(2, OTHER_KEY, "isolated"))).isEqualTo(2);
+    for (int index = 0; index < 100; index++) {
+      awaitVersion(update(0, KEY, "counter"));
+      environment.loop.runFor(500 * MILLISECOND);
+    }
+
+    heal.run();
+    waitUntil(() -> environment.getCoverage().containsKey(Coverage.CHECKPOINT_COPY));
+    long lastVersion = awaitVersion(update(0, KEY, "replayed"));
+
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(lastVersion);
+    assertThat(awaitVersion(readAny(0, OTHER_KEY))).isEqualTo(2);
+  }
+
+  @Test
+  void thirdSiteRelaysMutationsAroundCutLink() {
+    cluster.network.cutLinks(
+        (source, target) -> source.site != 1 && target.site != 1 && source.site != target.site,
+        /* buffersMessages= */ false);
+
+    assertThat(awaitVersion(update(0, KEY, "relayed"))).isEqualTo(2);
+
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(2);
+    assertThat(environment.getCoverage())
+        .containsKey(Coverage.RELAY)
+        .doesNotContainKey(Coverage.CHECKPOINT_COPY);
+  }
+
+  private Client.Call update(int site, Key key, String fieldName) {
+    return write(
+        site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  private Client.Call write(int site, Key key, Operation operation, byte[] fields, int masterSite) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            key,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            operation,
+            fields,
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            masterSite);
+    return client.write(site, cluster.timelines.registerWrite(request));
+  }
+
+  private Client.Call readAny(int site, Key key) {
+    long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
+    return client.read(site, new ReadRequest(0, key, deadlineNanos, ReadLevel.ANY, 0));
+  }
+
+  private long awaitVersion(Client.Call call) {
+    waitUntil(call::isDone);
+    Reply reply = requireNonNull(call.getFinalReply(), "the call timed out");
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    return reply.getVersion();
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
+  }
+
+  private static byte[] encodeField(String name) {
+    return new FieldsBuilder().set(name.getBytes(UTF_8), "value".getBytes(UTF_8)).build();
+  }
+}

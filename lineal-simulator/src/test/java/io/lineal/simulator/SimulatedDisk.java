@@ -1,0 +1,74 @@
+package io.lineal.simulator;
+
+import io.lineal.protocol.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** For each key, every value that a crash may leave behind (C4). The last one is current. */
+final class SimulatedDisk {
+  /** The first value of a key that no completed flush has covered. */
+  private static final Value ABSENT = new Value(0, null);
+
+  private final NavigableMap<Key, List<Value>> values = new TreeMap<>();
+  private byte @Nullable [] metadata;
+  private long changeCount;
+
+  byte @Nullable [] getValue(Key key) {
+    List<Value> history = values.get(key);
+    return history == null ? null : history.getLast().bytes;
+  }
+
+  Iterable<Key> getKeys() {
+    return values.keySet();
+  }
+
+  /** Nobody may modify {@code bytes} afterwards. */
+  void putValue(Key key, byte[] bytes) {
+    values
+        .computeIfAbsent(key, _ -> new ArrayList<>(List.of(ABSENT)))
+        .add(new Value(++changeCount, bytes));
+  }
+
+  long getChangeCount() {
+    return changeCount;
+  }
+
+  /** Makes the first {@code durableCount} changes durable. */
+  void persistChanges(long durableCount) {
+    for (List<Value> history : values.values()) {
+      while (history.size() > 1 && history.get(1).changeIndex <= durableCount) {
+        history.removeFirst();
+      }
+    }
+  }
+
+  byte @Nullable [] getMetadata() {
+    return metadata;
+  }
+
+  void setMetadata(byte[] metadata) {
+    this.metadata = metadata;
+  }
+
+  /** Returns a disk that a crash at this moment could leave. */
+  SimulatedDisk createCrashImage(Environment environment) {
+    SimulatedDisk image = new SimulatedDisk();
+    image.metadata = metadata;
+    values.forEach(
+        (key, history) -> {
+          Value any = environment.drawElement(history);
+          Value survivor =
+              environment.drawElement(List.of(history.getFirst(), any, history.getLast()));
+          if (survivor.bytes != null) {
+            image.putValue(key, survivor.bytes);
+          }
+        });
+    image.persistChanges(image.changeCount);
+    return image;
+  }
+
+  private record Value(long changeIndex, byte @Nullable [] bytes) {}
+}

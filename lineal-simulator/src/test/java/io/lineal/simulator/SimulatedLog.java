@@ -1,0 +1,289 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MICROSECOND;
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import io.lineal.core.spi.LogTrimmedException;
+import io.lineal.core.spi.PartitionLog;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One site's partition log. It outlives the processes that connect to it. */
+final class SimulatedLog {
+  private static final int MAX_UNCOMMITTED_COUNT = 8;
+  private static final String CONTRACT = "log contract";
+
+  private final Environment environment;
+  private final FaultRates rates;
+  private final Consumer<byte[]> onCommit;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final List<Predicate<SimulatedProcess>> outages = new ArrayList<>();
+  private @Nullable SimulatedWriter currentWriter;
+  private long epoch;
+  private long firstPosition = 1;
+  private long trimPosition = 1;
+
+  /** {@code onCommit} sees each entry at the moment from which it can no longer be lost. */
+  SimulatedLog(Environment environment, FaultRates rates, Consumer<byte[]> onCommit) {
+    this.environment = environment;
+    this.rates = rates;
+    this.onCommit = onCommit;
+  }
+
+  PartitionLog connect(SimulatedProcess process) {
+    return (firstNeededPosition, onOpened, onFailure) ->
+        environment.loop.schedule(
+            drawLatency(), () -> open(process, firstNeededPosition, onOpened, onFailure));
+  }
+
+  /** Fails every operation of the matching processes until the returned action runs. */
+  Runnable startOutage(Predicate<SimulatedProcess> affected) {
+    outages.add(affected);
+    return () -> outages.remove(affected);
+  }
+
+  long getLastPosition() {
+    return entries.size();
+  }
+
+  /** Returns the lowest position that no writer has allowed the log to discard. */
+  long getTrimPosition() {
+    return trimPosition;
+  }
+
+  List<byte[]> getRetainedEntries() {
+    return entries.subList((int) trimPosition - 1, entries.size());
+  }
+
+  private void open(
+      SimulatedProcess process,
+      long firstNeededPosition,
+      Consumer<PartitionLog.Writer> onOpened,
+      Consumer<Exception> onFailure) {
+    if (drawFailure(process)) {
+      process.deliver(drawLatency(), () -> onFailure.accept(new IOException("open timed out")));
+      return;
+    }
+    if (firstNeededPosition < firstPosition) {
+      environment.count(Coverage.OPEN_OF_TRIMMED_LOG);
+      Exception cause = new LogTrimmedException(firstNeededPosition, firstPosition);
+      process.deliver(drawLatency(), () -> onFailure.accept(cause));
+      return;
+    }
+    fenceWriter();
+    if (drawFailure(process)) {
+      epoch += environment.random.nextInt(2);
+      process.deliver(
+          drawLatency(), () -> onFailure.accept(new IOException("failed after fencing")));
+      return;
+    }
+    SimulatedWriter writer = new SimulatedWriter(process, ++epoch, entries.size());
+    currentWriter = writer;
+    environment.trace("log opened: epoch %d after position %d", epoch, entries.size());
+    process.deliver(drawLatency(), () -> onOpened.accept(writer));
+  }
+
+  private void fenceWriter() {
+    SimulatedWriter writer = currentWriter;
+    if (writer == null) {
+      return;
+    }
+    currentWriter = null;
+    int survivorCount = environment.random.nextInt(writer.uncommitted.size() + 1);
+    environment.count(Coverage.UNCOMMITTED_ENTRY_SURVIVED, survivorCount);
+    environment.count(Coverage.UNCOMMITTED_ENTRY_LOST, writer.uncommitted.size() - survivorCount);
+    for (int index = 0; index < survivorCount; index++) {
+      commitEntry(writer.uncommitted.remove());
+    }
+    if (survivorCount > 0 && environment.random.nextBoolean()) {
+      writer.reportCommit(entries.size());
+    }
+  }
+
+  private void commitEntry(byte[] entry) {
+    entries.add(entry);
+    onCommit.accept(entry);
+  }
+
+  private boolean drawFailure(SimulatedProcess process) {
+    return outages.stream().anyMatch(outage -> outage.test(process))
+        || environment.drawFault(rates.logFailure());
+  }
+
+  private long drawLatency() {
+    return environment.drawFault(rates.logDelay())
+        ? environment.drawDuration(5 * MILLISECOND, SECOND)
+        : environment.random.nextLong(100 * MICROSECOND, 3 * MILLISECOND);
+  }
+
+  private final class SimulatedWriter implements PartitionLog.Writer {
+    private final SimulatedProcess process;
+    private final long writerEpoch;
+    private final long recoveredPosition;
+    private final Queue<byte[]> uncommitted = new ArrayDeque<>();
+    private PartitionLog.@Nullable Listener listener;
+    private long appendedPosition;
+    private long reportedPosition;
+    private long lastCommitNanos;
+    private long lastEventNanos;
+    private boolean failed;
+    private boolean closed;
+
+    SimulatedWriter(SimulatedProcess process, long writerEpoch, long recoveredPosition) {
+      this.process = process;
+      this.writerEpoch = writerEpoch;
+      this.recoveredPosition = recoveredPosition;
+      this.appendedPosition = recoveredPosition;
+      this.reportedPosition = recoveredPosition;
+    }
+
+    @Override
+    public long getEpoch() {
+      return writerEpoch;
+    }
+
+    @Override
+    public long getRecoveredPosition() {
+      return recoveredPosition;
+    }
+
+    @Override
+    public long getFirstPosition() {
+      return firstPosition;
+    }
+
+    @Override
+    public void setListener(PartitionLog.Listener newListener) {
+      Violation.require(listener == null, CONTRACT, "setListener was called twice");
+      listener = newListener;
+    }
+
+    @Override
+    public void append(byte[] entry) {
+      Violation.require(listener != null && !closed, CONTRACT, "append without an open listener");
+      Violation.require(
+          ++appendedPosition - reportedPosition <= MAX_UNCOMMITTED_COUNT
+              && entry.length <= PartitionLog.MAX_ENTRY_BYTES,
+          CONTRACT,
+          "append exceeds the limit on uncommitted entries or on entry bytes");
+      uncommitted.add(entry);
+      long nanos = environment.loop.getNanos();
+      lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
+      environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);
+    }
+
+    private void completeAppend() {
+      if (failed) {
+        return;
+      }
+      if (currentWriter != this || drawFailure(process)) {
+        // The entries stay in `uncommitted`, where the next open decides their outcome.
+        failed = true;
+        environment.count(currentWriter == this ? Coverage.FAILED_APPEND : Coverage.FENCED_APPEND);
+        sendEvent(target -> target.onFailed(new IOException("the writer is fenced or timed out")));
+        return;
+      }
+      commitEntry(uncommitted.remove());
+      reportCommit(entries.size());
+    }
+
+    private void reportCommit(long position) {
+      if (!failed) {
+        sendEvent(
+            target -> {
+              environment.count(
+                  Coverage.COMMIT_REPORTED_AFTER_FENCE, currentWriter == this ? 0 : 1);
+              reportedPosition = position;
+              target.onCommitted(position);
+            });
+      }
+    }
+
+    private void sendEvent(Consumer<PartitionLog.Listener> event) {
+      long nanos = environment.loop.getNanos();
+      lastEventNanos = Math.max(lastEventNanos, nanos + drawLatency());
+      process.deliver(
+          lastEventNanos - nanos,
+          () -> {
+            if (!closed && listener != null) {
+              event.accept(listener);
+            }
+          });
+    }
+
+    @Override
+    public void read(
+        long fromPosition,
+        long toPosition,
+        int maxBytes,
+        Consumer<List<byte[]>> onEntries,
+        Consumer<Exception> onFailure) {
+      Violation.require(
+          1 <= fromPosition && fromPosition <= toPosition && toPosition <= reportedPosition,
+          CONTRACT,
+          "read of positions %d to %d; the committed end is %d",
+          fromPosition,
+          toPosition,
+          reportedPosition);
+      process.deliver(
+          drawLatency(),
+          () -> {
+            if (closed) {
+              return;
+            }
+            if (fromPosition < firstPosition) {
+              onFailure.accept(new LogTrimmedException(fromPosition, firstPosition));
+            } else if (drawFailure(process)) {
+              onFailure.accept(new IOException("read timed out"));
+            } else {
+              environment.count(Coverage.LOG_READ);
+              onEntries.accept(readPage(fromPosition, toPosition, maxBytes));
+            }
+          });
+    }
+
+    private List<byte[]> readPage(long fromPosition, long toPosition, int maxBytes) {
+      long lastPosition = Math.min(toPosition, fromPosition + environment.random.nextInt(50));
+      List<byte[]> page = new ArrayList<>();
+      long pageBytes = 0;
+      for (long position = fromPosition; position <= lastPosition; position++) {
+        byte[] entry = entries.get((int) position - 1);
+        page.add(entry);
+        pageBytes += entry.length;
+        if (pageBytes >= maxBytes) {
+          break;
+        }
+      }
+      return page;
+    }
+
+    @Override
+    public void trim(long position) {
+      if (currentWriter != this || position <= trimPosition) {
+        return;
+      }
+      Violation.require(
+          position <= reportedPosition + 1, CONTRACT, "trim of uncommitted position %d", position);
+      environment.trace("log trimmed: epoch %d below position %d", writerEpoch, position);
+      environment.count(Coverage.TRIM);
+      trimPosition = position;
+      firstPosition =
+          environment.drawFault(0.2)
+              ? environment.random.nextLong(firstPosition, position)
+              : position;
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      failed |= environment.random.nextBoolean();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MICROSECOND;
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import io.lineal.core.spi.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** Delays, drops and reorders messages between nodes, and never duplicates one. */
+final class SimulatedNetwork {
+  private record Connection(int source, int target, Transport.Lane lane) {}
+
+  private final Environment environment;
+  private final FaultRates rates;
+  private final List<Node> nodes;
+  private final List<Cut> cuts = new ArrayList<>();
+  private final long[][] siteLatencies;
+  private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+
+  /** {@code nodes} is indexed by node ID, and may be filled after this call. */
+  SimulatedNetwork(Environment environment, Configuration configuration, List<Node> nodes) {
+    this.environment = environment;
+    this.rates = configuration.rates();
+    this.nodes = nodes;
+    int siteCount = configuration.getSiteCount();
+
+    this.siteLatencies = new long[siteCount][siteCount];
+    for (int source = 0; source < siteCount; source++) {
+      for (int target = 0; target < siteCount; target++) {
+        siteLatencies[source][target] =
+            source == target
+                ? 50 * MICROSECOND
+                : environment.drawDuration(5 * MILLISECOND, 75 * MILLISECOND);
+      }
+    }
+  }
+
+  void send(Node source, Node target, Transport.Lane lane, byte[] message) {
+    Violation.require(
+        message.length <= Transport.MAX_MESSAGE_BYTES,
+        "transport contract",
+        "a message has %d bytes",
+        message.length);
+    if (environment.drawFault(rates.messageLoss())) {
+      return;
+    }
+    long nanos = environment.loop.getNanos();
+    long arrivalNanos =
+        nanos + siteLatencies[source.site][target.site] + environment.random.nextLong(MILLISECOND);
+    boolean isDelayed = environment.drawFault(rates.messageDelay());
+    if (isDelayed) {
+      arrivalNanos += environment.drawDuration(MILLISECOND, 2 * SECOND);
+    }
+    // Most delayed messages are overtaken. The others stall their connection.
+    if (!isDelayed || environment.drawBoolean(0.2)) {
+      arrivalNanos =
+          lastArrivalNanos.merge(
+              new Connection(source.id, target.id, lane), arrivalNanos, Math::max);
+    }
+    environment.loop.schedule(arrivalNanos - nanos, () -> deliver(source, target, message));
+  }
+
+  /** Cuts the links whose (source, target) matches, and returns the action that heals them. */
+  Runnable cutLinks(BiPredicate<Node, Node> links, boolean buffersMessages) {
+    Cut cut = new Cut(links, buffersMessages);
+    cuts.add(cut);
+    return () -> {
+      cuts.remove(cut);
+      cut.bufferedDeliveries.forEach(delivery -> environment.loop.schedule(0, delivery));
+      cut.bufferedDeliveries.clear();
+    };
+  }
+
+  Runnable isolateSite(int site) {
+    return cutLinks((source, target) -> (source.site == site) != (target.site == site), false);
+  }
+
+  Node getNode(int id) {
+    return nodes.get(id);
+  }
+
+  private void deliver(Node source, Node target, byte[] message) {
+    for (Cut cut : cuts) {
+      if (cut.links.test(source, target)) {
+        if (cut.buffersMessages) {
+          cut.bufferedDeliveries.add(() -> deliver(source, target, message));
+        }
+        return;
+      }
+    }
+    target.receiveMessage(source, message);
+  }
+
+  /** A cut either drops messages or, like a TCP connection that survives it, delivers them late. */
+  private static final class Cut {
+    final BiPredicate<Node, Node> links;
+    final boolean buffersMessages;
+    final List<Runnable> bufferedDeliveries = new ArrayList<>();
+
+    Cut(BiPredicate<Node, Node> links, boolean buffersMessages) {
+      this.links = links;
+      this.buffersMessages = buffersMessages;
+    }
+  }
+}

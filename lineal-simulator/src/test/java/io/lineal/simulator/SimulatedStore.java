@@ -1,0 +1,242 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MICROSECOND;
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's cache over a {@link SimulatedDisk}. It rejects calls that the contract forbids. */
+final class SimulatedStore implements RecordStore {
+  private static final String CONTRACT = "store contract";
+
+  private final Environment environment;
+  private final FaultRates rates;
+  private final SimulatedProcess process;
+  private final SimulatedDisk disk;
+  private final BiConsumer<Key, byte[]> onChange;
+  private final byte @Nullable [] initialMetadata;
+  private final List<Key> cachedKeys = new ArrayList<>();
+  private final List<Key> handleKeys = new ArrayList<>();
+  private final Map<Key, byte[]> patchedValues = new LinkedHashMap<>();
+  private long firstValidHandle;
+  private @Nullable Key pinnedKey;
+  private @Nullable Runnable completeFlush;
+  private long fullUntilNanos;
+  private long lastMetadataNanos;
+
+  /** {@code onChange} sees each value that could survive a crash. */
+  SimulatedStore(
+      Environment environment,
+      FaultRates rates,
+      SimulatedProcess process,
+      SimulatedDisk disk,
+      BiConsumer<Key, byte[]> onChange) {
+    this.environment = environment;
+    this.rates = rates;
+    this.process = process;
+    this.disk = disk;
+    this.onChange = onChange;
+    this.initialMetadata = disk.getMetadata();
+  }
+
+  /** Must be called after each task of the process. */
+  void endTask() {
+    if (!patchedValues.isEmpty()) {
+      patchedValues.forEach(this::storeValue);
+      patchedValues.clear();
+    }
+    pinnedKey = null;
+    if (!handleKeys.isEmpty()) {
+      invalidateHandles();
+    }
+  }
+
+  @Override
+  public long find(Key key) {
+    if (!cachedKeys.contains(key)) {
+      return NOT_CACHED;
+    }
+    if (disk.getValue(key) == null) {
+      return ABSENT;
+    }
+    handleKeys.add(key);
+    return firstValidHandle + handleKeys.size() - 1;
+  }
+
+  @Override
+  public int getLength(long handle) {
+    return getValue(resolveHandle(handle)).length;
+  }
+
+  @Override
+  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
+    System.arraycopy(getValue(resolveHandle(handle)), offset, target, targetOffset, length);
+  }
+
+  @Override
+  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
+    Key key = resolveHandle(handle);
+    byte[] value = getValue(key).clone();
+    System.arraycopy(source, sourceOffset, value, offset, length);
+    patchedValues.put(key, value);
+  }
+
+  @Override
+  public void put(Key key, byte[] source, int sourceOffset, int length) {
+    Violation.require(cachedKeys.contains(key), CONTRACT, "put of uncached key %s", key);
+    patchedValues.remove(key);
+    storeValue(key, Arrays.copyOfRange(source, sourceOffset, sourceOffset + length));
+    invalidateHandles();
+  }
+
+  @Override
+  public void load(Key key, Runnable onCached) {
+    environment.count(Coverage.CACHE_MISS);
+    process.deliver(
+        drawLatency(),
+        () -> {
+          if (!cachedKeys.contains(key)) {
+            cachedKeys.add(key);
+          }
+          pinnedKey = key;
+          onCached.run();
+        });
+  }
+
+  @Override
+  public boolean isFull() {
+    return environment.loop.getNanos() < fullUntilNanos;
+  }
+
+  @Override
+  public void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    environment.loop.schedule(
+        drawLatency(),
+        () -> {
+          ScanPage page = readPage(from, maxBytes, filter);
+          process.deliver(drawLatency(), () -> onPage.accept(page));
+        });
+  }
+
+  @Override
+  public void flush(long durationNanos, Runnable onDurable) {
+    Violation.require(completeFlush == null, CONTRACT, "a flush is already in progress");
+    // The flush also covers this task's earlier patches, which reach the disk when the task ends.
+    long changeCount = disk.getChangeCount() + patchedValues.size();
+    completeFlush =
+        () -> {
+          disk.persistChanges(changeCount);
+          onDurable.run();
+        };
+    scheduleFlushCompletion(durationNanos + drawLatency());
+  }
+
+  @Override
+  public void expediteFlush() {
+    scheduleFlushCompletion(drawLatency());
+  }
+
+  @Override
+  public void saveMetadata(byte[] metadata, Runnable onDurable) {
+    long nanos = environment.loop.getNanos();
+    lastMetadataNanos = Math.max(lastMetadataNanos, nanos + drawLatency());
+    process.deliver(
+        lastMetadataNanos - nanos,
+        () -> {
+          disk.setMetadata(metadata);
+          process.deliver(drawLatency(), onDurable);
+        });
+  }
+
+  @Override
+  public byte @Nullable [] getInitialMetadata() {
+    return initialMetadata;
+  }
+
+  private void scheduleFlushCompletion(long delayNanos) {
+    Runnable completion = completeFlush;
+    process.deliver(
+        delayNanos,
+        () -> {
+          if (completion != null && completion.equals(completeFlush)) {
+            completeFlush = null;
+            completion.run();
+          }
+        });
+  }
+
+  /** Examines one to three keys, so that other changes interleave with a scan. */
+  private ScanPage readPage(ScanPosition from, int maxBytes, MutationFilter filter) {
+    List<ScanPage.Entry> entries = new ArrayList<>();
+    int remainingKeyCount = environment.random.nextInt(1, 4);
+    long remainingBytes = maxBytes;
+    for (Key key : disk.getKeys()) {
+      int slotOrder = Integer.compare(key.getSlot(), from.slot());
+      if (slotOrder < 0
+          || (slotOrder == 0 && Arrays.compareUnsigned(key.getBytes(), from.afterKey()) <= 0)) {
+        continue;
+      }
+      byte[] record = getValue(key);
+      if (filter.accepts(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0))) {
+        entries.add(new ScanPage.Entry(key, record.clone()));
+        remainingBytes -= record.length;
+      }
+      if (--remainingKeyCount == 0 || remainingBytes <= 0) {
+        return new ScanPage(entries, ScanPosition.after(key));
+      }
+    }
+    return new ScanPage(entries, null);
+  }
+
+  private byte[] getValue(Key key) {
+    byte[] patchedValue = patchedValues.get(key);
+    return patchedValue != null ? patchedValue : requireNonNull(disk.getValue(key));
+  }
+
+  private void storeValue(Key key, byte[] value) {
+    onChange.accept(key, value);
+    disk.putValue(key, value);
+    if (environment.drawFault(rates.cacheFull())) {
+      environment.count(Coverage.CACHE_FULL);
+      fullUntilNanos = environment.loop.getNanos() + environment.drawDuration(MILLISECOND, SECOND);
+    }
+  }
+
+  private Key resolveHandle(long handle) {
+    Violation.require(handle >= firstValidHandle, CONTRACT, "handle %d is not valid", handle);
+    return handleKeys.get((int) (handle - firstValidHandle));
+  }
+
+  /** A key may be evicted whenever handles expire. */
+  private void invalidateHandles() {
+    firstValidHandle += handleKeys.size();
+    handleKeys.clear();
+    if (environment.drawBoolean(rates.cacheEviction())) {
+      Key key = environment.drawElement(cachedKeys);
+      if (!key.equals(pinnedKey)) {
+        cachedKeys.remove(key);
+      }
+    }
+  }
+
+  private long drawLatency() {
+    return environment.drawFault(rates.storeDelay())
+        ? environment.drawDuration(5 * MILLISECOND, 500 * MILLISECOND)
+        : environment.random.nextLong(20 * MICROSECOND, MILLISECOND);
+  }
+}

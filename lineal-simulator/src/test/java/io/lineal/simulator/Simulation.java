@@ -1,0 +1,90 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+
+import java.util.List;
+import java.util.Map;
+
+/** One seed's run: operations under faults, then recovery. */
+final class Simulation {
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+  private final LivenessChecker liveness;
+
+  Simulation(long seed) {
+    environment = new Environment(seed);
+    Configuration configuration = Configuration.draw(environment);
+    environment.trace("seed %d: %s", seed, configuration);
+    cluster = new Cluster(environment, configuration);
+    Client client = new Client(cluster);
+    workload = new Workload(cluster, client);
+    faults = new FaultInjector(cluster);
+    liveness = new LivenessChecker(cluster, client);
+  }
+
+  /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
+  void run() {
+    boolean isLongRun = environment.drawBoolean(0.4);
+    runFaultPhase(environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1));
+    if (cluster.getSiteCount() > 2 && environment.drawBoolean(0.5)) {
+      int site = environment.random.nextInt(cluster.getSiteCount());
+      environment.trace("faults end, except that site %d is cut off", site);
+      Runnable heal = cluster.network.isolateSite(site);
+      faults.repairAll();
+      liveness.checkConvergenceWithout(site);
+      heal.run();
+    }
+    environment.trace("all faults end");
+    faults.repairAll();
+    liveness.checkConvergence();
+    checkKeysWritable();
+    liveness.checkConvergence();
+    if (environment.drawBoolean(0.1)) {
+      liveness.checkPreferredLeaders();
+      liveness.checkLogsTrimmed();
+    }
+    cluster.replyChecker.checkAllAnswered();
+    environment.count(
+        Coverage.UNACKNOWLEDGED_WRITE_COMMITTED, cluster.timelines.countUnacknowledgedCommits());
+  }
+
+  Map<Coverage, Long> getCoverage() {
+    return environment.getCoverage();
+  }
+
+  long getEventCount() {
+    return environment.loop.getEventCount();
+  }
+
+  /** In some runs a leader stays disabled, so that its standby has to take the writes. */
+  private void checkKeysWritable() {
+    int site = environment.random.nextInt(cluster.getSiteCount());
+    boolean disablesLeader = cluster.getNodes(site).size() > 1 && environment.drawBoolean(0.3);
+    Runnable restore = disablesLeader ? faults.disableNode(cluster.selectLeader(site)) : () -> {};
+    liveness.checkKeysWritable();
+    restore.run();
+  }
+
+  /** Operations and faults come in bursts, because the races are in the first second of a fault. */
+  private void runFaultPhase(long durationNanos) {
+    environment.setFaultsEnabled(true);
+    workload.scheduleOperations((int) (durationNanos / (200 * MILLISECOND)), durationNanos);
+    for (int burstCount = environment.random.nextInt(3, 12); burstCount > 0; burstCount--) {
+      environment.loop.schedule(
+          environment.random.nextLong(durationNanos - SECOND), this::startBurst);
+    }
+    environment.loop.runFor(durationNanos);
+    environment.setFaultsEnabled(false);
+  }
+
+  private void startBurst() {
+    long durationNanos = environment.drawDuration(100 * MILLISECOND, SECOND);
+    workload.scheduleOperations(environment.drawElement(List.of(10, 40, 100)), durationNanos);
+    for (int faultCount = environment.random.nextInt(1, 4); faultCount > 0; faultCount--) {
+      environment.loop.schedule(environment.random.nextLong(durationNanos), faults::injectFault);
+    }
+  }
+}

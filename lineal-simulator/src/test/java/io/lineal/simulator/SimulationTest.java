@@ -1,0 +1,30 @@
+package io.lineal.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("simulator.seedCount", 1000);
+
+  @Test
+  void fixedSeedsKeepEveryPropertyAndReachEveryPath() {
+    SeedRunner runner = new SeedRunner(0, SEED_COUNT);
+
+    assertThat(runner.getFailures()).as("failures by seed; see docs/simulator.md").isEmpty();
+    assertThat(runner.getSeedCounts()).containsOnlyKeys(Coverage.values());
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      Simulation first = new Simulation(seed);
+      Simulation second = new Simulation(seed);
+      first.run();
+      second.run();
+
+      assertThat(second.getEventCount()).isEqualTo(first.getEventCount());
+      assertThat(second.getCoverage()).isEqualTo(first.getCoverage());
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.WriteRequest;
+import java.util.List;
+
+/** Issues random operations on a few keys from all sites. */
+final class Workload {
+  private static final List<String> FIELD_NAMES = List.of("a", "bb", "c");
+  private static final List<ReadLevel> READ_LEVELS =
+      List.of(ReadLevel.ANY, ReadLevel.MONOTONIC, ReadLevel.MONOTONIC, ReadLevel.LATEST);
+  private static final List<Operation> OPERATIONS =
+      List.of(
+          Operation.UPDATE,
+          Operation.UPDATE,
+          Operation.UPDATE,
+          Operation.UPDATE,
+          Operation.REPLACE,
+          Operation.DELETE);
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final Client client;
+  private final int maxKeyCount;
+  private final double moveProbability;
+  private final double multiSiteProbability;
+  private final double localProbability;
+  private int keyCount = 1;
+
+  Workload(Cluster cluster, Client client) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
+    this.client = client;
+    this.maxKeyCount = environment.drawElement(List.of(1, 2, 4, 12));
+    this.moveProbability = environment.drawElement(List.of(0.0, 0.1, 0.4));
+    this.multiSiteProbability = environment.drawElement(List.of(0.0, 0.0, 0.2));
+    this.localProbability = environment.drawElement(List.of(0.0, 0.5, 0.9));
+  }
+
+  /** Schedules {@code operationCount} operations at random times in the next {@code nanos}. */
+  void scheduleOperations(int operationCount, long nanos) {
+    for (int index = 0; index < operationCount; index++) {
+      environment.loop.schedule(environment.random.nextLong(nanos), this::issueOperation);
+    }
+  }
+
+  private void issueOperation() {
+    // Keys appear throughout the run, so that inserts race with faults too.
+    if (keyCount < maxKeyCount && environment.drawBoolean(0.03)) {
+      keyCount++;
+    }
+    Key key = Key.of("key" + environment.random.nextInt(keyCount));
+    Version latest = cluster.timelines.getLatest(key);
+    int site = environment.drawBoolean(localProbability) ? latest.masterSite() : drawSite();
+    long maxTimeout = Limits.MAX_TIMEOUT.toNanos();
+    long timeout = Math.min(environment.drawDuration(30 * MILLISECOND, 3 * maxTimeout), maxTimeout);
+    // The fastest clock must not read more than the maximum timeout.
+    long deadline = environment.loop.getNanos() + timeout * 98 / 100;
+    if (environment.drawBoolean(0.01)) {
+      cluster.replyChecker.submitScan(
+          environment.drawElement(cluster.getNodes(site)),
+          ScanPosition.atSlot(environment.random.nextInt(Slots.COUNT / 2)));
+    } else if (environment.random.nextBoolean()) {
+      long minVersion = environment.drawBoolean(0.3) ? drawVersionNear(latest) : 0;
+      client.read(
+          site,
+          new ReadRequest(0, key, deadline, environment.drawElement(READ_LEVELS), minVersion));
+    } else {
+      client.write(site, cluster.timelines.registerWrite(drawWrite(key, latest, deadline)));
+    }
+  }
+
+  private WriteRequest drawWrite(Key key, Version latest, long deadline) {
+    boolean namesMaster = environment.drawBoolean(moveProbability);
+    Operation operation =
+        namesMaster && environment.random.nextBoolean()
+            ? Operation.MOVE
+            : environment.drawElement(OPERATIONS);
+    List<Long> conditions =
+        List.of(
+            latest.number(),
+            drawVersionNear(latest),
+            WriteRequest.IF_ABSENT,
+            WriteRequest.IF_PRESENT);
+    return new WriteRequest(
+        0,
+        key,
+        deadline,
+        environment.random.nextLong(),
+        operation,
+        drawFields(operation),
+        environment.drawBoolean(0.3)
+            ? environment.drawElement(conditions)
+            : WriteRequest.UNCONDITIONAL,
+        environment.drawBoolean(multiSiteProbability) ? 1 + drawSite() : 1,
+        namesMaster ? drawSite() : WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  /** Most values have the same length, which lets the core patch a stored record. */
+  private byte[] drawFields(Operation operation) {
+    if (operation == Operation.DELETE || operation == Operation.MOVE) {
+      return Bytes.EMPTY;
+    }
+    FieldsBuilder fields = new FieldsBuilder();
+    do {
+      byte[] name = environment.drawElement(FIELD_NAMES).getBytes(UTF_8);
+      if (operation == Operation.UPDATE && environment.drawBoolean(0.15)) {
+        fields.remove(name);
+      } else {
+        int value = environment.random.nextInt(100_000, 1_200_000);
+        fields.set(name, Integer.toString(value).getBytes(UTF_8));
+      }
+    } while (environment.drawBoolean(0.3));
+    return fields.build();
+  }
+
+  private long drawVersionNear(Version latest) {
+    return Math.max(latest.number() + environment.random.nextInt(-2, 2), 0);
+  }
+
+  private int drawSite() {
+    return environment.random.nextInt(cluster.getSiteCount());
+  }
+}

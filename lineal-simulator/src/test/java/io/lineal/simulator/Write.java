@@ -1,0 +1,36 @@
+package io.lineal.simulator;
+
+import io.lineal.protocol.WriteRequest;
+
+/** One client write, across all its attempts. Its deadline is in simulated time. */
+final class Write {
+  final WriteRequest request;
+
+  /** The attempts that a replica has received and has not refused. */
+  int openAttemptCount;
+
+  /** The version that it committed, or 0. */
+  long version;
+
+  boolean acknowledged;
+
+  Write(WriteRequest request) {
+    this.request = request;
+  }
+
+  boolean isCommitted() {
+    return version > 0;
+  }
+
+  @Override
+  public String toString() {
+    return "write %x (%s %s if %d, sites %d, master %d)"
+        .formatted(
+            request.writeId(),
+            request.operation(),
+            request.key(),
+            request.condition(),
+            request.siteCount(),
+            request.masterSite());
+  }
+}
