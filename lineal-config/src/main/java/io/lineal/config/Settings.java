@@ -42,6 +42,10 @@ public record Settings(
   public static final String MAX_SIZE = "queue.max_size";
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
 
+  private static final int MAX_THREADS = 256;
+  private static final Duration MAX_DURATION = Duration.ofMinutes(1);
+  private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
+
   public static final Settings DEFAULTS =
       new Settings(
           2,
@@ -55,10 +59,6 @@ public record Settings(
           3 * Units.GIB,
           6 * Units.GIB,
           false);
-
-  private static final int MAX_THREADS = 256;
-  private static final Duration MAX_DURATION = Duration.ofMinutes(1);
-  private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
