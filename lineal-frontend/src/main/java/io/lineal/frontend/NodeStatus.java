@@ -1,0 +1,11 @@
+package io.lineal.frontend;
+
+import io.lineal.core.ReplicaStatus;
+import java.util.List;
+
+/**
+ * A snapshot of one storage node.
+ *
+ * @param cacheBytes the memory that the record caches of all replicas use
+ */
+public record NodeStatus(List<ReplicaStatus> replicas, long cacheBytes) {}

@@ -1,0 +1,28 @@
+package io.lineal.frontend;
+
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ReadRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** What the front ends need from the storage node that hosts them. Thread-safe and non-blocking. */
+public interface NodeView {
+  /** Returns true if the node has caught up and should receive traffic. */
+  boolean isReady();
+
+  /**
+   * Returns the node that currently leads {@code partition} at this site, or -1 if none is known.
+   */
+  int getLeader(int partition);
+
+  /** Returns true if {@code node}, of this site, is this node or is connected to it. */
+  boolean isReachable(int node);
+
+  /** Collects the state of this node's replicas from their threads. */
+  CompletableFuture<NodeStatus> collectStatus();
+
+  /**
+   * Passes a read to this node's replica, on its thread. If the node has no replica of the key's
+   * partition, the reply is {@code NOT_LEADER}.
+   */
+  void submitRead(ReadRequest request, Responder responder);
+}

@@ -1,0 +1,132 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonToken;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RecordPage;
+import io.lineal.client.VersionedRecord;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ScanPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The endpoints that read many records: multi-get and scan. */
+record BatchEndpoints(NodeContext node, RecordService records) {
+  private static final int DEFAULT_SCAN_LIMIT = 100;
+  private static final int MAX_RESULT_BYTES = 16 << 20;
+
+  void addRoutes(Router router) {
+    router.addRoute(
+        POST,
+        "/v1/multi-get",
+        List.of("consistency", "fields", "timeout_ms", "encoding", "name_encoding"),
+        this::readRecords);
+    router.addRoute(
+        GET, "/v1/records", List.of("cursor", "limit", "encoding", "name_encoding"), this::scan);
+  }
+
+  private CompletableFuture<Response> readRecords(ApiRequest request) {
+    RecordJson json = new RecordJson(node, request.parameters());
+    ReadOptions options = request.parameters().getReadOptions();
+    AtomicLong resultBytes = new AtomicLong();
+    List<CompletableFuture<byte[]>> results = new ArrayList<>();
+    for (Key key : readKeys(request.message().body(), json.nameEncoding())) {
+      results.add(
+          records
+              .read(key, options, request.session())
+              .thenApply(record -> formatRecord(record, json, resultBytes))
+              .exceptionally(failure -> formatFailure(key, failure)));
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                Response.ofJson(
+                    generator -> {
+                      generator.writeArrayFieldStart("records");
+                      for (CompletableFuture<byte[]> result : results) {
+                        generator.writeRawValue(new String(result.join(), UTF_8).strip());
+                      }
+                      generator.writeEndArray();
+                    }));
+  }
+
+  private static List<Key> readKeys(byte[] body, TextEncoding encoding) {
+    List<Key> keys = new ArrayList<>();
+    String expectation = "expected a body of the form {\"keys\": [\"KEY\", ...]}";
+    Json.readObject(
+        body,
+        (name, parser) -> {
+          if (!name.equals("keys") || !keys.isEmpty() || !parser.isExpectedStartArrayToken()) {
+            throw Json.createProblem(expectation);
+          }
+          while (parser.nextToken() == JsonToken.VALUE_STRING) {
+            if (keys.size() == Limits.MAX_MULTI_READ_KEYS) {
+              throw Json.createProblem("keys exceeds the limit of " + keys.size() + " elements");
+            }
+            keys.add(Key.wrap(encoding.decode(parser.getText(), "a key")));
+          }
+          if (!parser.hasToken(JsonToken.END_ARRAY)) {
+            throw Json.createProblem(expectation);
+          }
+        });
+    return keys;
+  }
+
+  /** Formats a record on arrival, so that those beyond the limit are not retained. */
+  private static byte[] formatRecord(
+      VersionedRecord record, RecordJson json, AtomicLong resultBytes) {
+    if (resultBytes.get() > MAX_RESULT_BYTES) {
+      throw new Problem(
+          SERVICE_UNAVAILABLE,
+          "response_too_large",
+          "the response exceeds " + MAX_RESULT_BYTES + " bytes; request this key again");
+    }
+    byte[] result = Json.writeObject(generator -> json.writeRecord(generator, record));
+    resultBytes.addAndGet(result.length);
+    return result;
+  }
+
+  private static byte[] formatFailure(Key key, Throwable failure) {
+    return Json.writeObject(
+        generator -> {
+          RecordJson.writeKey(generator, key);
+          generator.writeObjectFieldStart("error");
+          Problem.from(failure).writeMembers(generator);
+          generator.writeEndObject();
+        });
+  }
+
+  private CompletableFuture<Response> scan(ApiRequest request) {
+    Parameters parameters = request.parameters();
+    RecordJson json = new RecordJson(node, parameters);
+    String cursor = parameters.getText("cursor");
+    long limit = parameters.getNumber("limit", DEFAULT_SCAN_LIMIT, 1, Limits.MAX_MULTI_READ_KEYS);
+    return records
+        .scan(cursor == null ? ScanPosition.atSlot(0) : ScanCursor.parse(cursor), (int) limit)
+        .thenApply(page -> Response.ofJson(generator -> writePage(generator, page, json)));
+  }
+
+  private static void writePage(JsonGenerator generator, RecordPage page, RecordJson json)
+      throws IOException {
+    generator.writeArrayFieldStart("records");
+    for (VersionedRecord record : page.records()) {
+      generator.writeStartObject();
+      json.writeRecord(generator, record);
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+    ScanPosition next = page.next();
+    generator.writeStringField("next_cursor", next == null ? null : ScanCursor.format(next));
+  }
+}

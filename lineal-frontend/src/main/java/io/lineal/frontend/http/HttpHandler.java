@@ -1,0 +1,66 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import io.lineal.frontend.net.ConnectionGuard;
+import io.lineal.frontend.net.PipeliningHandler;
+import io.lineal.protocol.Bytes;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.CompletableFuture;
+
+/** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
+final class HttpHandler extends PipeliningHandler<Message, Response> {
+  private final Router router;
+
+  HttpHandler(ConnectionGuard guard, Router router) {
+    super(guard, /* windowSize= */ 1);
+    this.router = router;
+  }
+
+  @Override
+  protected CompletableFuture<Response> execute(Message message, long sequence) {
+    return router.dispatch(message);
+  }
+
+  @Override
+  protected Encoded encode(Message message, Response response, ByteBufAllocator allocator) {
+    HttpHeaders headers = response.headers();
+    headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
+    if (!response.status().equals(NOT_MODIFIED)) {
+      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+    }
+    HttpUtil.setKeepAlive(headers, message.head().protocolVersion(), !message.isLast());
+    byte[] body = message.head().method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body();
+    return new Encoded(
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            response.status(),
+            Unpooled.wrappedBuffer(body),
+            headers,
+            EmptyHttpHeaders.INSTANCE),
+        body.length);
+  }
+
+  @Override
+  protected boolean isLast(Message message) {
+    return message.isLast();
+  }
+
+  @Override
+  protected Message createOverloadRequest(String cause) {
+    return new Message(
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
+        Bytes.EMPTY,
+        new Problem(SERVICE_UNAVAILABLE, "overloaded", cause));
+  }
+}

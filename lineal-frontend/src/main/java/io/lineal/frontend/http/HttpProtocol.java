@@ -1,0 +1,41 @@
+package io.lineal.frontend.http;
+
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.monitor.ClusterMonitor;
+import io.lineal.frontend.monitor.NodeMetrics;
+import io.lineal.frontend.net.ConnectionGuard;
+import io.lineal.frontend.net.Listener;
+import io.lineal.frontend.service.RecordService;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+
+/** The HTTP API. docs/http-api.md describes it. */
+public final class HttpProtocol implements Listener.Protocol {
+  private static final int MAX_LINE_BYTES = 16 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private final Router router;
+
+  public HttpProtocol(
+      NodeContext node, RecordService records, NodeMetrics metrics, ClusterMonitor monitor) {
+    router = new Router(node);
+    new RecordEndpoints(node, records).addRoutes(router);
+    new BatchEndpoints(node, records).addRoutes(router);
+    new MonitoringEndpoints(node, metrics, monitor).addRoutes(router);
+  }
+
+  @Override
+  public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    pipeline.addLast(
+        new HttpRequestDecoder(decoding),
+        new HttpResponseEncoder(),
+        new RequestAssembler(),
+        new HttpHandler(guard, router));
+  }
+}

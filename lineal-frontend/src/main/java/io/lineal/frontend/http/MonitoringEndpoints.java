@@ -1,0 +1,99 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpHeaderValues.APPLICATION_JSON;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.monitor.ClusterMonitor;
+import io.lineal.frontend.monitor.NodeMetrics;
+import io.lineal.protocol.Key;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Probes, metrics, status, key lookup and the static files. */
+record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor monitor) {
+  private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  void addRoutes(Router router) {
+    Map<String, Router.Endpoint> endpoints =
+        Map.ofEntries(
+            Map.entry("/health/live", _ -> completedFuture(describeHealth("live"))),
+            Map.entry("/health/ready", this::checkReadiness),
+            Map.entry("/metrics", this::scrapeMetrics),
+            Map.entry("/v1/status", this::getNodeStatus),
+            Map.entry("/v1/cluster", this::getClusterStatus),
+            Map.entry("/v1/locate/" + Router.KEY, this::locateKey),
+            Map.entry("/v1/replica/" + Router.KEY, this::getReplicaVersion));
+    endpoints.forEach((path, endpoint) -> router.addRoute(GET, path, List.of(), endpoint));
+  }
+
+  private CompletableFuture<Response> checkReadiness(ApiRequest request) {
+    if (!node.view().isReady()) {
+      throw new Problem(SERVICE_UNAVAILABLE, "not_ready", "the node has not caught up");
+    }
+    return completedFuture(describeHealth("ready"));
+  }
+
+  private static Response describeHealth(String state) {
+    return Response.ofJson(generator -> generator.writeStringField("status", state));
+  }
+
+  private CompletableFuture<Response> scrapeMetrics(ApiRequest request) {
+    return metrics.scrape().thenApply(text -> Response.of(OK, METRICS_TYPE, text.getBytes(UTF_8)));
+  }
+
+  private CompletableFuture<Response> getNodeStatus(ApiRequest request) {
+    return node.client()
+        .getAdmin()
+        .getNodeStatusAsync(node.self().id())
+        .thenApply(json -> Response.of(OK, APPLICATION_JSON, json.getBytes(UTF_8)));
+  }
+
+  private CompletableFuture<Response> getClusterStatus(ApiRequest request) {
+    return monitor
+        .collectStatus()
+        .thenApplyAsync(status -> Response.ofJson(generator -> copyMembers(generator, status)));
+  }
+
+  private CompletableFuture<Response> locateKey(ApiRequest request) {
+    Key key = request.getKey();
+    return monitor
+        .locate(key)
+        .thenApply(
+            location ->
+                Response.ofJson(
+                    generator -> {
+                      RecordJson.writeKey(generator, key);
+                      copyMembers(generator, location);
+                    }));
+  }
+
+  private CompletableFuture<Response> getReplicaVersion(ApiRequest request) {
+    return node.client()
+        .getAdmin()
+        .getFromNodeAsync(node.self().id(), request.getKey())
+        .thenApply(
+            record ->
+                Response.ofJson(
+                    generator -> {
+                      generator.writeNumberField("version", record.getVersion());
+                      generator.writeBooleanField("present", record.isPresent());
+                      generator.writeStringField(
+                          "master_site", node.getSiteName(record.getMasterSite()));
+                    }));
+  }
+
+  private static void copyMembers(JsonGenerator generator, JsonNode object) throws IOException {
+    for (Map.Entry<String, JsonNode> member : object.properties()) {
+      generator.writeObjectField(member.getKey(), member.getValue());
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.lineal.frontend.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lineal.client.ReadOptions;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The query parameters of a request. Each character of a value stands for one byte. */
+record Parameters(Map<String, List<String>> values) {
+  static final List<String> READ_NAMES =
+      List.of("consistency", "min_version", "fields", "timeout_ms", "encoding", "name_encoding");
+
+  /** A misspelled parameter is an error, because ignoring it could weaken a guarantee. */
+  void checkNames(List<String> allowedNames) {
+    for (String name : values.keySet()) {
+      if (!allowedNames.contains(name)) {
+        throw createProblem("unknown parameter '" + name + "'; expected one of " + allowedNames);
+      }
+    }
+  }
+
+  @Nullable String getText(String name) {
+    List<String> occurrences = values.get(name);
+    if (occurrences != null && occurrences.size() > 1) {
+      throw createProblem("parameter " + name + " is repeated; expected one value");
+    }
+    return occurrences == null ? null : occurrences.getFirst();
+  }
+
+  long getNumber(String name, long defaultValue, long min, long max) {
+    String text = getText(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
+    if (value < min || value > max) {
+      throw createProblem(
+          "%s is '%s'; expected an integer from %d to %d".formatted(name, text, min, max));
+    }
+    return value;
+  }
+
+  <E extends Enum<E>> E getChoice(String name, E defaultValue) {
+    String text = getText(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    E[] choices = defaultValue.getDeclaringClass().getEnumConstants();
+    for (E choice : choices) {
+      if (choice.name().equalsIgnoreCase(text)) {
+        return choice;
+      }
+    }
+    throw createProblem(
+        "%s is '%s'; expected one of %s"
+            .formatted(name, text, Arrays.toString(choices).toLowerCase(Locale.ROOT)));
+  }
+
+  Duration getTimeout() {
+    return Duration.ofMillis(
+        getNumber(
+            "timeout_ms", Limits.DEFAULT_TIMEOUT.toMillis(), 1, Limits.MAX_TIMEOUT.toMillis()));
+  }
+
+  TextEncoding getValueEncoding() {
+    return getChoice("encoding", TextEncoding.UTF8);
+  }
+
+  TextEncoding getNameEncoding() {
+    return getChoice("name_encoding", TextEncoding.UTF8);
+  }
+
+  ReadOptions getReadOptions() {
+    return new ReadOptions(
+        getChoice("consistency", ReadLevel.MONOTONIC),
+        getNumber("min_version", 0, 0, Long.MAX_VALUE),
+        getFieldNames(),
+        getTimeout());
+  }
+
+  private @Nullable List<byte[]> getFieldNames() {
+    List<String> lists = values.get("fields");
+    if (lists == null) {
+      return null;
+    }
+    boolean base64 = getNameEncoding() == TextEncoding.BASE64;
+    List<byte[]> names =
+        lists.stream()
+            .flatMap(list -> Arrays.stream(list.split(",", -1)))
+            .map(
+                name ->
+                    base64 ? TextEncoding.BASE64.decode(name, "fields") : name.getBytes(ISO_8859_1))
+            .toList();
+    if (names.size() > Limits.MAX_FIELD_COUNT) {
+      throw createProblem(
+          "fields has %d names; the limit is %d".formatted(names.size(), Limits.MAX_FIELD_COUNT));
+    }
+    return names;
+  }
+
+  static Problem createProblem(String detail) {
+    return Problem.ofBadRequest("invalid_parameter", detail);
+  }
+}

@@ -1,0 +1,86 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.GATEWAY_TIMEOUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.INTERNAL_SERVER_ERROR;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.lineal.client.InvalidTokenException;
+import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
+import io.lineal.client.UnknownOutcomeException;
+import io.lineal.protocol.RecordTooLargeException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An error response in the format of RFC 9457, with a machine-readable {@code code}. */
+final class Problem extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Problem.class);
+
+  private final int statusCode;
+  private final String code;
+
+  Problem(HttpResponseStatus status, String code, String detail) {
+    super(detail, null, false, false);
+    this.statusCode = status.code();
+    this.code = code;
+  }
+
+  static Problem ofBadRequest(String code, String detail) {
+    return new Problem(BAD_REQUEST, code, detail);
+  }
+
+  static Problem from(Throwable failure) {
+    Throwable cause = LinealException.unwrap(failure);
+    String detail = String.valueOf(cause.getMessage());
+    return switch (cause) {
+      case Problem problem -> problem;
+      case RefusedException refusal -> fromRefusal(refusal, detail);
+      case UnknownOutcomeException _ -> new Problem(GATEWAY_TIMEOUT, "unknown_outcome", detail);
+      case RecordTooLargeException _ -> new Problem(REQUEST_ENTITY_TOO_LARGE, "too_large", detail);
+      case InvalidTokenException _ -> ofBadRequest("invalid_token", detail);
+      case IllegalArgumentException _ -> ofBadRequest("invalid", detail);
+      default -> {
+        LOGGER.error("An HTTP request failed", cause);
+        yield new Problem(INTERNAL_SERVER_ERROR, "internal_error", "see the node's log");
+      }
+    };
+  }
+
+  private static Problem fromRefusal(RefusedException refusal, String detail) {
+    HttpResponseStatus status =
+        switch (refusal.getStatus()) {
+          case TOO_LARGE -> REQUEST_ENTITY_TOO_LARGE;
+          case INVALID -> BAD_REQUEST;
+          default -> SERVICE_UNAVAILABLE;
+        };
+    return new Problem(status, refusal.getStatus().name().toLowerCase(Locale.ROOT), detail);
+  }
+
+  Response toResponse() {
+    return toResponse(_ -> {});
+  }
+
+  Response toResponse(Json.Members extraMembers) {
+    byte[] body =
+        Json.writeObject(
+            generator -> {
+              writeMembers(generator);
+              extraMembers.writeTo(generator);
+            });
+    return Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
+  }
+
+  void writeMembers(JsonGenerator generator) throws IOException {
+    generator.writeStringField("title", HttpResponseStatus.valueOf(statusCode).reasonPhrase());
+    generator.writeNumberField("status", statusCode);
+    generator.writeStringField("code", code);
+    generator.writeStringField("detail", getMessage());
+  }
+}

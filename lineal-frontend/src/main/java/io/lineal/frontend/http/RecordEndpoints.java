@@ -1,0 +1,123 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
+import static io.netty.handler.codec.http.HttpResponseStatus.PRECONDITION_FAILED;
+
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealException;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.config.ConfigException;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The endpoints that read or write one record. */
+record RecordEndpoints(NodeContext node, RecordService records) {
+  private static final String PATH = "/v1/records/" + Router.KEY;
+  private static final List<String> WRITE_NAMES =
+      List.of("sites", "timeout_ms", "encoding", "name_encoding");
+
+  void addRoutes(Router router) {
+    router.addRoute(GET, PATH, Parameters.READ_NAMES, this::readRecord);
+    router.addRoute(
+        PUT,
+        PATH,
+        WRITE_NAMES,
+        request -> write(request, Write.replace(readFields(request, false))));
+    router.addRoute(
+        PATCH,
+        PATH,
+        WRITE_NAMES,
+        request -> write(request, Write.update(readFields(request, true))));
+    router.addRoute(DELETE, PATH, WRITE_NAMES, request -> write(request, Write.delete()));
+    router.addRoute(
+        POST,
+        "/v1/move/" + Router.KEY,
+        List.of("site", "sites", "timeout_ms"),
+        request -> write(request, Write.move(getTargetSite(request.parameters()))));
+  }
+
+  private CompletableFuture<Response> readRecord(ApiRequest request) {
+    RecordJson json = new RecordJson(node, request.parameters());
+    Conditions conditions = Conditions.parse(request.message().head().headers());
+    return records
+        .read(request.getKey(), request.parameters().getReadOptions(), request.session())
+        .thenApply(
+            record -> describeRead(record, conditions, json).setVersion(record.getVersion()));
+  }
+
+  private static Response describeRead(
+      VersionedRecord record, Conditions conditions, RecordJson json) {
+    if (!record.isPresent()) {
+      return new Problem(NOT_FOUND, "not_found", "the record does not exist")
+          .toResponse(json.describeVersion(record));
+    }
+    if (conditions.isFailedBy(record)) {
+      return createConditionProblem("If-Match differs from version " + record.getVersion())
+          .toResponse(json.describeVersion(record));
+    }
+    if (conditions.isNotModified(record)) {
+      return new Response(NOT_MODIFIED, new DefaultHttpHeaders(), Bytes.EMPTY);
+    }
+    return Response.ofJson(generator -> json.writeRecord(generator, record));
+  }
+
+  private byte[] readFields(ApiRequest request, boolean allowRemovals) {
+    return new RecordJson(node, request.parameters())
+        .readFields(request.message().body(), allowRemovals);
+  }
+
+  private int getTargetSite(Parameters parameters) {
+    String name = parameters.getText("site");
+    if (name == null) {
+      throw Parameters.createProblem("parameter site is missing; expected the new master site");
+    }
+    try {
+      return node.config().getSite(name).id();
+    } catch (ConfigException exception) {
+      throw Parameters.createProblem(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Response> write(ApiRequest request, Write change) {
+    Key key = request.getKey();
+    Parameters parameters = request.parameters();
+    RecordJson json = new RecordJson(node, parameters);
+    Write write =
+        Conditions.parse(request.message().head().headers())
+            .applyTo(change)
+            .withSiteCount((int) parameters.getNumber("sites", 1, 1, node.config().sites().size()))
+            .withTimeout(parameters.getTimeout());
+    return records
+        .write(key, write, request.session())
+        .thenApply(
+            result ->
+                Response.ofJson(json.describeVersion(key, result.version(), result.masterSite()))
+                    .setVersion(result.version()))
+        .exceptionally(failure -> describeFailure(key, failure, json));
+  }
+
+  private static Response describeFailure(Key key, Throwable failure, RecordJson json) {
+    if (LinealException.unwrap(failure) instanceof ConditionFailedException mismatch) {
+      return createConditionProblem(String.valueOf(mismatch.getMessage()))
+          .toResponse(json.describeVersion(key, mismatch.getVersion(), mismatch.getMasterSite()))
+          .setVersion(mismatch.getVersion());
+    }
+    return Problem.from(failure).toResponse();
+  }
+
+  private static Problem createConditionProblem(String detail) {
+    return new Problem(PRECONDITION_FAILED, "condition_failed", detail);
+  }
+}

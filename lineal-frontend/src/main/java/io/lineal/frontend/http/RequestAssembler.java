@@ -1,0 +1,81 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
+import static io.netty.handler.codec.http.HttpResponseStatus.CONTINUE;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE;
+import static io.netty.handler.codec.http.HttpResponseStatus.REQUEST_URI_TOO_LONG;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Limits;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import java.io.ByteArrayOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the parts of a request into a {@link Message}. Unlike Netty's aggregator it sends no final
+ * response itself, because that would overtake the responses to earlier pipelined requests.
+ */
+final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
+  /** JSON needs up to six bytes for one byte of a value. */
+  static final int MAX_BODY_BYTES = 8 * Limits.MAX_RECORD_BYTES;
+
+  private @Nullable HttpRequest head;
+  private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest request) {
+      head = request;
+    }
+    HttpRequest current = head;
+    if (current == null) {
+      return;
+    }
+    if (part instanceof HttpContent content && content.content().isReadable()) {
+      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+    }
+    Problem failure = findFailure(current, part);
+    if (failure != null || part instanceof LastHttpContent) {
+      context.fireChannelRead(
+          new Message(current, failure == null ? body.toByteArray() : Bytes.EMPTY, failure));
+      head = null;
+      body = new ByteArrayOutputStream(0);
+    } else if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(current)) {
+      var _ = context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, CONTINUE));
+    }
+  }
+
+  private @Nullable Problem findFailure(HttpRequest request, HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      Throwable cause = part.decoderResult().cause();
+      HttpResponseStatus status =
+          switch (cause) {
+            case TooLongHttpLineException _ -> REQUEST_URI_TOO_LONG;
+            case TooLongHttpHeaderException _ -> REQUEST_HEADER_FIELDS_TOO_LARGE;
+            default -> BAD_REQUEST;
+          };
+      return new Problem(status, "malformed_request", "invalid HTTP: " + cause.getMessage());
+    }
+    if (Math.max(HttpUtil.getContentLength(request, 0L), body.size()) > MAX_BODY_BYTES) {
+      return new Problem(
+          REQUEST_ENTITY_TOO_LARGE,
+          "too_large",
+          "the body exceeds the limit of %d bytes; a record holds at most %d bytes"
+              .formatted(MAX_BODY_BYTES, Limits.MAX_RECORD_BYTES));
+    }
+    return null;
+  }
+}

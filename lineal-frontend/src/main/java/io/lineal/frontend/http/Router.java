@@ -1,0 +1,104 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.METHOD_NOT_ALLOWED;
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lineal.client.InvalidTokenException;
+import io.lineal.client.LinealClient;
+import io.lineal.client.Session;
+import io.lineal.frontend.NodeContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks a request, restores its session and passes it to its endpoint. */
+final class Router {
+  /** Ends the path of a route that takes a key. */
+  static final String KEY = "{key}";
+
+  private static final String SESSION_HEADER = "Lineal-Session";
+  private static final String API_PREFIX = "/v1/";
+
+  /** Answers a request. It may throw, or fail with, whatever {@link Problem#from} accepts. */
+  @FunctionalInterface
+  interface Endpoint {
+    CompletableFuture<Response> handle(ApiRequest request);
+  }
+
+  private record Route(List<String> parameterNames, Endpoint endpoint) {}
+
+  private final Map<String, Map<HttpMethod, Route>> routes = new HashMap<>();
+  private final LinealClient client;
+  private final OriginPolicy originPolicy;
+
+  Router(NodeContext node) {
+    this.client = node.client();
+    this.originPolicy = new OriginPolicy(node.config().insecure());
+  }
+
+  /** Adds a route, before the first request. A route for GET also serves HEAD. */
+  void addRoute(HttpMethod method, String path, List<String> parameterNames, Endpoint endpoint) {
+    routes
+        .computeIfAbsent(path, _ -> new TreeMap<>())
+        .put(method, new Route(parameterNames, endpoint));
+    if (method.equals(HttpMethod.GET)) {
+      addRoute(HttpMethod.HEAD, path, parameterNames, endpoint);
+    }
+  }
+
+  CompletableFuture<Response> dispatch(Message message) {
+    String token = message.head().headers().get(SESSION_HEADER, "");
+    Session session;
+    try {
+      session = token.isEmpty() ? client.createSession() : client.restoreSession(token);
+    } catch (InvalidTokenException exception) {
+      // No token is returned: a new one would silently drop the session's guarantee.
+      return completedFuture(Problem.from(exception).toResponse());
+    }
+    return completedFuture(message)
+        .thenCompose(_ -> callEndpoint(message, session))
+        .exceptionally(failure -> Problem.from(failure).toResponse())
+        .thenApply(response -> response.setHeader(SESSION_HEADER, session.getToken().encode()));
+  }
+
+  private CompletableFuture<Response> callEndpoint(Message message, Session session) {
+    if (message.failure() != null) {
+      throw message.failure();
+    }
+    originPolicy.checkRequest(message.head().headers());
+    // ISO 8859-1 maps bytes to characters one to one, so binary keys survive percent-decoding.
+    QueryStringDecoder uri =
+        QueryStringDecoder.builder()
+            .charset(ISO_8859_1)
+            .semicolonIsNormalChar(true)
+            .maxParams(Integer.MAX_VALUE)
+            .build(message.head().uri());
+    String path = uri.path();
+    int keyIndex = path.startsWith(API_PREFIX) ? path.indexOf('/', API_PREFIX.length()) + 1 : 0;
+    Map<HttpMethod, Route> methods =
+        routes.get(keyIndex == 0 ? path : path.substring(0, keyIndex) + KEY);
+    if (methods == null) {
+      throw new Problem(NOT_FOUND, "unknown_path", "no endpoint has the path " + uri.rawPath());
+    }
+    Route route = methods.get(message.head().method());
+    if (route == null) {
+      String allowed = String.join(", ", methods.keySet().stream().map(HttpMethod::name).toList());
+      return completedFuture(
+          new Problem(METHOD_NOT_ALLOWED, "method_not_allowed", "expected one of " + allowed)
+              .toResponse()
+              .setHeader(HttpHeaderNames.ALLOW, allowed));
+    }
+    Parameters parameters = new Parameters(uri.parameters());
+    parameters.checkNames(route.parameterNames());
+    return route
+        .endpoint()
+        .handle(new ApiRequest(message, path.substring(keyIndex), parameters, session));
+  }
+}

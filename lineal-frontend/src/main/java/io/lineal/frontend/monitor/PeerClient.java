@@ -1,0 +1,127 @@
+package io.lineal.frontend.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.proxy.Socks5ProxyHandler;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** Sends diagnostic GET requests to storage nodes, through the WAN proxy if there is one. */
+public final class PeerClient {
+  private static final long TIMEOUT_MILLIS = 1500;
+  private static final int MAX_BODY_BYTES = 4 << 20;
+
+  private final ClusterConfig config;
+  private final StorageNodeConfig self;
+  private final Bootstrap bootstrap;
+
+  public PeerClient(
+      ClusterConfig config,
+      StorageNodeConfig self,
+      EventLoopGroup group,
+      Class<? extends SocketChannel> channelClass) {
+    this.config = config;
+    this.self = self;
+    this.bootstrap = new Bootstrap().group(group).channel(channelClass);
+  }
+
+  /** Returns the body of a 200 response, or fails within a fixed timeout. */
+  CompletableFuture<String> fetch(StorageNodeConfig peer, String path) {
+    CompletableFuture<String> body = new CompletableFuture<>();
+    // Resolving a host name blocks, so it must not happen on an event loop.
+    Thread.startVirtualThread(() -> sendRequest(peer, path, body));
+    return body.orTimeout(TIMEOUT_MILLIS, MILLISECONDS);
+  }
+
+  private void sendRequest(StorageNodeConfig peer, String path, CompletableFuture<String> body) {
+    Address address = peer.getHttpAddress();
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
+    request.headers().set(HttpHeaderNames.HOST, address.toString());
+    ChannelFuture connection =
+        bootstrap
+            .clone()
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    addHandlers(channel, peer, body);
+                  }
+                })
+            .connect(address.toSocketAddress());
+    connection.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            var _ = connection.channel().writeAndFlush(request);
+          } else {
+            body.completeExceptionally(result.cause());
+          }
+        });
+    var _ =
+        body.whenComplete(
+            (_, _) -> {
+              var _ = connection.channel().close();
+            });
+  }
+
+  private void addHandlers(
+      Channel channel, StorageNodeConfig peer, CompletableFuture<String> body) {
+    if (peer.site() != self.site() && config.wanProxy().isPresent()) {
+      String siteName = config.sites().get(self.site()).name();
+      channel
+          .pipeline()
+          .addLast(
+              new Socks5ProxyHandler(
+                  config.wanProxy().get().toSocketAddress(), siteName, siteName));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpClientCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new ResponseHandler(body));
+  }
+
+  private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final CompletableFuture<String> body;
+
+    ResponseHandler(CompletableFuture<String> body) {
+      this.body = body;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      if (response.status().equals(HttpResponseStatus.OK)) {
+        body.complete(response.content().toString(UTF_8));
+      } else {
+        body.completeExceptionally(new IOException("HTTP status " + response.status()));
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      body.completeExceptionally(cause);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.lineal.frontend.monitor;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealException;
+import io.lineal.client.UnknownOutcomeException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** The latency and the failures of one protocol's record operations. */
+public final class RequestTimers {
+  /** The values of the {@code operation} label. */
+  public enum Operation {
+    READ,
+    WRITE,
+    SCAN
+  }
+
+  private static final Duration[] BUCKETS =
+      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  private record Meters(Timer latency, Counter conditionFailed, Counter refused, Counter unknown) {}
+
+  private final Map<Operation, Meters> meters = new EnumMap<>(Operation.class);
+
+  RequestTimers(MeterRegistry registry, String protocol) {
+    for (Operation operation : Operation.values()) {
+      Tags tags =
+          Tags.of("protocol", protocol, "operation", operation.name().toLowerCase(Locale.ROOT));
+      var failures =
+          Counter.builder("lineal.frontend.failures")
+              .description("HTTP and Redis record operations that failed")
+              .tags(tags)
+              .withRegistry(registry);
+      Timer latency =
+          Timer.builder("lineal.frontend.request")
+              .description("Latency of HTTP and Redis record operations")
+              .serviceLevelObjectives(BUCKETS)
+              .tags(tags)
+              .register(registry);
+      meters.put(
+          operation,
+          new Meters(
+              latency,
+              failures.withTag("outcome", "condition_failed"),
+              failures.withTag("outcome", "refused"),
+              failures.withTag("outcome", "unknown")));
+    }
+  }
+
+  /** Records an operation that started at {@code startNanos}, once it has ended. */
+  public <T> CompletableFuture<T> measure(
+      Operation operation, long startNanos, CompletableFuture<T> result) {
+    Meters selected = requireNonNull(meters.get(operation));
+    return result.whenComplete(
+        (_, failure) -> {
+          selected.latency().record(System.nanoTime() - startNanos, NANOSECONDS);
+          if (failure != null) {
+            getFailureCounter(selected, LinealException.unwrap(failure)).increment();
+          }
+        });
+  }
+
+  private static Counter getFailureCounter(Meters meters, Throwable failure) {
+    return switch (failure) {
+      case ConditionFailedException _ -> meters.conditionFailed();
+      case UnknownOutcomeException _ -> meters.unknown();
+      default -> meters.refused();
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package io.lineal.frontend.monitor;
+
+import io.lineal.core.ReplicaStatus;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.NodeStatus;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+
+/** Turns one {@link NodeStatus} into meters of an empty registry. */
+record StatusMeters(NodeContext node, MeterRegistry registry) {
+  private static final double MILLIS_PER_SECOND = 1000;
+
+  void addNode(NodeStatus status) {
+    Tags tags = Tags.empty();
+    addFlag("ready", "1 if the node should receive traffic", tags, node.view().isReady());
+    addGauge("cache.bytes", "Memory of the record cache", tags, status.cacheBytes());
+    addGauge("partitions", "Partitions of each site", tags, node.config().partitionCount());
+    int standbyCount = node.config().replicaCount() - 1;
+    addGauge("configured.standbys", "Standbys that each leader should have", tags, standbyCount);
+    status.replicas().forEach(this::addReplica);
+  }
+
+  private void addReplica(ReplicaStatus replica) {
+    Tags tags = Tags.of("partition", Integer.toString(replica.partition()));
+    addFlag("leader", "1 if the replica leads its partition", tags, replica.leader());
+    addFlag("readable", "1 if the replica answers ANY reads", tags, replica.readable());
+    addGauge("epoch", "Highest leader epoch seen", tags, replica.epoch());
+    addGauge("log.position", "Last applied log position", tags, replica.position());
+    addGauge("checkpoint.position", "Last persisted position", tags, replica.checkpointPosition());
+    addCounters(replica.counters(), tags);
+    if (replica.leader()) {
+      addGauge("log.bytes", "Untrimmed log, before compression", tags, replica.logBytes());
+      addGauge("standbys", "Standbys that are current", tags, replica.synchronizedStandbyCount());
+      for (ReplicaStatus.SiteLag lag : replica.sites()) {
+        addLag(lag, tags.and("origin", node.getSiteName(lag.site())));
+      }
+    }
+  }
+
+  private void addCounters(ReplicaStatus.Counters totals, Tags tags) {
+    addCounter("requests", "Requests from all interfaces", tags, totals.requests());
+    addCounter("commits", "Writes committed as master", tags, totals.commits());
+    addCounter("moves", "Mastership moves to another site", tags, totals.moves());
+    addCounter("forwards", "Requests forwarded to another site", tags, totals.forwards());
+    addCounter("log.appends", "Log entries appended", tags, totals.appends());
+    addCounter("log.appended.bytes", "Bytes appended to the log", tags, totals.appendedBytes());
+    addCounter("applied.mutations", "Mutations applied", tags, totals.appliedMutations());
+    addCounter("failovers", "Promotions that were not handovers", tags, totals.failovers());
+    addCounter("checkpoints", "Checkpoints written", tags, totals.checkpoints());
+    addCounter("copies", "Checkpoint copies completed", tags, totals.completedCopies());
+    addCounter("copied.records", "Records received in copies", tags, totals.copiedRecords());
+    addCounter("copied.bytes", "Bytes received in copies", tags, totals.copiedBytes());
+  }
+
+  private void addLag(ReplicaStatus.SiteLag lag, Tags tags) {
+    addFlag("origin.reachable", "1 if the origin site is reachable", tags, lag.reachable());
+    addGauge("lag.messages", "Mutations of the origin not yet applied", tags, lag.lagMessages());
+    addGauge("lag.seconds", "Time behind the origin", tags, lag.lagMillis() / MILLIS_PER_SECOND);
+    if (lag.copyProgress() >= 0) {
+      addGauge("copy.progress.ratio", "Completed part of a copy", tags, lag.copyProgress());
+    }
+    if (lag.remainingMillis() >= 0) {
+      double seconds = lag.remainingMillis() / MILLIS_PER_SECOND;
+      addGauge("catchup.remaining.seconds", "Estimated time until the lag is gone", tags, seconds);
+    }
+  }
+
+  private void addFlag(String name, String description, Tags tags, boolean value) {
+    addGauge(name, description, tags, value ? 1 : 0);
+  }
+
+  private void addGauge(String name, String description, Tags tags, Number value) {
+    Gauge.builder("lineal." + name, () -> value)
+        .description(description)
+        .tags(tags)
+        .register(registry);
+  }
+
+  private void addCounter(String name, String description, Tags tags, long total) {
+    Counter.builder("lineal." + name)
+        .description(description)
+        .tags(tags)
+        .register(registry)
+        .increment((double) total);
+  }
+}

@@ -1,0 +1,112 @@
+package io.lineal.frontend.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces {@link ConnectionLimits} on one connection. It precedes the decoder, so it also accounts
+ * for requests that are still incomplete. Confined to the connection's event loop.
+ */
+public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
+  /** Small requests never need the shared budget, so large ones cannot starve them. */
+  private static final int ALLOWANCE_BYTES = 32 << 10;
+
+  private static final int CHECKS_PER_TIMEOUT = 4;
+
+  /** A user event: the connection is refused after the replies that it is already owed. */
+  record Overload(String cause) {}
+
+  private final ConnectionLimits limits;
+  private final AtomicLong sharedUsage;
+  private long heldBytes;
+  private long unclaimedBytes;
+  private long progressNanos = System.nanoTime();
+  private boolean discarding;
+  private @Nullable Future<?> timer;
+
+  ConnectionGuard(ConnectionLimits limits, AtomicLong sharedUsage) {
+    this.limits = limits;
+    this.sharedUsage = sharedUsage;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    long period = limits.stallTimeout().toNanos() / CHECKS_PER_TIMEOUT;
+    timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(() -> closeIfExpired(context), period, period, NANOSECONDS);
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    if (discarding) {
+      input.release();
+      return;
+    }
+    if (heldBytes == 0) {
+      recordProgress();
+    }
+    unclaimedBytes += input.readableBytes();
+    if (charge(input.readableBytes())) {
+      context.fireChannelRead(input);
+    } else {
+      input.release();
+      context.fireUserEventTriggered(
+          new Overload(
+              "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes())));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    release(claimInput());
+    context.fireChannelInactive();
+  }
+
+  /** Returns the bytes received since the last call, which the caller must {@link #release}. */
+  long claimInput() {
+    long bytes = unclaimedBytes;
+    unclaimedBytes = 0;
+    return bytes;
+  }
+
+  /** Accounts for {@code bytes} in any case, and returns false if they exceed the budget. */
+  boolean charge(long bytes) {
+    long excessBefore = Math.max(heldBytes - ALLOWANCE_BYTES, 0);
+    heldBytes += bytes;
+    long excessChange = Math.max(heldBytes - ALLOWANCE_BYTES, 0) - excessBefore;
+    return excessChange == 0 || sharedUsage.addAndGet(excessChange) <= limits.sharedBytes();
+  }
+
+  void release(long bytes) {
+    charge(-bytes);
+  }
+
+  void recordProgress() {
+    progressNanos = System.nanoTime();
+  }
+
+  void discardInput() {
+    discarding = true;
+  }
+
+  private void closeIfExpired(ChannelHandlerContext context) {
+    boolean idle = heldBytes == 0 && !discarding;
+    long timeout = (idle ? limits.idleTimeout() : limits.stallTimeout()).toNanos();
+    if (System.nanoTime() - progressNanos > timeout) {
+      var _ = context.close();
+    }
+  }
+}

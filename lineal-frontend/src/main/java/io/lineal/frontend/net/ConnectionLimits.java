@@ -1,0 +1,16 @@
+package io.lineal.frontend.net;
+
+import java.time.Duration;
+
+/**
+ * The resources that the connections of one listener may hold.
+ *
+ * @param sharedBytes the buffer memory of all connections, beyond a small allowance for each
+ * @param idleTimeout closes a connection that has no request in progress
+ * @param stallTimeout closes a connection that neither completes a request nor reads a reply
+ */
+public record ConnectionLimits(
+    int maxConnections, long sharedBytes, Duration idleTimeout, Duration stallTimeout) {
+  public static final ConnectionLimits DEFAULT =
+      new ConnectionLimits(4096, 128 << 20, Duration.ofMinutes(10), Duration.ofSeconds(30));
+}

@@ -1,0 +1,96 @@
+package io.lineal.frontend.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A server socket whose connections share one set of {@link ConnectionLimits}. */
+public final class Listener implements AutoCloseable {
+  /** Adds a protocol's handlers to a new connection. */
+  @FunctionalInterface
+  public interface Protocol {
+    void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard);
+  }
+
+  /** Connections above the limit get an error reply, and those above this margin get none. */
+  private static final int REFUSAL_MARGIN = 64;
+
+  private final ConnectionLimits limits;
+  private final AtomicLong sharedUsage = new AtomicLong();
+  private final ChannelGroup connections =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
+  private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+
+  public Listener(ConnectionLimits limits) {
+    this.limits = limits;
+  }
+
+  public void bind(
+      InetSocketAddress address,
+      EventLoopGroup group,
+      Class<? extends ServerChannel> channelClass,
+      Protocol protocol)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(channelClass)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel, protocol);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
+    serverChannels.add(binding.channel());
+  }
+
+  private void accept(Channel channel, Protocol protocol) {
+    connections.add(channel);
+    int excessCount = connections.size() - limits.maxConnections();
+    if (excessCount > REFUSAL_MARGIN) {
+      var _ = channel.close();
+      return;
+    }
+    ConnectionGuard guard = new ConnectionGuard(limits, sharedUsage);
+    channel.pipeline().addLast(guard);
+    protocol.addHandlers(channel.pipeline(), guard);
+    if (excessCount > 0) {
+      String cause = "connection count exceeds the limit of " + limits.maxConnections();
+      channel.pipeline().fireUserEventTriggered(new ConnectionGuard.Overload(cause));
+    }
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  /** Returns the part of {@link ConnectionLimits#sharedBytes} that is in use. */
+  public long getBufferedBytes() {
+    return sharedUsage.get();
+  }
+
+  @Override
+  public void close() {
+    serverChannels.close().awaitUninterruptibly();
+    connections.close().awaitUninterruptibly();
+  }
+}

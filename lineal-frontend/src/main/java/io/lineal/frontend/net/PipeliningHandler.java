@@ -1,0 +1,208 @@
+package io.lineal.frontend.net;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a bounded number of a connection's requests concurrently and replies in request order. It
+ * stops reading while requests are waiting or the client does not read its replies.
+ *
+ * @param <Q> a decoded request, which holds no reference-counted buffer
+ * @param <R> a reply, before encoding
+ */
+public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
+
+  /** A message for the next outbound handler, and the memory that it holds. */
+  public record Encoded(Object message, int byteCount) {}
+
+  private final class Exchange {
+    final Q request;
+    final long sequence = ++receivedCount;
+    long chargedBytes = guard.claimInput();
+    @Nullable Object reply;
+
+    Exchange(Q request) {
+      this.request = request;
+    }
+  }
+
+  private final ConnectionGuard guard;
+  private final int windowSize;
+  private final Queue<Exchange> waiting = new ArrayDeque<>();
+  private final Queue<Exchange> running = new ArrayDeque<>();
+  private long receivedCount;
+  private boolean finishing;
+  private boolean advanceScheduled;
+
+  protected PipeliningHandler(ConnectionGuard guard, int windowSize) {
+    this.guard = guard;
+    this.windowSize = windowSize;
+  }
+
+  /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
+  protected abstract CompletableFuture<R> execute(Q request, long sequence);
+
+  protected abstract Encoded encode(Q request, R reply, ByteBufAllocator allocator);
+
+  /** Returns true if the connection ends after the reply to {@code request}. */
+  protected abstract boolean isLast(Q request);
+
+  /** Returns a last request whose reply tells the client that the node is overloaded. */
+  protected abstract Q createOverloadRequest(String cause);
+
+  /** Runs when the reply to request {@code sequence} is handed to the socket. */
+  protected void handleReplySent(long sequence, long lastReceivedSequence) {}
+
+  @Override
+  protected final void channelRead0(ChannelHandlerContext context, Q request) {
+    if (!finishing) {
+      waiting.add(new Exchange(request));
+      if (isLast(request)) {
+        finishing = true;
+        guard.discardInput();
+      }
+      if (waiting.size() == windowSize + 1) {
+        context.channel().config().setAutoRead(false);
+      }
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    advance(context);
+  }
+
+  @Override
+  public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    scheduleAdvance(context);
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ConnectionGuard.Overload overload) {
+      channelRead0(context, createOverloadRequest(overload.cause()));
+      scheduleAdvance(context);
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      finishing = true;
+      scheduleAdvance(context);
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    running.addAll(waiting);
+    for (Exchange exchange : running) {
+      guard.release(exchange.chargedBytes);
+      ReferenceCountUtil.release(exchange.reply);
+    }
+    waiting.clear();
+    running.clear();
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    }
+    var _ = context.close();
+  }
+
+  /** Defers to the end of the event loop's batch, so that one flush covers many replies. */
+  private void scheduleAdvance(ChannelHandlerContext context) {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      context.executor().execute(() -> advance(context));
+    }
+  }
+
+  private void advance(ChannelHandlerContext context) {
+    advanceScheduled = true;
+    boolean sent = false;
+    do {
+      sent |= sendReplies(context);
+    } while (startRequests(context));
+    advanceScheduled = false;
+    if (sent) {
+      guard.recordProgress();
+      context.flush();
+    }
+    context.channel().config().setAutoRead(waiting.isEmpty());
+    if (finishing && waiting.isEmpty() && running.isEmpty()) {
+      finishConnection(context);
+    }
+  }
+
+  private boolean startRequests(ChannelHandlerContext context) {
+    boolean started = false;
+    while (!waiting.isEmpty() && running.size() < windowSize && context.channel().isWritable()) {
+      Exchange exchange = waiting.remove();
+      running.add(exchange);
+      started = true;
+      var _ =
+          execute(exchange.request, exchange.sequence)
+              .thenAccept(reply -> deliver(context, exchange, reply));
+    }
+    return started;
+  }
+
+  private void deliver(ChannelHandlerContext context, Exchange exchange, R reply) {
+    if (!context.executor().inEventLoop()) {
+      context.executor().execute(() -> deliver(context, exchange, reply));
+    } else if (context.channel().isActive()) {
+      Encoded encoded = encode(exchange.request, reply, context.alloc());
+      exchange.reply = encoded.message();
+      exchange.chargedBytes += encoded.byteCount();
+      if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {
+        scheduleAdvance(context);
+      } else {
+        var _ = context.close();
+      }
+    }
+  }
+
+  private boolean sendReplies(ChannelHandlerContext context) {
+    boolean sent = false;
+    for (Exchange head = running.peek();
+        head != null && head.reply != null;
+        head = running.peek()) {
+      running.remove();
+      long chargedBytes = head.chargedBytes;
+      context.write(head.reply).addListener(_ -> guard.release(chargedBytes));
+      handleReplySent(head.sequence, receivedCount);
+      sent = true;
+    }
+    return sent;
+  }
+
+  /**
+   * Closing with unread input would reset the connection and could discard the last reply, so the
+   * output is shut down first and the client closes.
+   */
+  private void finishConnection(ChannelHandlerContext context) {
+    DuplexChannel channel = (DuplexChannel) context.channel();
+    ChannelFutureListener finisher =
+        channel.isInputShutdown()
+            ? ChannelFutureListener.CLOSE
+            : _ -> {
+              var _ = channel.shutdownOutput();
+            };
+    context
+        .pipeline()
+        .firstContext()
+        .writeAndFlush(context.alloc().buffer(0))
+        .addListener(finisher);
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.frontend.redis;
+
+import static io.lineal.frontend.redis.Reply.array;
+import static io.lineal.frontend.redis.Reply.bulk;
+import static io.lineal.frontend.redis.Reply.integer;
+import static java.util.stream.Collectors.joining;
+
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.redis.SlotMap.Range;
+import io.lineal.protocol.Slots;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The {@code CLUSTER} command. Every node is listed as a master without replicas: a storage node
+ * leads some partitions and follows others, and Redis clients allow one role for each node.
+ */
+record ClusterCommands(NodeContext node, SlotMap slots) {
+  void addTo(CommandTable table) {
+    table.addLocal("CLUSTER", -2, this::runSubcommand);
+  }
+
+  private Reply runSubcommand(Call call) {
+    List<Range> ranges = slots.getRanges();
+    return switch (call.getKeyword(1)) {
+      case "SLOTS" -> array(ranges.stream().map(this::describeRange).toList());
+      case "SHARDS" -> array(getPeers().stream().map(peer -> describeShard(peer, ranges)).toList());
+      case "NODES" ->
+          bulk(getPeers().stream().map(peer -> describeNode(peer, ranges)).collect(joining()));
+      case "INFO" -> bulk(describeCluster(ranges));
+      case "MYID" -> bulk(getNodeId(node.self()));
+      case "KEYSLOT" -> integer(Slots.computeSlot(call.getBytes(2)));
+      default -> throw call.createUnknownSubcommand();
+    };
+  }
+
+  private List<StorageNodeConfig> getPeers() {
+    return node.config().sites().get(node.self().site()).storageNodes();
+  }
+
+  /** Returns 40 hexadecimal digits, the form of a Redis node ID. */
+  private String getNodeId(StorageNodeConfig peer) {
+    return "%08x%032x".formatted(peer.id(), node.client().getClusterId());
+  }
+
+  private static Stream<Range> selectRanges(List<Range> ranges, StorageNodeConfig peer) {
+    return ranges.stream().filter(range -> range.owner().id() == peer.id());
+  }
+
+  private Reply describeRange(Range range) {
+    StorageNodeConfig owner = range.owner();
+    return array(
+        integer(range.first()),
+        integer(range.last()),
+        array(bulk(owner.host()), integer(owner.respPort()), bulk(getNodeId(owner))));
+  }
+
+  private Reply describeShard(StorageNodeConfig peer, List<Range> ranges) {
+    List<Reply> bounds =
+        selectRanges(ranges, peer)
+            .flatMap(range -> Stream.of(integer(range.first()), integer(range.last())))
+            .toList();
+    Reply description =
+        Reply.map(
+            List.of(
+                Map.entry("id", bulk(getNodeId(peer))),
+                Map.entry("port", integer(peer.respPort())),
+                Map.entry("ip", bulk(peer.host())),
+                Map.entry("endpoint", bulk(peer.host())),
+                Map.entry("role", bulk("master")),
+                Map.entry("replication-offset", integer(0)),
+                Map.entry("health", bulk(node.view().isReachable(peer.id()) ? "online" : "fail"))));
+    return Reply.map(
+        List.of(Map.entry("slots", array(bounds)), Map.entry("nodes", array(description))));
+  }
+
+  private String describeNode(StorageNodeConfig peer, List<Range> ranges) {
+    boolean reachable = node.view().isReachable(peer.id());
+    return "%s %s:%d@%d %smaster%s - 0 0 %d %s%s\n"
+        .formatted(
+            getNodeId(peer),
+            peer.host(),
+            peer.respPort(),
+            peer.nativePort(),
+            peer.id() == node.self().id() ? "myself," : "",
+            reachable ? "" : ",fail",
+            peer.id() + 1,
+            reachable ? "connected" : "disconnected",
+            selectRanges(ranges, peer)
+                .map(range -> " " + range.first() + "-" + range.last())
+                .collect(joining()));
+  }
+
+  /** The state is always ok, because the slot map has no holes and errors are per command. */
+  private String describeCluster(List<Range> ranges) {
+    return String.join(
+        "\r\n",
+        "cluster_state:ok",
+        "cluster_slots_assigned:" + Slots.COUNT,
+        "cluster_slots_ok:" + Slots.COUNT,
+        "cluster_slots_pfail:0",
+        "cluster_slots_fail:0",
+        "cluster_known_nodes:" + getPeers().size(),
+        "cluster_size:" + ranges.stream().map(Range::owner).distinct().count(),
+        "");
+  }
+}

@@ -1,0 +1,118 @@
+package io.lineal.frontend.redis;
+
+import static io.lineal.frontend.redis.Reply.bulk;
+import static io.lineal.frontend.redis.Reply.integer;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntSupplier;
+
+/** The commands that clients send when they connect or check a connection. */
+record ConnectionCommands(IntSupplier connectionCount) {
+  /** Clients select features by this number; 7.0 has RESP3 and {@code CLUSTER SHARDS}. */
+  private static final String REDIS_VERSION = "7.0.0";
+
+  private static final String NO_AUTHENTICATION = "this node has no authentication configured";
+
+  /** What benchmark tools print before a run. Every write is in a durable log. */
+  private static final Map<String, String> SETTINGS = Map.of("SAVE", "", "APPENDONLY", "yes");
+
+  void addTo(CommandTable table) {
+    table.addLocal("HELLO", -1, ConnectionCommands::negotiateProtocol);
+    table.addLocal("CLIENT", -2, ConnectionCommands::runClientSubcommand);
+    table.addLocal("CONFIG", -2, ConnectionCommands::getSetting);
+    table.addLocal("INFO", -1, _ -> bulk(describeServer()));
+    table.addLocal(
+        "PING",
+        -1,
+        call -> call.getWordCount() == 1 ? Reply.status("PONG") : bulk(call.getBytes(1)));
+    table.addLocal("ECHO", 2, call -> bulk(call.getBytes(1)));
+    table.addLocal("READONLY", 1, call -> setReadOnly(call, true));
+    table.addLocal("READWRITE", 1, call -> setReadOnly(call, false));
+    table.addLocal("ASKING", 1, _ -> Reply.OK);
+    table.addLocal("QUIT", 1, _ -> Reply.OK);
+    table.addLocal("AUTH", -2, _ -> Reply.error("ERR " + NO_AUTHENTICATION));
+    table.addLocal(
+        "SELECT",
+        2,
+        call -> call.getInteger(1) == 0 ? Reply.OK : Reply.error("ERR only database 0 exists"));
+  }
+
+  private static Reply negotiateProtocol(Call call) {
+    ConnectionState connection = call.connection();
+    if (call.getWordCount() > 1) {
+      String version = call.getKeyword(1);
+      if (!version.equals("2") && !version.equals("3")) {
+        return Reply.error("NOPROTO unsupported protocol version; expected 2 or 3");
+      }
+      for (int index = 2; index < call.getWordCount(); index += 2) {
+        switch (call.getKeyword(index)) {
+          case "SETNAME" -> connection.setName(call.getText(index + 1));
+          case "AUTH" -> throw new IllegalArgumentException(NO_AUTHENTICATION);
+          default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
+        }
+      }
+      connection.setResp3(version.equals("3"));
+    }
+    return Reply.map(
+        List.of(
+            Map.entry("server", bulk("lineal")),
+            Map.entry("version", bulk(REDIS_VERSION)),
+            Map.entry("proto", integer(connection.isResp3() ? 3 : 2)),
+            Map.entry("id", integer(connection.getId())),
+            Map.entry("mode", bulk("cluster")),
+            Map.entry("role", bulk("master")),
+            Map.entry("modules", Reply.array())));
+  }
+
+  private static Reply runClientSubcommand(Call call) {
+    ConnectionState connection = call.connection();
+    return switch (call.getKeyword(1)) {
+      case "SETINFO" -> Reply.OK;
+      case "SETNAME" -> {
+        connection.setName(call.getText(2));
+        yield Reply.OK;
+      }
+      case "GETNAME" -> connection.getName().isEmpty() ? Reply.NULL : bulk(connection.getName());
+      case "ID" -> integer(connection.getId());
+      default -> throw call.createUnknownSubcommand();
+    };
+  }
+
+  private static Reply getSetting(Call call) {
+    if (!call.getKeyword(1).equals("GET")) {
+      throw call.createUnknownSubcommand();
+    }
+    String value = SETTINGS.get(call.getKeyword(2));
+    return Reply.map(value == null ? List.of() : List.of(Map.entry(call.getText(2), bulk(value))));
+  }
+
+  private static Reply setReadOnly(Call call, boolean enabled) {
+    call.connection().setReadOnly(enabled);
+    return Reply.OK;
+  }
+
+  private String describeServer() {
+    return """
+        # Server
+        redis_version:%s
+        redis_mode:cluster
+        server_name:lineal
+
+        # Clients
+        connected_clients:%d
+
+        # Persistence
+        loading:0
+
+        # Replication
+        role:master
+        master_repl_offset:0
+
+        # Cluster
+        cluster_enabled:1
+        """
+        .formatted(REDIS_VERSION, connectionCount.getAsInt())
+        .replace("\n", "\r\n");
+  }
+}

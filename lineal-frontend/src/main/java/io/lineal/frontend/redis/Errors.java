@@ -1,0 +1,33 @@
+package io.lineal.frontend.redis;
+
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
+import io.lineal.client.UnknownOutcomeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps failures to error replies. Clients retry {@code TRYAGAIN}, so it is always definite. */
+final class Errors {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Errors.class);
+
+  private Errors() {}
+
+  static Reply toReply(Throwable failure) {
+    Throwable cause = LinealException.unwrap(failure);
+    return switch (cause) {
+      case ConditionFailedException mismatch -> Reply.error("MISMATCH " + mismatch.getVersion());
+      case UnknownOutcomeException _ -> Reply.error("UNKNOWN " + cause.getMessage());
+      case IllegalArgumentException _ -> Reply.error("ERR " + cause.getMessage());
+      case RefusedException refusal ->
+          switch (refusal.getStatus()) {
+            case TOO_LARGE, INVALID -> Reply.error("ERR " + cause.getMessage());
+            default -> new Reply.Refusal("TRYAGAIN " + cause.getMessage());
+          };
+      default -> {
+        LOGGER.error("A Redis command failed", cause);
+        yield Reply.error("UNKNOWN internal error; see the node's log");
+      }
+    };
+  }
+}

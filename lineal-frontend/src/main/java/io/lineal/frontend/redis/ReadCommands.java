@@ -1,0 +1,142 @@
+package io.lineal.frontend.redis;
+
+import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
+import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
+
+import io.lineal.client.ReadOptions;
+import io.lineal.client.VersionedRecord;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.RecordFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** The commands that read records. As in Redis, a hash without fields does not exist. */
+record ReadCommands(RecordService records) {
+  /** Two bulk headers and terminators are at most this much longer than a directory entry. */
+  private static final int FIELD_OVERHEAD_BYTES = 16;
+
+  void addTo(CommandTable table) {
+    add(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
+    add(table, "HMGET", -3, ReadCommands::getValues);
+    add(table, "HGETALL", 2, (_, record) -> writer -> writeHash(writer, record));
+    add(table, "HKEYS", 2, (_, record) -> writer -> writeList(writer, record, true, false));
+    add(table, "HVALS", 2, (_, record) -> writer -> writeList(writer, record, false, true));
+    add(table, "HLEN", 2, (_, record) -> Reply.integer(countFields(record)));
+    add(
+        table,
+        "HEXISTS",
+        3,
+        (call, record) -> Reply.integer(record.getBytes(call.getBytes(2)) == null ? 0 : 1));
+    add(table, "TYPE", 2, (_, record) -> Reply.status(hasFields(record) ? "hash" : "none"));
+    table.addRead("EXISTS", -2, ALL, this::countExisting);
+    table.addRead("RECORD.GET", -2, FIRST, this::getRecord);
+  }
+
+  static boolean hasFields(VersionedRecord record) {
+    return countFields(record) > 0;
+  }
+
+  private void add(
+      CommandTable table, String name, int arity, BiFunction<Call, VersionedRecord, Reply> format) {
+    table.addRead(
+        name,
+        arity,
+        FIRST,
+        call ->
+            records
+                .read(call.getKey(), call.readOptions(), null)
+                .thenApply(record -> format.apply(call, record)));
+  }
+
+  private CompletableFuture<Reply> countExisting(Call call) {
+    ReadOptions options = call.readOptions();
+    return call.keys().stream()
+        .map(key -> records.read(key, options, null).thenApply(record -> hasFields(record) ? 1 : 0))
+        .reduce((first, second) -> first.thenCombine(second, Integer::sum))
+        .orElseThrow()
+        .thenApply(Reply::integer);
+  }
+
+  private CompletableFuture<Reply> getRecord(Call call) {
+    return records
+        .read(call.getKey(), parseReadOptions(call), null)
+        .thenApply(
+            record ->
+                Reply.array(
+                    Reply.integer(record.getVersion()),
+                    writer -> writeList(writer, record, true, true)));
+  }
+
+  private static ReadOptions parseReadOptions(Call call) {
+    int optionCount = call.getWordCount() - 2;
+    if (optionCount == 0) {
+      return call.readOptions();
+    }
+    String level = call.getKeyword(2);
+    if (optionCount == 2 && level.equals("ATLEAST")) {
+      return call.readOptions().withMinVersion(call.getInteger(3));
+    }
+    return switch (optionCount == 1 ? level : "") {
+      case "ANY" -> ReadOptions.ANY;
+      case "MONOTONIC" -> ReadOptions.MONOTONIC;
+      case "LATEST" -> ReadOptions.LATEST;
+      default -> throw Call.createSyntaxError("expected ANY, MONOTONIC, LATEST or ATLEAST version");
+    };
+  }
+
+  private static int countFields(VersionedRecord record) {
+    return record.isPresent()
+        ? FieldsFormat.getCount(record.getEncoding(), RecordFormat.HEADER_BYTES)
+        : 0;
+  }
+
+  private static Reply getValue(VersionedRecord record, byte[] name) {
+    byte[] value = record.getBytes(name);
+    return value == null ? Reply.NULL : Reply.bulk(value);
+  }
+
+  /** Repeating a name repeats its value, so the size of the reply needs a limit of its own. */
+  private static Reply getValues(Call call, VersionedRecord record) {
+    List<Reply> values = new ArrayList<>();
+    long replyBytes = 0;
+    for (byte[] name : call.getWordsFrom(2)) {
+      byte[] value = record.getBytes(name);
+      replyBytes += value == null ? 0 : value.length;
+      if (replyBytes > RespDecoder.MAX_COMMAND_BYTES) {
+        throw new IllegalArgumentException(
+            "the reply exceeds the limit of " + RespDecoder.MAX_COMMAND_BYTES + " bytes");
+      }
+      values.add(value == null ? Reply.NULL : Reply.bulk(value));
+    }
+    return Reply.array(values);
+  }
+
+  private static void writeHash(RespWriter writer, VersionedRecord record) {
+    writer.writeMapHeader(countFields(record));
+    writeFields(writer, record, true, true);
+  }
+
+  private static void writeList(
+      RespWriter writer, VersionedRecord record, boolean names, boolean values) {
+    writer.writeArrayHeader(countFields(record) * (names && values ? 2 : 1));
+    writeFields(writer, record, names, values);
+  }
+
+  private static void writeFields(
+      RespWriter writer, VersionedRecord record, boolean names, boolean values) {
+    byte[] bytes = record.getEncoding();
+    writer.reserve(bytes.length + countFields(record) * FIELD_OVERHEAD_BYTES);
+    for (FieldCursor field = record.createCursor(); field.next(); ) {
+      if (names) {
+        writer.writeBulk(bytes, field.getNameOffset(), field.getNameLength());
+      }
+      if (values) {
+        writer.writeBulk(bytes, field.getValueOffset(), field.getValueLength());
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.lineal.frontend.redis;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lineal.frontend.net.ConnectionGuard;
+import io.lineal.frontend.net.PipeliningHandler;
+import io.lineal.frontend.redis.CommandTable.Command;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One Redis connection. Commands run concurrently, except that those on one key run in order. */
+final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Result> {
+  private static final int WINDOW_SIZE = 128;
+
+  /** A reply, and the protocol version that was in effect for its command. */
+  record Result(Reply reply, boolean resp3) {}
+
+  private final CommandTable commands;
+  private final SlotMap slots;
+  private final ConnectionState state;
+  private final KeyedQueue queue;
+  private final RefusedWrites refusedWrites = new RefusedWrites();
+
+  RedisHandler(
+      ConnectionGuard guard,
+      CommandTable commands,
+      SlotMap slots,
+      ConnectionState state,
+      Executor eventLoop) {
+    super(guard, WINDOW_SIZE);
+    this.commands = commands;
+    this.slots = slots;
+    this.state = state;
+    this.queue = new KeyedQueue(eventLoop);
+  }
+
+  @Override
+  protected CompletableFuture<Result> execute(RedisRequest request, long sequence) {
+    CompletableFuture<Reply> reply;
+    try {
+      reply =
+          switch (request) {
+            case RedisRequest.Command command -> submitCommand(command.words(), sequence);
+            case RedisRequest.Rejected rejected -> completedFuture(Reply.error(rejected.error()));
+          };
+    } catch (IllegalArgumentException exception) {
+      reply = completedFuture(Errors.toReply(exception));
+    }
+    boolean resp3 = state.isResp3();
+    return reply.thenApply(value -> new Result(value, resp3));
+  }
+
+  private CompletableFuture<Reply> submitCommand(List<byte[]> words, long sequence) {
+    Command command = commands.getCommand(words.getFirst());
+    if (!command.acceptsWordCount(words.size())) {
+      throw Call.createArityError(command.name());
+    }
+    List<Key> keys = command.keys().extract(words);
+    for (Key key : keys) {
+      if (key.getSlot() != keys.getFirst().getSlot()) {
+        return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
+      }
+    }
+    Call call = new Call(words, keys, state.getReadOptions(), state);
+    return queue.submit(
+        keys,
+        () -> command.write() ? runWrite(command, call, sequence) : runOrRedirect(command, call));
+  }
+
+  private CompletableFuture<Reply> runWrite(Command command, Call call, long sequence) {
+    Reply earlierRefusal = refusedWrites.findRefusal(sequence, call.keys());
+    if (earlierRefusal != null) {
+      return completedFuture(earlierRefusal);
+    }
+    return runOrRedirect(command, call)
+        .exceptionally(Errors::toReply)
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refusal refusal) {
+                refusedWrites.add(sequence, call.keys(), refusal);
+              }
+              return reply;
+            });
+  }
+
+  private CompletableFuture<Reply> runOrRedirect(Command command, Call call) {
+    boolean anyReplica = !command.write() && call.readOptions().level() == ReadLevel.ANY;
+    Reply redirect =
+        call.keys().isEmpty() || anyReplica ? null : slots.findRedirect(call.getKey().getSlot());
+    return redirect == null ? command.action().run(call) : completedFuture(redirect);
+  }
+
+  @Override
+  protected void handleReplySent(long sequence, long lastReceivedSequence) {
+    refusedWrites.handleReplySent(sequence, lastReceivedSequence);
+  }
+
+  @Override
+  protected Encoded encode(RedisRequest request, Result result, ByteBufAllocator allocator) {
+    ByteBuf output = allocator.ioBuffer();
+    result.reply().writeTo(new RespWriter(output, result.resp3()));
+    return new Encoded(output, output.readableBytes());
+  }
+
+  @Override
+  protected boolean isLast(RedisRequest request) {
+    return switch (request) {
+      case RedisRequest.Rejected rejected -> rejected.fatal();
+      case RedisRequest.Command command ->
+          command.words().size() == 1 && Call.toKeyword(command.words().getFirst()).equals("QUIT");
+    };
+  }
+
+  @Override
+  protected RedisRequest createOverloadRequest(String cause) {
+    return new RedisRequest.Rejected("TRYAGAIN " + cause, /* fatal= */ true);
+  }
+}

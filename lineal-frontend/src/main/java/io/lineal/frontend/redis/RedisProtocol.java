@@ -1,0 +1,39 @@
+package io.lineal.frontend.redis;
+
+import io.lineal.client.ReadOptions;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.net.ConnectionGuard;
+import io.lineal.frontend.net.Listener;
+import io.lineal.frontend.service.RecordService;
+import io.netty.channel.ChannelPipeline;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
+
+/** Presents a site as a Redis Cluster of hashes. docs/redis.md describes it. */
+public final class RedisProtocol implements Listener.Protocol {
+  private final CommandTable commands = new CommandTable();
+  private final AtomicLong lastConnectionId = new AtomicLong();
+  private final SlotMap slots;
+  private final ReadOptions defaultReadOptions;
+
+  public RedisProtocol(NodeContext node, RecordService records, IntSupplier connectionCount) {
+    slots = new SlotMap(node);
+    defaultReadOptions =
+        node.config().settings().redisReadsLatest() ? ReadOptions.LATEST : ReadOptions.MONOTONIC;
+    new ReadCommands(records).addTo(commands);
+    new WriteCommands(records, node.config().sites().size()).addTo(commands);
+    new ConditionalCommands(records).addTo(commands);
+    new ScanCommand(records, slots).addTo(commands);
+    new ClusterCommands(node, slots).addTo(commands);
+    new ConnectionCommands(connectionCount).addTo(commands);
+  }
+
+  @Override
+  public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
+    ConnectionState state =
+        new ConnectionState(lastConnectionId.incrementAndGet(), defaultReadOptions);
+    pipeline.addLast(
+        new RespDecoder(),
+        new RedisHandler(guard, commands, slots, state, pipeline.channel().eventLoop()));
+  }
+}

@@ -1,0 +1,155 @@
+package io.lineal.frontend.redis;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.lineal.protocol.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decodes commands, as arrays of bulk strings or inline. Memory follows the bytes received, never a
+ * declared length. An oversized command is skipped and rejected with the connection left open,
+ * because a disconnect makes most clients send their pending writes again.
+ */
+final class RespDecoder extends ByteToMessageDecoder {
+  static final int MAX_WORD_COUNT = 2 * Limits.MAX_FIELD_COUNT + 16;
+  static final int MAX_COMMAND_BYTES = 2 * Limits.MAX_RECORD_BYTES;
+  static final int MAX_INLINE_BYTES = 64 << 10;
+
+  private static final int MAX_LENGTH_DIGITS = 9;
+  private static final int MAX_HEADER_BYTES = 1 + MAX_LENGTH_DIGITS + 2;
+  private static final int INCOMPLETE = -1;
+
+  private List<byte[]> words = new ArrayList<>();
+  private int remainingWordCount;
+  private int wordLength = INCOMPLETE;
+  private long commandBytes;
+  private int scannedBytes;
+  private boolean oversized;
+  private boolean failed;
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (failed) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    try {
+      if (remainingWordCount > 0) {
+        decodeWords(input, output);
+      } else if (input.getByte(input.readerIndex()) == '*') {
+        decodeArrayHeader(input);
+      } else {
+        decodeInline(input, output);
+      }
+    } catch (CorruptedFrameException exception) {
+      failed = true;
+      input.skipBytes(input.readableBytes());
+      output.add(new RedisRequest.Rejected("ERR Protocol error: " + exception.getMessage(), true));
+    }
+  }
+
+  private void decodeArrayHeader(ByteBuf input) {
+    remainingWordCount = Math.max(readHeader(input, '*'), 0);
+    oversized = remainingWordCount > MAX_WORD_COUNT;
+    commandBytes = 0;
+  }
+
+  private void decodeWords(ByteBuf input, List<Object> output) {
+    while (remainingWordCount > 0) {
+      if (!decodeWord(input)) {
+        return;
+      }
+      remainingWordCount--;
+    }
+    output.add(
+        oversized
+            ? new RedisRequest.Rejected(
+                "ERR command exceeds the limit of %d arguments or %d bytes"
+                    .formatted(MAX_WORD_COUNT, MAX_COMMAND_BYTES),
+                false)
+            : new RedisRequest.Command(words));
+    words = new ArrayList<>();
+  }
+
+  private boolean decodeWord(ByteBuf input) {
+    if (wordLength == INCOMPLETE) {
+      wordLength = readHeader(input, '$');
+      if (wordLength == INCOMPLETE) {
+        return false;
+      }
+      commandBytes += wordLength;
+      oversized |= commandBytes > MAX_COMMAND_BYTES;
+    }
+    if (oversized) {
+      int skippedBytes = Math.min(wordLength, input.readableBytes());
+      input.skipBytes(skippedBytes);
+      wordLength -= skippedBytes;
+    }
+    if (input.readableBytes() < wordLength + 2) {
+      return false;
+    }
+    if (!oversized) {
+      words.add(ByteBufUtil.getBytes(input, input.readerIndex(), wordLength));
+    }
+    if (input.skipBytes(wordLength).readShort() != RespWriter.CRLF) {
+      throw new CorruptedFrameException("expected CRLF after a bulk string");
+    }
+    wordLength = INCOMPLETE;
+    return true;
+  }
+
+  /** Reads a type byte, a decimal length and CRLF. Returns the length or {@link #INCOMPLETE}. */
+  private int readHeader(ByteBuf input, char type) {
+    int lineLength = findLine(input, MAX_HEADER_BYTES, "length header");
+    if (lineLength == INCOMPLETE) {
+      return INCOMPLETE;
+    }
+    int digitCount = lineLength - 3;
+    boolean valid = digitCount > 0 && input.readByte() == type;
+    int length = 0;
+    for (int index = 0; valid && index < digitCount; index++) {
+      int digit = input.readByte() - '0';
+      valid = digit >= 0 && digit <= 9;
+      length = length * 10 + digit;
+    }
+    if (!valid || input.readShort() != RespWriter.CRLF) {
+      throw new CorruptedFrameException("expected '" + type + "', a non-negative length and CRLF");
+    }
+    return length;
+  }
+
+  private void decodeInline(ByteBuf input, List<Object> output) {
+    int lineLength = findLine(input, MAX_INLINE_BYTES, "inline command");
+    if (lineLength == INCOMPLETE) {
+      return;
+    }
+    byte[] line = new byte[lineLength];
+    input.readBytes(line);
+    List<byte[]> inlineWords = InlineParser.splitWords(line);
+    // A web page can make a browser send HTTP to any port, with commands in the body.
+    if (inlineWords.size() == 3 && new String(inlineWords.get(2), US_ASCII).startsWith("HTTP/")) {
+      throw new CorruptedFrameException("received an HTTP request on the Redis port");
+    }
+    if (!inlineWords.isEmpty()) {
+      output.add(new RedisRequest.Command(inlineWords));
+    }
+  }
+
+  /** Returns the length of the next line with its LF, and scans no byte twice. */
+  private int findLine(ByteBuf input, int maxBytes, String description) {
+    int start = input.readerIndex();
+    int limit = Math.min(input.readableBytes(), maxBytes);
+    int end = input.indexOf(start + scannedBytes, start + limit, (byte) '\n');
+    if (end < 0 && limit == maxBytes) {
+      throw new CorruptedFrameException(description + " exceeds " + maxBytes + " bytes");
+    }
+    scannedBytes = end < 0 ? limit : 0;
+    return end < 0 ? INCOMPLETE : end - start + 1;
+  }
+}

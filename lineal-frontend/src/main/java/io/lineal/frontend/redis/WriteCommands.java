@@ -1,0 +1,133 @@
+package io.lineal.frontend.redis;
+
+import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
+import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lineal.client.ReadOptions;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The commands that write without reading first. */
+record WriteCommands(RecordService records, int siteCount) {
+  void addTo(CommandTable table) {
+    table.addWrite(
+        "HSET",
+        -4,
+        FIRST,
+        call -> setFields(call).thenApply(result -> Reply.integer(result.affectedCount())));
+    table.addWrite("HMSET", -4, FIRST, call -> setFields(call).thenApply(_ -> Reply.OK));
+    table.addWrite("HDEL", -3, FIRST, this::removeFields);
+    table.addWrite("DEL", -2, ALL, this::deleteRecords);
+    table.addWrite("UNLINK", -2, ALL, this::deleteRecords);
+    table.addWrite("RECORD.SET", -5, FIRST, this::setRecord);
+  }
+
+  private CompletableFuture<WriteResult> setFields(Call call) {
+    return records.write(call.getKey(), parseUpdate(call, 2), null);
+  }
+
+  /** Parses the names and values that start at {@code startIndex}. */
+  private static Write parseUpdate(Call call, int startIndex) {
+    int wordCount = call.getWordCount() - startIndex;
+    if (wordCount == 0 || wordCount % 2 != 0) {
+      throw Call.createArityError(call.getKeyword(0));
+    }
+    FieldsBuilder fields = new FieldsBuilder();
+    for (int index = startIndex; index < call.getWordCount(); index += 2) {
+      fields.set(call.getBytes(index), call.getBytes(index + 1));
+    }
+    return Write.update(fields.build());
+  }
+
+  private CompletableFuture<Reply> setRecord(Call call) {
+    int fieldsIndex = 2;
+    while (fieldsIndex < call.getWordCount() && !call.getKeyword(fieldsIndex).equals("FIELDS")) {
+      fieldsIndex += 2;
+    }
+    if (fieldsIndex >= call.getWordCount()) {
+      throw Call.createSyntaxError("expected [IFVERSION version] [SITES n] FIELDS field value ...");
+    }
+    Write write = parseUpdate(call, fieldsIndex + 1);
+    Set<String> options = new HashSet<>();
+    for (int index = 2; index < fieldsIndex; index += 2) {
+      String option = call.getKeyword(index);
+      if (!options.add(option)) {
+        throw Call.createSyntaxError("option " + option + " is repeated");
+      }
+      write =
+          switch (option) {
+            case "IFVERSION" -> write.ifVersion(call.getInteger(index + 1));
+            case "SITES" -> write.withSiteCount(parseSiteCount(call, index + 1));
+            default -> throw Call.createSyntaxError("unknown option " + option);
+          };
+    }
+    return records
+        .write(call.getKey(), write, null)
+        .thenApply(result -> Reply.integer(result.version()));
+  }
+
+  private int parseSiteCount(Call call, int index) {
+    long count = call.getInteger(index);
+    if (count < 1 || count > siteCount) {
+      throw new IllegalArgumentException(
+          "SITES is %d; expected 1 to %d".formatted(count, siteCount));
+    }
+    return (int) count;
+  }
+
+  private CompletableFuture<Reply> removeFields(Call call) {
+    FieldsBuilder fields = new FieldsBuilder();
+    call.getWordsFrom(2).forEach(fields::remove);
+    return records
+        .write(call.getKey(), Write.update(fields.build()), null)
+        .thenCompose(
+            result -> {
+              Reply reply = Reply.integer(result.affectedCount());
+              return result.affectedCount() == 0
+                  ? completedFuture(reply)
+                  : deleteIfEmpty(call.getKey(), result.version()).handle((_, _) -> reply);
+            });
+  }
+
+  /**
+   * Redis deletes a hash with its last field. If this fails, the empty record remains, which the
+   * read commands treat as absent too.
+   */
+  private CompletableFuture<?> deleteIfEmpty(Key key, long version) {
+    return records
+        .read(key, ReadOptions.MONOTONIC.withMinVersion(version), null)
+        .thenCompose(
+            record ->
+                record.getVersion() == version && !ReadCommands.hasFields(record)
+                    ? records.write(key, Write.delete().ifVersion(version), null)
+                    : completedFuture(null));
+  }
+
+  /** Records are independent, so a failure of one delete says nothing about the others. */
+  private CompletableFuture<Reply> deleteRecords(Call call) {
+    List<CompletableFuture<WriteResult>> deletes =
+        call.keys().stream()
+            .distinct()
+            .map(key -> records.write(key, Write.delete(), null))
+            .toList();
+    return CompletableFuture.allOf(deletes.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                return Reply.integer(
+                    deletes.stream().filter(delete -> delete.join().changed()).count());
+              }
+              return deletes.size() == 1
+                  ? Errors.toReply(failure)
+                  : Reply.error("UNKNOWN some of the keys may not have been deleted");
+            });
+  }
+}
