@@ -13,5 +13,27 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-core</artifactId>
     </dependency>
+    <dependency>
+      <!-- The version that BookKeeper uses: one class path can hold only one. -->
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+      <version>9.9.3</version>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- Publishes RecordStoreContract for other implementations of RecordStore. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

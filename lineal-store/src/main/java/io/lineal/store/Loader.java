@@ -1,0 +1,74 @@
+package io.lineal.store;
+
+import io.lineal.protocol.Key;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Reads missing keys from disk, with one read for all who wait for a key. The number of waiters is
+ * bounded by the caller's admission control.
+ *
+ * <p>A key is pinned while it loads. Otherwise it could be changed, written back and evicted during
+ * the read, whose result would then bring back the old value.
+ */
+final class Loader {
+  private static final int MAX_READS_IN_FLIGHT = 32;
+
+  private final RecordCache cache;
+  private final RangeDatabase database;
+  private final StoreTasks tasks;
+  private final Runnable onLoaded;
+  private final Map<Key, List<Runnable>> waiters = new HashMap<>();
+  private final Queue<Key> unstartedKeys = new ArrayDeque<>();
+  private int readsInFlight;
+
+  /**
+   * Creates a loader.
+   *
+   * @param onLoaded runs at the end of each task that added an entry
+   */
+  Loader(RecordCache cache, RangeDatabase database, StoreTasks tasks, Runnable onLoaded) {
+    this.cache = cache;
+    this.database = database;
+    this.tasks = tasks;
+    this.onLoaded = onLoaded;
+  }
+
+  void load(Key key, Runnable onCached) {
+    List<Runnable> callbacks = waiters.computeIfAbsent(key, _ -> new ArrayList<>(1));
+    callbacks.add(onCached);
+    if (callbacks.size() == 1) {
+      unstartedKeys.add(key);
+      startReads();
+    }
+  }
+
+  boolean isPinned(long cell) {
+    return !waiters.isEmpty() && waiters.containsKey(Key.wrap(cache.getHeap().copyKey(cell)));
+  }
+
+  private void startReads() {
+    while (readsInFlight < MAX_READS_IN_FLIGHT && !unstartedKeys.isEmpty()) {
+      Key key = unstartedKeys.remove();
+      readsInFlight++;
+      tasks.read(() -> database.get(key), value -> finishRead(key, value));
+    }
+  }
+
+  private void finishRead(Key key, Optional<byte[]> value) {
+    readsInFlight--;
+    startReads();
+    value.ifPresentOrElse(
+        stored -> cache.addIfAbsent(key, stored), () -> cache.addNegativeIfAbsent(key));
+    for (Runnable callback : Objects.requireNonNull(waiters.remove(key))) {
+      tasks.runUnlessStopped(callback); // An earlier callback may have closed the store.
+    }
+    tasks.runUnlessStopped(onLoaded);
+  }
+}

@@ -1,0 +1,146 @@
+package io.lineal.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options and native objects that all stores of a process share. */
+final class RocksResources implements AutoCloseable {
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int MEMTABLE_BYTES = 64 << 20;
+  private static final int BACKGROUND_JOB_COUNT = 6;
+  private static final int MAX_MANIFEST_BYTES = 4 << 20;
+  private static final int MAX_LOG_FILE_BYTES = 1 << 20;
+
+  // Freeing many blocks at once stalls other files' fsyncs on a file system that discards them.
+  private static final long DELETE_BYTES_PER_SECOND = 128 << 20;
+  private static final long DELETE_CHUNK_BYTES = 8 << 20;
+  private static final double MAX_TRASH_FRACTION = 0.25;
+
+  private final Deque<AbstractNativeReference> nativeObjects = new ArrayDeque<>();
+  private final Options options;
+  private final EnvOptions fileOptions;
+  private final WriteOptions writeOptions;
+  private final FlushOptions flushOptions;
+  private final IngestExternalFileOptions ingestOptions;
+
+  /**
+   * Loads RocksDB.
+   *
+   * @param libraryDirectory receives the native library under a fixed name; RocksDB's default is a
+   *     new temporary file, which every killed process would leave behind
+   * @param memtableBytes the limit on all memtables together
+   */
+  RocksResources(Path libraryDirectory, long memtableBytes) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+    options = register(createOptions(memtableBytes));
+    fileOptions = register(new EnvOptions().setUseDirectWrites(true));
+    writeOptions = register(new WriteOptions().setDisableWAL(true));
+    flushOptions = register(new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true));
+    ingestOptions =
+        register(new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false));
+  }
+
+  RocksDB openDatabase(Path directory) throws RocksDBException {
+    return RocksDB.open(options, directory.toString());
+  }
+
+  SstFileWriter createFileWriter() {
+    return new SstFileWriter(fileOptions, options);
+  }
+
+  WriteOptions getWriteOptions() {
+    return writeOptions;
+  }
+
+  FlushOptions getFlushOptions() {
+    return flushOptions;
+  }
+
+  IngestExternalFileOptions getIngestOptions() {
+    return ingestOptions;
+  }
+
+  static IOException convertException(Path directory, RocksDBException cause) {
+    String message = "the store in " + directory + " failed: " + cause.getMessage();
+    return cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption
+        ? new CorruptStoreException(message, cause)
+        : new IOException(message, cause);
+  }
+
+  @Override
+  public void close() {
+    while (!nativeObjects.isEmpty()) {
+      nativeObjects.pop().close();
+    }
+  }
+
+  private Options createOptions(long memtableBytes) throws IOException {
+    // The record cache is the only cache: there is no block cache, and direct I/O bypasses the
+    // kernel's. Indexes and filters stay in memory, so a miss costs one read.
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setNoBlockCache(true)
+            .setBlockSize(BLOCK_BYTES)
+            .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
+    return new Options()
+        .setCreateIfMissing(true)
+        .setParanoidChecks(true)
+        .setTableFormatConfig(table)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setUseDirectReads(true)
+        .setUseDirectIoForFlushAndCompaction(true)
+        .setMaxOpenFiles(-1)
+        .setWriteBufferSize(MEMTABLE_BYTES)
+        .setWriteBufferManager(
+            register(new WriteBufferManager(memtableBytes, register(new LRUCache(memtableBytes)))))
+        .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setSstPartitionerFactory(
+            register(new SstPartitionerFixedPrefixFactory(StoredKeys.GENERATION_BYTES)))
+        .setSstFileManager(register(createFileManager()))
+        .setAvoidFlushDuringShutdown(true)
+        .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MAX_LOG_FILE_BYTES)
+        .setKeepLogFileNum(2)
+        .setStatsDumpPeriodSec(0);
+  }
+
+  private static SstFileManager createFileManager() throws IOException {
+    try {
+      return new SstFileManager(
+          Env.getDefault(), null, DELETE_BYTES_PER_SECOND, MAX_TRASH_FRACTION, DELETE_CHUNK_BYTES);
+    } catch (RocksDBException e) {
+      throw new IOException("cannot create RocksDB's file manager", e);
+    }
+  }
+
+  private <T extends AbstractNativeReference> T register(T nativeObject) {
+    nativeObjects.push(nativeObject);
+    return nativeObject;
+  }
+}

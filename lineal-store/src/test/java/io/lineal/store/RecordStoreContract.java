@@ -1,0 +1,195 @@
+package io.lineal.store;
+
+import static io.lineal.store.TestRecords.createKey;
+import static io.lineal.store.TestRecords.createRecord;
+import static io.lineal.store.TestRecords.createTaggedKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** The guarantees of {@link RecordStore}, as tests that every implementation must pass. */
+public abstract class RecordStoreContract {
+  private static final Key KEY = Key.of("key");
+
+  /**
+   * Opens a store for all slots. The first call of a test returns an empty store; each later call
+   * crashes the previous one and recovers from its storage.
+   */
+  protected abstract RecordStore openStore() throws IOException;
+
+  /** Runs the owner's tasks and timers until {@code condition} holds, or fails on a timeout. */
+  protected abstract void runUntil(BooleanSupplier condition);
+
+  @Test
+  protected void newStoreIsEmpty() throws IOException {
+    BlockingStore store = open();
+
+    assertThat(store.get(KEY)).isNull();
+    assertThat(store.store().getInitialMetadata()).isNull();
+    assertThat(store.scanAll(1000, (_, _) -> true)).isEmpty();
+  }
+
+  @Test
+  protected void valueGrowsAndShrinksBetweenTheLimits() throws IOException {
+    BlockingStore store = open();
+    Key key = Key.of("k".repeat(Limits.MAX_KEY_BYTES));
+
+    for (int length : new int[] {24, 2000, 2001, RecordFormat.MAX_BYTES, 70_000, 24}) {
+      store.put(key, createRecord(key, length, length));
+      assertThat(store.get(key)).isEqualTo(createRecord(key, length, length));
+      store.flush();
+      store = open();
+      assertThat(store.get(key)).isEqualTo(createRecord(key, length, length));
+    }
+  }
+
+  @Test
+  protected void putAndReadHonorOffsets() throws IOException {
+    BlockingStore store = open();
+    byte[] source = createRecord(KEY, 1, 400);
+    byte[] target = new byte[20];
+
+    store.runWhenWritable(
+        KEY,
+        () -> {
+          store.store().put(KEY, source, 100, 200);
+          store.store().read(store.store().find(KEY), 30, target, 5, 15);
+        });
+
+    assertThat(store.get(KEY)).isEqualTo(Arrays.copyOfRange(source, 100, 300));
+    assertThat(Arrays.copyOfRange(target, 5, 20)).isEqualTo(Arrays.copyOfRange(source, 130, 145));
+  }
+
+  @Test
+  protected void patchOfFlushedValueIsDurableAfterNextFlush() throws IOException {
+    BlockingStore store = open();
+    byte[] expected = createRecord(KEY, 1, 100);
+    store.put(KEY, expected);
+    store.flush();
+
+    store.runWhenWritable(
+        KEY, () -> store.store().patch(store.store().find(KEY), 98, new byte[] {1, 2, 3}, 1, 2));
+    store.flush();
+
+    expected[98] = 2;
+    expected[99] = 3;
+    assertThat(open().get(KEY)).isEqualTo(expected);
+  }
+
+  @Test
+  protected void everyWaiterOfLoadFindsTheKey() throws IOException {
+    BlockingStore original = open();
+    original.put(KEY, createRecord(KEY, 1, 100));
+    original.flush();
+    BlockingStore store = open();
+    Key absentKey = Key.of("absent");
+    List<Long> handles = new ArrayList<>();
+
+    for (Key key : List.of(KEY, absentKey, KEY, absentKey)) {
+      store.store().load(key, () -> handles.add(Math.min(0, store.store().find(key))));
+    }
+    runUntil(() -> handles.size() == 4);
+
+    assertThat(handles).containsExactlyInAnyOrder(0L, 0L, RecordStore.ABSENT, RecordStore.ABSENT);
+  }
+
+  @Test
+  protected void metadataSurvivesCrash() throws IOException {
+    BlockingStore store = open();
+    store.saveMetadata(new byte[] {1, 2, 3});
+    store.saveMetadata(new byte[] {4});
+
+    assertThat(open().store().getInitialMetadata()).containsExactly(4);
+  }
+
+  @Test
+  protected void expeditedFlushIsDurable() throws IOException {
+    BlockingStore store = open();
+    NavigableMap<Key, byte[]> expected = fill(store, 2000, TestRecords::createKey, 1);
+
+    store.await(
+        onDone -> {
+          store.store().flush(Duration.ofDays(1).toNanos(), onDone);
+          store.store().expediteFlush();
+        });
+
+    assertEntries(open().scanAll(100_000, (_, _) -> true), expected);
+  }
+
+  @Test
+  protected void scanMergesFlushedAndUnflushedRecordsInKeyOrder() throws IOException {
+    BlockingStore original = open();
+    IntFunction<Key> keys = index -> index % 2 == 0 ? createKey(index) : createTaggedKey(index);
+    NavigableMap<Key, byte[]> expected = fill(original, 2000, keys, 1);
+    original.flush();
+    BlockingStore store = open();
+
+    expected.putAll(fill(store, 1000, index -> keys.apply(3 * index), 2));
+
+    assertEntries(store.scanAll(20_000, (_, _) -> true), expected);
+  }
+
+  @Test
+  protected void scanFiltersByCurrentValue() throws IOException {
+    BlockingStore original = open();
+    NavigableMap<Key, byte[]> expected = fill(original, 2000, TestRecords::createKey, 1);
+    original.flush();
+    BlockingStore store = open();
+
+    expected.keySet().removeAll(fill(store, 500, TestRecords::createKey, 2).keySet());
+
+    assertEntries(
+        store.scanAll(50_000, (origin, sequence) -> origin == 1 && sequence == 1), expected);
+  }
+
+  @Test
+  protected void scanResumesAfterKeyAndBoundsThePage() throws IOException {
+    BlockingStore store = open();
+    NavigableMap<Key, byte[]> records = fill(store, 1000, TestRecords::createTaggedKey, 1);
+    Key afterKey = createTaggedKey(500);
+
+    ScanPage page = store.scanPage(ScanPosition.after(afterKey), 10_000, (_, _) -> true);
+
+    assertThat(page.entries().getFirst().key()).isEqualTo(records.higherKey(afterKey));
+    assertThat(page.entries().stream().mapToInt(entry -> entry.record().length).sum())
+        .isLessThan(20_000);
+  }
+
+  private BlockingStore open() throws IOException {
+    return new BlockingStore(openStore(), this::runUntil);
+  }
+
+  private static NavigableMap<Key, byte[]> fill(
+      BlockingStore store, int count, IntFunction<Key> keys, long version) {
+    NavigableMap<Key, byte[]> records = new TreeMap<>();
+    for (int index = 0; index < count; index++) {
+      Key key = keys.apply(index);
+      byte[] record = createRecord(key, version, 1000 + index);
+      store.put(key, record);
+      records.put(key, record);
+    }
+    return records;
+  }
+
+  private static void assertEntries(List<ScanPage.Entry> actual, Map<Key, byte[]> expected) {
+    assertThat(actual.stream().map(ScanPage.Entry::key).toList())
+        .isEqualTo(List.copyOf(expected.keySet()));
+    actual.forEach(entry -> assertThat(entry.record()).isEqualTo(expected.get(entry.key())));
+  }
+}

@@ -1,0 +1,37 @@
+package io.lineal.store;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.util.Arrays;
+import java.util.Random;
+
+/** Deterministic keys and half-compressible records. */
+final class TestRecords {
+  private static final byte[] RANDOM_BYTES = new byte[4 << 20];
+
+  static {
+    new Random(1).nextBytes(RANDOM_BYTES);
+  }
+
+  private TestRecords() {}
+
+  static Key createKey(int index) {
+    return Key.of("user:" + index);
+  }
+
+  /** Returns a key in the one slot that all tagged keys share. */
+  static Key createTaggedKey(int index) {
+    return Key.of("{tag}:" + index);
+  }
+
+  /** Returns a record whose mutation has origin 1 and the sequence {@code version}. */
+  static byte[] createRecord(Key key, long version, int length) {
+    byte[] record = new byte[length];
+    int offset =
+        new Random(Arrays.hashCode(key.getBytes()) * 1_000_003L + version).nextInt(3 << 20);
+    System.arraycopy(RANDOM_BYTES, offset, record, 0, length / 2);
+    RecordFormat.setState(record, version, 0, true);
+    RecordFormat.setLastMutation(record, 1, version);
+    return record;
+  }
+}
