@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -13,7 +14,10 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.protocol.Key;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /** Probes, metrics, status, key lookup and the static files. */
 record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor monitor) {
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+  private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
   void addRoutes(Router router) {
     Map<String, Router.Endpoint> endpoints =
@@ -31,7 +36,11 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
             Map.entry("/v1/status", this::getNodeStatus),
             Map.entry("/v1/cluster", this::getClusterStatus),
             Map.entry("/v1/locate/" + Router.KEY, this::locateKey),
-            Map.entry("/v1/replica/" + Router.KEY, this::getReplicaVersion));
+            Map.entry("/v1/replica/" + Router.KEY, this::getReplicaVersion),
+            Map.entry("/v1/openapi.yaml", loadFile("openapi.yaml", "application/yaml")),
+            Map.entry("/", loadFile("status.html", "text/html; charset=utf-8")),
+            Map.entry("/status.css", loadFile("status.css", "text/css; charset=utf-8")),
+            Map.entry("/status.js", loadFile("status.js", "text/javascript; charset=utf-8")));
     endpoints.forEach((path, endpoint) -> router.addRoute(GET, path, List.of(), endpoint));
   }
 
@@ -94,6 +103,18 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   private static void copyMembers(JsonGenerator generator, JsonNode object) throws IOException {
     for (Map.Entry<String, JsonNode> member : object.properties()) {
       generator.writeObjectField(member.getKey(), member.getValue());
+    }
+  }
+
+  private static Router.Endpoint loadFile(String name, String contentType) {
+    try (InputStream input = MonitoringEndpoints.class.getResourceAsStream(name)) {
+      byte[] content = requireNonNull(input, name).readAllBytes();
+      return _ ->
+          completedFuture(
+              Response.of(OK, contentType, content)
+                  .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 }

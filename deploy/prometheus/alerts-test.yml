@@ -1,0 +1,45 @@
+# Run with: promtool test rules deploy/prometheus/alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a lost standby fires after one minute
+    interval: 1m
+    input_series:
+      - {series: 'lineal_configured_standbys{site="eu", node="a"}', values: 1x4}
+      - {series: 'lineal_standbys{site="eu", node="a", partition="0"}', values: 1 1 0 0 0}
+      - {series: 'lineal_standbys{site="eu", node="a", partition="1"}', values: 1x4}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: LinealStandbyMissing}
+      - eval_time: 3m
+        alertname: LinealStandbyMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu}
+            exp_annotations:
+              summary: Site eu has 1 partitions with fewer current standbys than configured.
+
+  - name: a partition that reports nothing has no leader
+    interval: 1m
+    input_series:
+      - {series: 'lineal_partitions{site="eu", node="a"}', values: 2x2}
+      - {series: 'lineal_leader{site="eu", node="a", partition="0"}', values: 1x2}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LinealPartitionWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, site: eu}
+            exp_annotations:
+              summary: Site eu has 1 partitions without a leader, which refuse writes.
+
+  - name: the partition with the highest lag decides
+    interval: 1m
+    input_series:
+      - {series: 'lineal_lag_seconds{site="eu", origin="us", partition="0"}', values: 0.1x3}
+      - {series: 'lineal_lag_seconds{site="eu", origin="us", partition="1"}', values: 0.1 30 90 150}
+    alert_rule_test:
+      - {eval_time: 1m30s, alertname: LinealReplicationLagHigh}
+      - eval_time: 2m
+        alertname: LinealReplicationLagHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, origin: us}
+            exp_annotations:
+              summary: Site eu is 90 s behind us.

@@ -1,0 +1,52 @@
+# The rules expect the storage nodes to be scraped by a job named "lineal".
+groups:
+  - name: lineal
+    rules:
+      - alert: LinealNodeDown
+        expr: up{job="lineal"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage node {{ $labels.instance }} does not answer."
+
+      - alert: LinealNodeNotReady
+        expr: lineal_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Storage node {{ $labels.node }} has not caught up."
+
+      - alert: LinealPartitionWithoutLeader
+        # Counting partitions also detects those whose replicas are all down and report nothing.
+        expr: max by (site) (lineal_partitions) - sum by (site) (max by (site, partition) (lineal_leader)) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} has {{ $value }} partitions without a leader, which refuse writes."
+
+      - alert: LinealStandbyMissing
+        expr: count by (site) (lineal_standbys < on (site, node) group_left lineal_configured_standbys)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has {{ $value }} partitions with fewer current standbys than configured."
+
+      - alert: LinealSiteUnreachable
+        expr: min by (site, origin) (lineal_origin_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} cannot reach {{ $labels.origin }}, and refuses writes to the records mastered there."
+
+      - alert: LinealReplicationLagHigh
+        expr: max by (site, origin) (lineal_lag_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} is {{ $value }} s behind {{ $labels.origin }}."
+
+      - alert: LinealFrequentFailovers
+        expr: max by (site) (sum by (site, partition) (increase(lineal_failovers_total[10m]))) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "A partition of site {{ $labels.site }} failed over more than three times in ten minutes."

@@ -1,0 +1,332 @@
+openapi: 3.1.0
+info:
+  title: Lineal HTTP API
+  version: "1"
+  description: >-
+    Any storage node of a site answers for any key. Every GET also accepts HEAD. An unknown query
+    parameter is an error. Request bodies are JSON, whatever their Content-Type.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+paths:
+  /v1/records/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+      - $ref: "#/components/parameters/Session"
+      - $ref: "#/components/parameters/IfMatch"
+      - $ref: "#/components/parameters/IfNoneMatch"
+      - $ref: "#/components/parameters/Timeout"
+      - $ref: "#/components/parameters/Encoding"
+      - $ref: "#/components/parameters/NameEncoding"
+    get:
+      operationId: getRecord
+      summary: Read a record
+      parameters:
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/Fields"
+        - name: min_version
+          in: query
+          description: The lowest acceptable version.
+          schema: {type: integer, format: int64, minimum: 0}
+      responses:
+        "200": {$ref: "#/components/responses/Record"}
+        "304": {description: If-None-Match names the version that was read.}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: replaceRecord
+      summary: Replace all fields
+      parameters:
+        - $ref: "#/components/parameters/Sites"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Fields"}
+      responses: &writeResponses
+        "200": {$ref: "#/components/responses/Record"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/UnknownOutcome"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: updateRecord
+      summary: Set fields and remove those that are null, atomically
+      parameters:
+        - $ref: "#/components/parameters/Sites"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              maxProperties: 1024
+              additionalProperties: {type: [string, "null"]}
+      responses: *writeResponses
+    delete:
+      operationId: deleteRecord
+      summary: Delete a record
+      parameters:
+        - $ref: "#/components/parameters/Sites"
+      responses: *writeResponses
+  /v1/move/{key}:
+    post:
+      operationId: moveRecord
+      summary: Change a record's master site
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/Timeout"
+        - {name: site, in: query, required: true, schema: {type: string}}
+      responses: *writeResponses
+  /v1/multi-get:
+    post:
+      operationId: getRecords
+      summary: Read up to 1,000 records independently
+      parameters:
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/Consistency"
+        - $ref: "#/components/parameters/Fields"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/NameEncoding"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                keys: {type: array, maxItems: 1000, items: {type: string}}
+              additionalProperties: false
+      responses:
+        "200":
+          description: One element for each key, in request order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records]
+                properties:
+                  records:
+                    type: array
+                    items:
+                      oneOf:
+                        - $ref: "#/components/schemas/Record"
+                        - $ref: "#/components/schemas/FailedRead"
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/records:
+    get:
+      operationId: scanRecords
+      summary: List the records of this site, one page at a time
+      parameters:
+        - {name: cursor, in: query, description: The previous next_cursor., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/NameEncoding"
+      responses:
+        "200":
+          description: A page, which may be empty before the end. At the end, next_cursor is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, next_cursor]
+                properties:
+                  records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/locate/{key}:
+    get:
+      operationId: locateRecord
+      summary: Show a key's master and its version at every replica
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The version and master_site are those of the newest replica that answered.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  key: {type: string}
+                  slot: {type: integer}
+                  partition: {type: integer}
+                  version: {type: integer, format: int64}
+                  master_site: {type: string}
+                  replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaVersion"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/replica/{key}:
+    get:
+      operationId: getReplicaVersion
+      summary: Show a key's version at this node
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: The state of this node's replica.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ReplicaVersion"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getNodeStatus
+      summary: Show this node and its replicas
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /v1/cluster:
+    get:
+      operationId: getClusterStatus
+      summary: Show the storage nodes of all sites
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "503": {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+components:
+  parameters:
+    Key:
+      name: key
+      in: path
+      required: true
+      description: 1 to 1,024 bytes, percent-encoded.
+      schema: {type: string}
+    Session:
+      name: Lineal-Session
+      in: header
+      description: The token of the user's previous response. Reads with it never go backwards.
+      schema: {type: string}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: A quoted version, or * for a record that is present.
+      schema: {type: string}
+    IfNoneMatch:
+      name: If-None-Match
+      in: header
+      description: An asterisk for a record that is absent. A read also takes a quoted version.
+      schema: {type: string}
+    Consistency:
+      name: consistency
+      in: query
+      schema: {type: string, enum: [any, monotonic, latest], default: monotonic}
+    Fields:
+      name: fields
+      in: query
+      description: The fields to return; all by default.
+      explode: false
+      schema: {type: array, items: {type: string}}
+    Sites:
+      name: sites
+      in: query
+      description: How many sites must commit the write before it is acknowledged.
+      schema: {type: integer, minimum: 1, default: 1}
+    Timeout:
+      name: timeout_ms
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 2000}
+    Encoding:
+      name: encoding
+      in: query
+      description: The representation of field values.
+      schema: {type: string, enum: [utf8, base64], default: utf8}
+    NameEncoding:
+      name: name_encoding
+      in: query
+      description: The representation of field names, and of the keys in a multi-get's body.
+      schema: {type: string, enum: [utf8, base64], default: utf8}
+  responses:
+    Record:
+      description: The record, for a read; its key, version and master, for a write.
+      headers:
+        ETag: {description: The quoted version., schema: {type: string}}
+        Lineal-Session: {description: The token for the next request., schema: {type: string}}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Record"}
+    Status:
+      description: A status document.
+      content:
+        application/json:
+          schema: {type: object}
+    Problem:
+      description: An error.
+      content: &problemContent
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    NotFound:
+      description: The record is absent. Its version is 0 if it never existed.
+      content: *problemContent
+    ConditionFailed:
+      description: The condition does not hold. The body has the current version.
+      content: *problemContent
+    Refused:
+      description: The request was not and will not be applied.
+      content: *problemContent
+    UnknownOutcome:
+      description: The write was applied once or not at all.
+      content: *problemContent
+  schemas:
+    Fields:
+      type: object
+      maxProperties: 1024
+      additionalProperties: {type: string}
+    Record:
+      type: object
+      required: [version, master_site]
+      properties:
+        key: {type: string}
+        key_base64: {type: string, description: Replaces key if the key is not UTF-8.}
+        version: {type: integer, format: int64}
+        master_site: {type: string}
+        fields: {$ref: "#/components/schemas/Fields"}
+    FailedRead:
+      type: object
+      required: [error]
+      properties:
+        key: {type: string}
+        key_base64: {type: string}
+        error: {$ref: "#/components/schemas/Problem"}
+    ReplicaVersion:
+      type: object
+      properties:
+        site: {type: string}
+        node: {type: string}
+        version: {type: integer, format: int64}
+        present: {type: boolean}
+        master_site: {type: string}
+        error: {type: string, description: Why the replica did not answer.}
+    Problem:
+      type: object
+      required: [title, status, code, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}
+        key: {type: string}
+        version: {type: integer, format: int64}
+        master_site: {type: string}
