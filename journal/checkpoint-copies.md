@@ -25,6 +25,22 @@ What follows from a source having no state:
 A new leader at the receiver starts again from its cursor. That repeats transfers; resuming would
 need the copy's progress in the log.
 
+## Checked in the model
+
+The design's Python model was extended with these copies, and with remembering only own mutations'
+and moves' write IDs (`commit-path.md`). The Java simulator checks the real code too.
+
+| Variant | Schedules | Violations |
+| --- | --- | --- |
+| First attempt: a site that only references a move ignores the IDs that it carries | 20,000 | 188 writes applied twice |
+| Second attempt: the model's insert record is copied without its IDs | 30,000 | 176 writes applied twice |
+| As built | 30,000 | none |
+| Records are copied without their write IDs | 3,000 | 246 |
+| Any site serves a page, whether or not it has reached V | 3,000 | 134 |
+
+The two failed attempts were omissions in the extension, not in the Java code, but both make the
+same point: every path by which a record can reach its next master must bring its write IDs.
+
 ## Rejected
 
 | Option | Why not |
