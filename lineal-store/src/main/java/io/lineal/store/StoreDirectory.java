@@ -1,5 +1,8 @@
 package io.lineal.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,10 +60,17 @@ record StoreDirectory(Path path) {
           "the store in %s has %s; expected %s. The partition count of a cluster cannot change"
               .formatted(path, state.ranges(), ranges));
     }
-    if (!Files.exists(path.resolve("CURRENT"))) {
-      throw new CorruptStoreException(path.resolve("CURRENT") + " is missing", null);
+    if (!hasManifest()) {
+      throw new CorruptStoreException(path + " lacks CURRENT or the manifest that it names", null);
     }
     return state;
+  }
+
+  /** Without these files RocksDB would start an empty database, or report a plain I/O error. */
+  private boolean hasManifest() throws IOException {
+    Path current = path.resolve("CURRENT");
+    return Files.exists(current)
+        && new File(path.toFile(), Files.readString(current, ISO_8859_1).strip()).isFile();
   }
 
   private void createState(SlotRanges ranges, RangeDatabase database) throws IOException {
