@@ -4,7 +4,15 @@ package io.lineal.queue;
 public final class QueueMismatchException extends Exception {
   private static final long serialVersionUID = 1;
 
-  public QueueMismatchException(String message) {
+  QueueMismatchException(String message) {
     super(message);
+  }
+
+  static QueueMismatchException forLostQueue(String evidence) {
+    return new QueueMismatchException(
+        "this site's queue has lost its data ("
+            + evidence
+            + "); the site commits nothing, because it could reuse acknowledged versions."
+            + " Restore the queue nodes' data directories");
   }
 }

@@ -1,0 +1,64 @@
+package io.lineal.queue;
+
+import io.lineal.core.spi.PartitionLog;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/** A stored entry is {@code format:1 length:4 body}. The body is LZ4 if that is shorter. */
+final class EntryCodec {
+  private static final byte FORMAT_PLAIN = 1;
+  private static final byte FORMAT_LZ4 = 2;
+  private static final int HEADER_BYTES = 5;
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  private EntryCodec() {}
+
+  static ByteBuf encode(byte[] entry) {
+    byte[] stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(entry.length)];
+    int bodyLength = COMPRESSOR.compress(entry, 0, entry.length, stored, HEADER_BYTES);
+    byte format = FORMAT_LZ4;
+    if (bodyLength >= entry.length) {
+      format = FORMAT_PLAIN;
+      bodyLength = entry.length;
+      System.arraycopy(entry, 0, stored, HEADER_BYTES, bodyLength);
+    }
+    ByteBuffer.wrap(stored).put(format).putInt(entry.length);
+    return Unpooled.wrappedBuffer(stored, 0, HEADER_BYTES + bodyLength);
+  }
+
+  static byte[] decode(byte[] stored) throws IOException {
+    int bodyLength = stored.length - HEADER_BYTES;
+    int length = bodyLength < 0 ? -1 : ByteBuffer.wrap(stored).getInt(1);
+    if (length >= 0 && length <= PartitionLog.MAX_ENTRY_BYTES) {
+      if (stored[0] == FORMAT_PLAIN && length == bodyLength) {
+        return Arrays.copyOfRange(stored, HEADER_BYTES, stored.length);
+      }
+      if (stored[0] == FORMAT_LZ4) {
+        return decompress(stored, length);
+      }
+    }
+    throw new IOException("a log entry of " + stored.length + " bytes has an unknown format");
+  }
+
+  private static byte[] decompress(byte[] stored, int length) throws IOException {
+    byte[] entry = new byte[length];
+    try {
+      int bodyLength = stored.length - HEADER_BYTES;
+      if (DECOMPRESSOR.decompress(stored, HEADER_BYTES, bodyLength, entry, 0) != length) {
+        throw new IOException("a log entry decompresses to less than its " + length + " bytes");
+      }
+    } catch (LZ4Exception e) {
+      throw new IOException("a log entry has a malformed LZ4 body", e);
+    }
+    return entry;
+  }
+}

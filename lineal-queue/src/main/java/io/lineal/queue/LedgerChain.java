@@ -1,0 +1,94 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.LedgerIds;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The metadata of a partition log, changed only by compare-and-set. Each epoch writes one ledger,
+ * which ends where the next begins; the last one is open.
+ *
+ * @param openToken a random number by which the last writer recognizes its own change when the
+ *     reply to that change is lost
+ * @param firstPosition the lowest position that is not trimmed; it lies in the first ledger
+ */
+record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers) {
+  static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of());
+
+  private static final int VERSION = 1;
+
+  /** Entry 0 of the ledger of {@code epoch} has the position {@code startPosition}. */
+  record Ledger(long epoch, long startPosition) {}
+
+  /** Returns the epoch of the last writer, or 0. */
+  long getEpoch() {
+    return ledgers.isEmpty() ? 0 : ledgers.getLast().epoch();
+  }
+
+  /** Ends the last ledger after {@code entryCount} entries, and adds that of the next epoch. */
+  LedgerChain withNextEpoch(long entryCount, long token) {
+    List<Ledger> next = new ArrayList<>(ledgers);
+    long startPosition = ledgers.isEmpty() ? 1 : ledgers.getLast().startPosition() + entryCount;
+    if (entryCount == 0 && !ledgers.isEmpty()) {
+      next.removeLast();
+    }
+    next.add(new Ledger(getEpoch() + 1, startPosition));
+    return new LedgerChain(token, firstPosition, next).withFirstPosition(firstPosition);
+  }
+
+  LedgerChain withFirstPosition(long position) {
+    List<Ledger> retained = ledgers.subList(findIndex(position), ledgers.size());
+    return new LedgerChain(openToken, position, List.copyOf(retained));
+  }
+
+  EntryAddress getAddress(int partition, long position) {
+    Ledger ledger = ledgers.get(findIndex(position));
+    return new EntryAddress(
+        LedgerIds.of(partition, ledger.epoch()), position - ledger.startPosition());
+  }
+
+  /** Returns the last position of the ledger that holds {@code position}. */
+  long getLedgerEnd(long position) {
+    int nextIndex = findIndex(position) + 1;
+    return nextIndex < ledgers.size() ? ledgers.get(nextIndex).startPosition() - 1 : Long.MAX_VALUE;
+  }
+
+  private int findIndex(long position) {
+    int index = ledgers.size() - 1;
+    while (ledgers.get(index).startPosition() > position) {
+      index--;
+    }
+    return index;
+  }
+
+  byte[] encode() throws IOException {
+    return Encoding.encode(VERSION, this, LedgerChain::write);
+  }
+
+  static LedgerChain decode(byte[] bytes) throws IOException {
+    return Encoding.decode(VERSION, bytes, LedgerChain::read);
+  }
+
+  private static void write(DataOutput output, LedgerChain chain) throws IOException {
+    output.writeLong(chain.openToken());
+    output.writeLong(chain.firstPosition());
+    Encoding.writeList(
+        output,
+        chain.ledgers(),
+        (out, ledger) -> {
+          out.writeLong(ledger.epoch());
+          out.writeLong(ledger.startPosition());
+        });
+  }
+
+  private static LedgerChain read(DataInput input) throws IOException {
+    return new LedgerChain(
+        input.readLong(),
+        input.readLong(),
+        Encoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())));
+  }
+}

@@ -1,0 +1,135 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.LedgerStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.BookKeeper;
+import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
+import org.apache.bookkeeper.client.api.DigestType;
+import org.apache.bookkeeper.client.api.LedgerEntries;
+import org.apache.bookkeeper.client.api.LedgerEntry;
+import org.apache.bookkeeper.client.api.ReadHandle;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.apache.bookkeeper.conf.ClientConfiguration;
+
+/**
+ * BookKeeper's client, configured for a fixed ensemble. Methods block. Handles have no state
+ * outside this process (see {@link FixedEnsembleDriver}), so they need no closing.
+ */
+final class LedgerClient implements AutoCloseable {
+  /** The largest frame of BookKeeper's protocol, in either direction. */
+  static final int MAX_FRAME_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + 4096;
+
+  private static final int MAX_READ_ENTRY_COUNT = 4096;
+  private static final int REQUEST_TIMEOUT_SECONDS = 3;
+
+  private final BookKeeper bookKeeper;
+  private final int nodeCount;
+
+  LedgerClient(List<QueueNodeAddress> nodes) throws IOException {
+    nodeCount = nodes.size();
+    try {
+      bookKeeper = new BookKeeper(createConfiguration(nodes));
+    } catch (BKException | InterruptedException e) {
+      throw new IOException("cannot start the BookKeeper client", e);
+    }
+  }
+
+  private static ClientConfiguration createConfiguration(List<QueueNodeAddress> nodes) {
+    ClientConfiguration configuration = new ClientConfiguration();
+    FixedEnsembleDriver.configure(configuration, nodes);
+    configuration.setEnsemblePlacementPolicy(DefaultEnsemblePlacementPolicy.class);
+    // The V2 protocol costs less CPU than V3, and only it has batch reads.
+    configuration.setUseV2WireProtocol(true);
+    configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
+    configuration.setNumIOThreads(1);
+    configuration.setNumWorkerThreads(1);
+    configuration.setThrottleValue(0);
+    // An append succeeds with a majority, instead of asking for a replacement bookie.
+    configuration.setDelayEnsembleChange(true);
+    // A bookie with a full send buffer is skipped, which bounds memory; repair fills it in later.
+    // The limit is above what the logs of one storage node keep uncommitted.
+    configuration.setWaitTimeoutOnBackpressureMillis(0);
+    configuration.setClientWriteBufferHighWaterMark(64 << 20);
+    configuration.setClientWriteBufferLowWaterMark(48 << 20);
+    configuration.setAddEntryTimeout(REQUEST_TIMEOUT_SECONDS);
+    configuration.setReadEntryTimeout(REQUEST_TIMEOUT_SECONDS);
+    configuration.setTimeoutMonitorIntervalSec(1);
+    configuration.setClientConnectTimeoutMillis(1000);
+    // Recovery reads all possibly uncommitted entries at once, so a frozen bookie delays it once.
+    configuration.setRecoveryReadBatchSize(12);
+    configuration.setFirstSpeculativeReadTimeout(20);
+    configuration.setMaxSpeculativeReadTimeout(40);
+    return configuration;
+  }
+
+  WriteAdvHandle createLedger(long ledgerId, byte[] password, Deadline deadline)
+      throws IOException {
+    return deadline.await(
+        bookKeeper
+            .newCreateLedgerOp()
+            .withEnsembleSize(nodeCount)
+            .withWriteQuorumSize(nodeCount)
+            .withAckQuorumSize(Quorums.getMajority(nodeCount))
+            .withDigestType(DigestType.CRC32C)
+            .withPassword(password)
+            .makeAdv()
+            .withLedgerId(ledgerId)
+            .execute());
+  }
+
+  /** Fences a ledger and stores its tail on a majority. Returns the number of its entries. */
+  long recoverLedger(long ledgerId, byte[] password, Deadline deadline) throws IOException {
+    return openLedger(ledgerId, password, true, deadline).getLastAddConfirmed() + 1;
+  }
+
+  /** Reads at least one entry from {@code first}. The caller knows that they are committed. */
+  List<byte[]> readEntries(
+      EntryAddress first, long maxCount, int maxBytes, byte[] password, Deadline deadline)
+      throws IOException {
+    ReadHandle ledger = openLedger(first.ledgerId(), password, false, deadline);
+    int count = (int) Math.min(maxCount, MAX_READ_ENTRY_COUNT);
+    int size = Math.clamp(maxBytes, 1, LedgerStore.MAX_PAYLOAD_BYTES / 2);
+    List<byte[]> entries = new ArrayList<>();
+    try (LedgerEntries batch =
+        deadline.await(ledger.batchReadUnconfirmedAsync(first.entryId(), count, size))) {
+      long totalBytes = 0;
+      for (LedgerEntry stored : batch) {
+        byte[] entry = EntryCodec.decode(stored.getEntryBytes());
+        entries.add(entry);
+        // The bookie applied the limit to the compressed size.
+        totalBytes += entry.length;
+        if (totalBytes >= maxBytes) {
+          break;
+        }
+      }
+    }
+    return entries;
+  }
+
+  private ReadHandle openLedger(long ledgerId, byte[] password, boolean recover, Deadline deadline)
+      throws IOException {
+    return deadline.await(
+        bookKeeper
+            .newOpenLedgerOp()
+            .withLedgerId(ledgerId)
+            .withDigestType(DigestType.CRC32C)
+            .withPassword(password)
+            .withRecovery(recover)
+            .execute());
+  }
+
+  @Override
+  public void close() {
+    try {
+      bookKeeper.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (BKException e) {
+      throw new IllegalStateException("cannot close the BookKeeper client", e);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.lineal.queue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * Versioned values in the site's ZooKeeper. Methods block. There is a session with every peer, and
+ * a request that is not answered promptly is repeated at the next one, so a frozen follower costs
+ * one hedge interval instead of a session timeout.
+ */
+final class MetadataStore implements AutoCloseable {
+  /** The version of a value that does not exist. */
+  static final int ABSENT = -1;
+
+  private static final long HEDGE_INTERVAL_MILLIS = 40;
+
+  record Value(byte[] data, int version) {}
+
+  private interface Request<T> {
+    void send(ZooKeeper handle, Reply<T> reply);
+  }
+
+  private interface Reply<T> {
+    void accept(Code code, T result);
+  }
+
+  private record Answer<T>(Code code, T result) {}
+
+  private final List<ZooKeeperSession> sessions;
+  private volatile int preferredIndex;
+
+  MetadataStore(List<QueueNodeAddress> nodes) {
+    sessions = nodes.stream().map(ZooKeeperSession::new).toList();
+  }
+
+  /** Reads a value from a peer that has first caught up with its leader. */
+  Optional<Value> read(String path, Deadline deadline) throws IOException {
+    Request<Optional<Value>> request =
+        (handle, reply) -> {
+          // Requests of one session run in order, and a failed sync fails the read with it.
+          handle.sync(path, (_, _, _) -> {}, null);
+          handle.getData(
+              path,
+              false,
+              (code, _, _, data, stat) ->
+                  reply.accept(
+                      Code.get(code),
+                      Optional.ofNullable(stat).map(_ -> new Value(data, stat.getVersion()))),
+              null);
+        };
+    Answer<Optional<Value>> answer = execute(request, deadline);
+    if (answer.code() != Code.OK && answer.code() != Code.NONODE) {
+      throw new IOException(KeeperException.create(answer.code(), path));
+    }
+    return answer.result();
+  }
+
+  /**
+   * Stores {@code data} if the value has {@code expectedVersion}. False may also mean that an
+   * earlier attempt of this call succeeded, so the caller reads the value to learn the outcome.
+   *
+   * @throws QueueMismatchException if the path's parent is gone, which only a loss of the queue
+   *     causes
+   */
+  boolean compareAndSet(String path, int expectedVersion, byte[] data, Deadline deadline)
+      throws IOException, QueueMismatchException {
+    Request<String> request =
+        (handle, reply) -> {
+          if (expectedVersion == ABSENT) {
+            handle.create(
+                path,
+                data,
+                ZooDefs.Ids.OPEN_ACL_UNSAFE,
+                CreateMode.PERSISTENT,
+                (code, _, _, _) -> reply.accept(Code.get(code), path),
+                null);
+          } else {
+            handle.setData(
+                path,
+                data,
+                expectedVersion,
+                (code, _, _, _) -> reply.accept(Code.get(code), path),
+                null);
+          }
+        };
+    Code code = execute(request, deadline).code();
+    return switch (code) {
+      case OK -> true;
+      case BADVERSION, NODEEXISTS -> false;
+      case NONODE -> throw QueueMismatchException.forLostQueue(path + " no longer exists");
+      default -> throw new IOException(KeeperException.create(code, path));
+    };
+  }
+
+  private <T> Answer<T> execute(Request<T> request, Deadline deadline) throws IOException {
+    CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
+    for (int index = preferredIndex; !answer.isDone(); index = (index + 1) % sessions.size()) {
+      if (send(index, request, answer) || index == 0) {
+        deadline.await(
+            answer
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, HEDGE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+      }
+    }
+    return answer.resultNow();
+  }
+
+  /** Returns false if the peer is known to be down. */
+  private <T> boolean send(int index, Request<T> request, CompletableFuture<Answer<T>> answer)
+      throws IOException {
+    ZooKeeperSession session = sessions.get(index);
+    ZooKeeper handle = session.getHandle();
+    if (handle == null) {
+      return false;
+    }
+    request.send(
+        handle,
+        (code, result) -> {
+          if (code == Code.CONNECTIONLOSS || code == Code.SESSIONEXPIRED) {
+            session.markFailed(handle);
+          } else if (answer.complete(new Answer<>(code, result))) {
+            preferredIndex = index;
+          }
+        });
+    return true;
+  }
+
+  @Override
+  public void close() {
+    sessions.forEach(ZooKeeperSession::close);
+  }
+}

@@ -1,0 +1,68 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.Inventory;
+import io.lineal.queue.journal.Inventory.EntryRange;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What a queue node tells its peers.
+ *
+ * @param progress grows with every write to the node's journal
+ * @param observedProgress by node index, the last progress that this node saw there. A node whose
+ *     own progress is lower has been rolled back.
+ */
+record NodeStatus(
+    DiskState diskState, long progress, List<Long> observedProgress, Inventory inventory) {
+
+  void write(DataOutput output) throws IOException {
+    output.writeUTF(diskState.name());
+    output.writeLong(progress);
+    Encoding.writeList(output, observedProgress, DataOutput::writeLong);
+    Encoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
+    Encoding.writeList(
+        output,
+        inventory.trimPoints(),
+        (out, address) -> {
+          out.writeLong(address.ledgerId());
+          out.writeLong(address.entryId());
+        });
+    Encoding.writeList(output, inventory.entries(), NodeStatus::writeRange);
+  }
+
+  static NodeStatus read(DataInput input) throws IOException {
+    return new NodeStatus(
+        readDiskState(input),
+        input.readLong(),
+        Encoding.readList(input, DataInput::readLong),
+        new Inventory(
+            Encoding.readList(input, DataInput::readLong),
+            Encoding.readList(input, in -> new EntryAddress(in.readLong(), in.readLong())),
+            Encoding.readList(input, NodeStatus::readRange)));
+  }
+
+  private static DiskState readDiskState(DataInput input) throws IOException {
+    try {
+      return DiskState.valueOf(input.readUTF());
+    } catch (IllegalArgumentException e) {
+      throw new IOException("a queue node's status has an unknown disk state", e);
+    }
+  }
+
+  static void writeRange(DataOutput output, EntryRange range) throws IOException {
+    output.writeLong(range.ledgerId());
+    output.writeLong(range.firstEntryId());
+    output.writeLong(range.endEntryId());
+  }
+
+  static EntryRange readRange(DataInput input) throws IOException {
+    EntryRange range = new EntryRange(input.readLong(), input.readLong(), input.readLong());
+    if (range.firstEntryId() < 0 || range.firstEntryId() >= range.endEntryId()) {
+      throw new IOException(range + " is empty or negative");
+    }
+    return range;
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.queue;
+
+import io.lineal.core.spi.LogTrimmedException;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.queue.MetadataStore.Value;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A storage node's connection to its site's queue. Thread-safe; use one per process. */
+public final class QueueClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueClient.class);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A log that holds no data, above the 16,384 possible partitions. */
+  private static final int WARM_UP_PARTITION = 1 << 20;
+
+  private final MetadataStore metadata;
+  private final LedgerClient ledgers;
+  private volatile @Nullable SiteRecord site;
+
+  /** Does not wait for the queue nodes, which may start later. */
+  public QueueClient(List<QueueNodeAddress> nodes) throws IOException {
+    ledgers = new LedgerClient(nodes);
+    metadata = new MetadataStore(nodes);
+  }
+
+  /**
+   * Stores {@code identity} in a new queue, or compares it with the stored one. Blocks. No log
+   * opens before this has succeeded.
+   *
+   * @param rememberedIncarnation what an earlier call returned, or null on a node's first start
+   * @return the queue's incarnation, for the caller to persist
+   * @throws IOException if the queue is unreachable; the caller retries
+   */
+  public UUID joinCluster(ClusterIdentity identity, @Nullable UUID rememberedIncarnation)
+      throws IOException, QueueMismatchException {
+    Deadline deadline = new Deadline("reading the site's identity", JOIN_TIMEOUT);
+    Optional<Value> value = metadata.read(SiteRecord.PATH, deadline);
+    while (value.isEmpty()) {
+      if (rememberedIncarnation != null) {
+        throw QueueMismatchException.forLostQueue(
+            "it is empty, but this node has used incarnation " + rememberedIncarnation);
+      }
+      byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode();
+      metadata.compareAndSet(SiteRecord.PATH, MetadataStore.ABSENT, proposal, deadline);
+      value = metadata.read(SiteRecord.PATH, deadline);
+    }
+    SiteRecord stored = SiteRecord.decode(value.get().data());
+    if (!stored.identity().equals(identity)) {
+      throw new QueueMismatchException(
+          "the queue was created for " + stored.identity() + ", not for " + identity);
+    }
+    if (rememberedIncarnation != null && !rememberedIncarnation.equals(stored.incarnation())) {
+      throw QueueMismatchException.forLostQueue(
+          "its incarnation is " + stored.incarnation() + ", not " + rememberedIncarnation);
+    }
+    metadata.compareAndSet(stored.getLogsPath(), MetadataStore.ABSENT, new byte[0], deadline);
+    warmUp(new PartitionLedgers(metadata, ledgers, stored, WARM_UP_PARTITION));
+    site = stored;
+    return stored.incarnation();
+  }
+
+  /** Loads the classes and opens the connections that the first failover would otherwise await. */
+  private static void warmUp(PartitionLedgers log) throws QueueMismatchException {
+    try {
+      log.openNextEpoch(Long.MAX_VALUE);
+      PartitionLedgers.Epoch epoch = log.openNextEpoch(Long.MAX_VALUE);
+      Deadline deadline = new Deadline("the warm-up append", JOIN_TIMEOUT);
+      deadline.await(epoch.ledger().writeAsync(0, EntryCodec.encode(new byte[0])));
+      long position = epoch.chain().ledgers().getLast().startPosition();
+      log.readEntries(epoch.chain(), position, position, 1);
+      log.trim(epoch.chain().getEpoch(), position);
+    } catch (IOException | LogTrimmedException e) {
+      // Storage nodes that start together fence each other here.
+      LOG.debug("The warm-up ended early", e);
+    }
+  }
+
+  /** Returns a log whose methods are called on, and whose callbacks run on, {@code ownerThread}. */
+  public PartitionLog getLog(int partition, Executor ownerThread) {
+    OwnerThread owner = new OwnerThread(ownerThread);
+    return (firstNeededPosition, onOpened, onFailure) ->
+        owner.runBlocking(
+            () -> openWriter(partition, firstNeededPosition, owner), onOpened, onFailure);
+  }
+
+  private PartitionLog.Writer openWriter(int partition, long firstNeededPosition, OwnerThread owner)
+      throws IOException, LogTrimmedException, QueueMismatchException {
+    SiteRecord joinedSite = site;
+    if (joinedSite == null) {
+      throw new IOException("this node has not yet verified the identity of the site's queue");
+    }
+    PartitionLedgers log = new PartitionLedgers(metadata, ledgers, joinedSite, partition);
+    return new LedgerWriter(log, log.openNextEpoch(firstNeededPosition), owner);
+  }
+
+  @Override
+  public void close() {
+    metadata.close();
+    ledgers.close();
+  }
+}

@@ -1,0 +1,160 @@
+package io.lineal.queue;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.queue.journal.LedgerStore;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One of a site's queue nodes: a bookie and a ZooKeeper peer over one data directory. */
+public final class QueueNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueNode.class);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+  private static final int ROUNDS_PER_PURGE = 120;
+
+  private interface Task {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final QueueNodeSettings settings;
+  private final Closer resources = Closer.create();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final Thread mainThread;
+  private volatile @Nullable EmbeddedZooKeeper servingZooKeeper;
+
+  private QueueNode(QueueNodeSettings settings) throws IOException {
+    this.settings = settings;
+    try {
+      ServerSocket listener = listen(settings.getAddress());
+      DataDirectory directory = resources.register(new DataDirectory(settings.dataDirectory()));
+      mainThread = createThread("queue-node", () -> run(listener, directory));
+    } catch (IOException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Returns at once. The node catches up with its peers in the background, and then serves. */
+  public static QueueNode start(QueueNodeSettings settings) throws IOException {
+    EmbeddedZooKeeper.setProperties();
+    QueueNode node = new QueueNode(settings);
+    node.mainThread.start();
+    return node;
+  }
+
+  /** Returns whether the node at {@code address} has caught up and is part of a quorum. */
+  public static boolean isReady(QueueNodeAddress address) {
+    try {
+      return new RepairClient(address).fetchReady();
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
+  private ServerSocket listen(QueueNodeAddress address) throws IOException {
+    ServerSocket listener = resources.register(new ServerSocket());
+    try {
+      listener.bind(new InetSocketAddress(address.host(), address.repairPort()));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on " + address.host() + ":" + address.repairPort() + ": " + e, e);
+    }
+    return listener;
+  }
+
+  private void run(ServerSocket listener, DataDirectory directory)
+      throws IOException, InterruptedException {
+    LedgerStore store = resources.register(openStore(directory));
+    ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
+    CatchUp catchUp = new CatchUp(settings, directory, store, zooKeeperFiles);
+    PeerRepair repair = new PeerRepair(settings, store);
+    RepairServer repairServer =
+        new RepairServer(
+            store, zooKeeperFiles, () -> getStatus(directory, store, repair), this::isServing);
+    resources.register(listener);
+    createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
+    catchUp.run();
+
+    EmbeddedZooKeeper zooKeeper =
+        resources.register(new EmbeddedZooKeeper(settings, directory.getZooKeeperDirectory()));
+    JournalBookie bookie = new JournalBookie(store, zooKeeper::findMasterKey);
+    resources.register(new EmbeddedBookie(settings.getAddress(), bookie));
+    servingZooKeeper = zooKeeper;
+    LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
+
+    for (long round = 0; !termination.isDone(); round++) {
+      zooKeeper.readTrimPoints().forEach(store::trim);
+      repair.repairFromPeers();
+      if (round % ROUNDS_PER_PURGE == 0) {
+        zooKeeperFiles.purgeOldFiles();
+      }
+      Thread.sleep(MAINTENANCE_INTERVAL);
+    }
+  }
+
+  private LedgerStore openStore(DataDirectory directory) throws IOException {
+    return new LedgerStore(
+        directory.getJournalDirectory(),
+        description -> {
+          LOG.warn("{}; its entries will be copied from other queue nodes", description);
+          directory.markIncomplete();
+        },
+        termination::completeExceptionally);
+  }
+
+  private static NodeStatus getStatus(
+      DataDirectory directory, LedgerStore store, PeerRepair repair) {
+    return new NodeStatus(
+        directory.getState(),
+        store.getProgress(),
+        repair.getObservedProgress(),
+        store.getInventory());
+  }
+
+  private boolean isServing() {
+    EmbeddedZooKeeper zooKeeper = servingZooKeeper;
+    return zooKeeper != null && zooKeeper.isServing() && !termination.isDone();
+  }
+
+  private Thread createThread(String name, Task task) {
+    return Thread.ofPlatform()
+        .name(name)
+        .daemon()
+        .unstarted(
+            () -> {
+              try {
+                task.run();
+              } catch (IOException | InterruptedException | RuntimeException | Error e) {
+                termination.completeExceptionally(e);
+              }
+            });
+  }
+
+  /** Returns once the node is closed, or throws the error that stopped it. */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException e) {
+      throw new IOException("the queue node stopped: " + e.getCause(), e.getCause());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    termination.complete(null);
+    mainThread.interrupt();
+    Uninterruptibles.joinUninterruptibly(mainThread);
+    try {
+      resources.close();
+    } catch (IOException e) {
+      LOG.warn("Queue node {} did not close cleanly", settings.nodeIndex(), e);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.lineal.queue;
+
+import io.lineal.queue.Encoding.Decoder;
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.Inventory;
+import io.lineal.queue.journal.Inventory.EntryRange;
+import io.lineal.queue.journal.LedgerStore;
+import java.io.BufferedInputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads from one queue node's {@link RepairServer}. Methods block. */
+final class RepairClient {
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Copies are stored in steps of this size, so that a live append waits behind little. */
+  private static final int COPY_STEP_BYTES = 2 << 20;
+
+  private final QueueNodeAddress node;
+
+  RepairClient(QueueNodeAddress node) {
+    this.node = node;
+  }
+
+  boolean fetchReady() throws IOException {
+    return call(createRequest(RepairServer.READY_REQUEST), DataInput::readBoolean);
+  }
+
+  NodeStatus fetchStatus() throws IOException {
+    return call(createRequest(RepairServer.STATUS_REQUEST), NodeStatus::read);
+  }
+
+  ZooKeeperImage fetchZooKeeperImage() throws IOException {
+    return call(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
+  }
+
+  /** Makes {@code store} durably cover {@code inventory}. Returns the number of copied entries. */
+  long copyMissing(Inventory inventory, LedgerStore store)
+      throws IOException, InterruptedException {
+    inventory.trimPoints().forEach(store::trim);
+    for (long ledgerId : inventory.fencedLedgerIds()) {
+      store.fence(ledgerId);
+    }
+    long copiedCount = 0;
+    for (EntryRange stored : inventory.entries()) {
+      for (EntryRange missing : store.findMissing(stored)) {
+        copiedCount += call(createEntriesRequest(missing), in -> storeEntries(missing, in, store));
+      }
+    }
+    return copiedCount;
+  }
+
+  private static long storeEntries(EntryRange range, DataInput input, LedgerStore store)
+      throws IOException {
+    CompletableFuture<?> step = CompletableFuture.completedFuture(null);
+    long stepBytes = 0;
+    for (long entryId = range.firstEntryId(); entryId < range.endEntryId(); entryId++) {
+      byte[] payload = Encoding.readBytes(input, LedgerStore.MAX_PAYLOAD_BYTES);
+      EntryAddress address = new EntryAddress(range.ledgerId(), entryId);
+      step = CompletableFuture.allOf(step, store.addCopy(address, ByteBuffer.wrap(payload)));
+      stepBytes += payload.length;
+      if (stepBytes >= COPY_STEP_BYTES || entryId == range.endEntryId() - 1) {
+        new Deadline("storing copied entries", STORE_TIMEOUT).await(step);
+        stepBytes = 0;
+      }
+    }
+    return range.endEntryId() - range.firstEntryId();
+  }
+
+  private static byte[] createRequest(int type) {
+    return new byte[] {RepairServer.VERSION, (byte) type};
+  }
+
+  private static byte[] createEntriesRequest(EntryRange range) throws IOException {
+    return Encoding.encode(
+        RepairServer.VERSION,
+        range,
+        (output, value) -> {
+          output.writeByte(RepairServer.ENTRIES_REQUEST);
+          NodeStatus.writeRange(output, value);
+        });
+  }
+
+  private <T> T call(byte[] request, Decoder<T> decoder) throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(node.host(), node.repairPort()), RepairServer.TIMEOUT_MILLIS);
+      socket.setSoTimeout(RepairServer.TIMEOUT_MILLIS);
+      socket.getOutputStream().write(request);
+      return decoder.read(
+          new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10)));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return node.host() + ":" + node.repairPort();
+  }
+}

@@ -1,0 +1,95 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.Inventory.EntryRange;
+import io.lineal.queue.journal.LedgerStore;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the other queue nodes read this node's state, also before it has caught up. A connection
+ * carries one request, {@code version:1 type:1 arguments}, and its response. Nothing is modified.
+ */
+final class RepairServer {
+  static final int VERSION = 1;
+  static final int READY_REQUEST = 1;
+  static final int STATUS_REQUEST = 2;
+  static final int ZOOKEEPER_IMAGE_REQUEST = 3;
+  static final int ENTRIES_REQUEST = 4;
+  static final int TIMEOUT_MILLIS = 1000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
+  private static final int MAX_CONNECTION_COUNT = 32;
+
+  private final LedgerStore store;
+  private final ZooKeeperFiles zooKeeperFiles;
+  private final Supplier<NodeStatus> status;
+  private final BooleanSupplier ready;
+  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+
+  RepairServer(
+      LedgerStore store,
+      ZooKeeperFiles zooKeeperFiles,
+      Supplier<NodeStatus> status,
+      BooleanSupplier ready) {
+    this.store = store;
+    this.zooKeeperFiles = zooKeeperFiles;
+    this.status = status;
+    this.ready = ready;
+  }
+
+  /** Serves until {@code listener} is closed, which ends this method with an exception. */
+  void serve(ServerSocket listener) throws IOException, InterruptedException {
+    while (true) {
+      connectionPermits.acquire();
+      Socket socket = listener.accept();
+      Thread.startVirtualThread(() -> serveConnection(socket));
+    }
+  }
+
+  private void serveConnection(Socket socket) {
+    try (socket) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      DataOutputStream output =
+          new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
+      Encoding.checkVersion(input.readByte(), VERSION);
+      int type = input.readByte();
+      switch (type) {
+        case READY_REQUEST -> output.writeBoolean(ready.getAsBoolean());
+        case STATUS_REQUEST -> status.get().write(output);
+        case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
+        case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);
+        default -> throw new IOException("request type " + type + " is unknown");
+      }
+      output.flush();
+    } catch (IOException e) {
+      LOG.debug("A request on the repair port failed", e);
+    } finally {
+      connectionPermits.release();
+    }
+  }
+
+  /** Ends the connection early at an entry that is absent, trimmed or corrupt. */
+  private void writeEntries(EntryRange range, DataOutputStream output) throws IOException {
+    for (long entryId = range.firstEntryId(); entryId < range.endEntryId(); entryId++) {
+      ByteBuffer payload = store.read(new EntryAddress(range.ledgerId(), entryId));
+      if (payload == null) {
+        return;
+      }
+      output.writeInt(payload.remaining());
+      output.write(payload.array(), payload.arrayOffset(), payload.remaining());
+    }
+  }
+}

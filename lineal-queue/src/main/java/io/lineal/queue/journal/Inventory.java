@@ -1,0 +1,21 @@
+package io.lineal.queue.journal;
+
+import java.util.List;
+
+/**
+ * What one node stores. Fences and trim points only grow and entries never change, so inventories
+ * merge by union, in any order.
+ *
+ * @param fencedLedgerIds for each partition, the last fenced ledger
+ * @param trimPoints for each partition, the first entry that is not trimmed
+ */
+public record Inventory(
+    List<Long> fencedLedgerIds, List<EntryAddress> trimPoints, List<EntryRange> entries) {
+
+  /** The entries of a ledger from {@code firstEntryId} up to but excluding {@code endEntryId}. */
+  public record EntryRange(long ledgerId, long firstEntryId, long endEntryId) {}
+
+  public boolean isEmpty() {
+    return fencedLedgerIds.isEmpty() && entries.isEmpty();
+  }
+}

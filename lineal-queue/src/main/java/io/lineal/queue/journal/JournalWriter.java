@@ -1,0 +1,170 @@
+package io.lineal.queue.journal;
+
+import static io.lineal.queue.journal.SegmentFormat.BATCH_HEADER_BYTES;
+import static io.lineal.queue.journal.SegmentFormat.BLOCK_BYTES;
+import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
+
+import io.lineal.queue.journal.SegmentFormat.Header;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Group commit: writes everything that is queued as one batch, with one fdatasync. */
+final class JournalWriter {
+  private static final int MAX_BATCH_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + BLOCK_BYTES;
+  private static final int MAX_QUEUED_BYTES = 24 << 20;
+
+  private record Request(JournalRecord record, CompletableFuture<@Nullable Void> durable) {}
+
+  private final SegmentPool pool;
+  private final JournalIndex index;
+  private final Consumer<Segment> onSealed;
+  private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>();
+  private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_BATCH_BYTES);
+  private final SecureRandom random = new SecureRandom();
+  private @Nullable Segment active;
+  private int offset;
+  private volatile long progress;
+
+  JournalWriter(SegmentPool pool, JournalIndex index, Consumer<Segment> onSealed) {
+    this.pool = pool;
+    this.index = index;
+    this.onSealed = onSealed;
+  }
+
+  /** Continues in the newest segment of an earlier run. Called before {@link #writeNextBatch}. */
+  void resume(Segment segment, int endOffset) throws IOException {
+    active = segment;
+    offset = endOffset;
+    // This also flushes what a killed process left in the page cache.
+    segment.storeHeader(segment.getHeader());
+    // A crash may have cut off the fences that begin a segment, before any other batch.
+    if (offset == BLOCK_BYTES) {
+      writeFences();
+    }
+    progress = segment.getHeader().sequence() * SEGMENT_BYTES + offset;
+  }
+
+  /** Returns a number that grows with every write, across restarts. */
+  long getProgress() {
+    return progress;
+  }
+
+  /** Waits while the queue is full. Records become durable in the order of submission. */
+  CompletableFuture<@Nullable Void> submit(JournalRecord record) throws InterruptedIOException {
+    try {
+      queueCapacity.acquire(getQueueCost(record));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while the journal's queue was full");
+    }
+    Request request = new Request(record, new CompletableFuture<>());
+    queue.add(request);
+    return request.durable();
+  }
+
+  /** The minimum bounds the number of small records in the queue. */
+  private static int getQueueCost(JournalRecord record) {
+    return Math.max(1024, SegmentFormat.getRecordSize(record));
+  }
+
+  /** Waits for a record and writes a batch. After an exception the file's state is unknown. */
+  void writeNextBatch() throws IOException, InterruptedException {
+    List<Request> requests = takeRequests();
+    List<JournalRecord> records = requests.stream().map(Request::record).toList();
+    boolean hasSpace = ensureSpace(SegmentFormat.getBatchSize(getTotalSize(records)));
+    if (hasSpace) {
+      writeBatch(records);
+    }
+    for (Request request : requests) {
+      queueCapacity.release(getQueueCost(request.record()));
+      if (hasSpace) {
+        request.durable().complete(null);
+      } else {
+        request.durable().completeExceptionally(new IOException("the journal's disk is full"));
+      }
+    }
+  }
+
+  private List<Request> takeRequests() throws InterruptedException {
+    Request first = queue.take();
+    List<Request> requests = new ArrayList<>(List.of(first));
+    int size = BATCH_HEADER_BYTES + SegmentFormat.getRecordSize(first.record());
+    for (Request next = queue.peek(); next != null; next = queue.peek()) {
+      size += SegmentFormat.getRecordSize(next.record());
+      if (size > MAX_BATCH_BYTES) {
+        break;
+      }
+      requests.add(queue.remove());
+    }
+    return requests;
+  }
+
+  private static int getTotalSize(List<JournalRecord> records) {
+    return records.stream().mapToInt(SegmentFormat::getRecordSize).sum();
+  }
+
+  private boolean ensureSpace(int batchSize) throws IOException, InterruptedException {
+    Segment previous = active;
+    // The last block is reserved for the seal.
+    if (previous != null && offset + batchSize <= SEGMENT_BYTES - BLOCK_BYTES) {
+      return true;
+    }
+    Segment spare = pool.takeSpare();
+    if (spare == null) {
+      return false;
+    }
+    long sequence = 1;
+    if (previous != null) {
+      writeBatch(List.of());
+      sequence = previous.getHeader().sequence() + 1;
+    }
+    spare.storeHeader(new Header(sequence, random.nextLong()));
+    active = spare;
+    offset = BLOCK_BYTES;
+    writeFences();
+    if (previous != null) {
+      onSealed.accept(previous);
+    }
+    return true;
+  }
+
+  /** F7: every segment begins with all fences, so recycling the older ones loses none. */
+  private void writeFences() throws IOException {
+    List<Long> ledgerIds = index.getFencedLedgerIds();
+    if (!ledgerIds.isEmpty()) {
+      writeBatch(ledgerIds.stream().map(JournalRecord::createFence).toList());
+    }
+  }
+
+  private void writeBatch(List<JournalRecord> records) throws IOException {
+    Segment segment = Objects.requireNonNull(active);
+    long salt = segment.getHeader().salt();
+    int recordBytes = getTotalSize(records);
+    int batchSize = SegmentFormat.getBatchSize(recordBytes);
+    buffer.clear().limit(batchSize);
+    SegmentFormat.encodeBatchHeader(buffer, salt, recordBytes);
+    segment.visitRecords(
+        records,
+        0,
+        (record, location) ->
+            SegmentFormat.encodeRecord(buffer, Locations.getOffset(location), salt, record));
+    segment.write(buffer, offset);
+    segment.visitRecords(records, offset, index::add);
+    if (!records.isEmpty()) {
+      offset += batchSize;
+      progress = segment.getHeader().sequence() * SEGMENT_BYTES + offset;
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package io.lineal.queue.journal;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.queue.journal.Inventory.EntryRange;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One queue node's entries and fences. Thread-safe. Only durable entries are readable. */
+public final class LedgerStore implements Closeable {
+  /** The largest log entry, with space for the headers of the client and of BookKeeper. */
+  public static final int MAX_PAYLOAD_BYTES = PartitionLog.MAX_ENTRY_BYTES + 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
+
+  /** Runs before the first damaged file changes, so that the caller can record the loss. */
+  public interface DamageListener {
+    void onDamage(String description) throws IOException;
+  }
+
+  private interface Step {
+    /** Returns true to be called again without a pause. */
+    boolean run() throws IOException, InterruptedException;
+  }
+
+  private final JournalIndex index = new JournalIndex();
+  private final SegmentPool pool;
+  private final SegmentReclaimer reclaimer;
+  private final JournalWriter writer;
+  private final List<Thread> threads = new ArrayList<>();
+
+  /** Includes fences that are not yet durable. Its lock orders adds and fences in the journal. */
+  private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
+
+  private volatile boolean closed;
+
+  /**
+   * Scans the journal in {@code directory} and starts its threads.
+   *
+   * @param onFailure receives an I/O error after which the store acknowledges nothing more
+   */
+  public LedgerStore(Path directory, DamageListener damageListener, Consumer<Throwable> onFailure)
+      throws IOException {
+    pool = new SegmentPool(directory);
+    reclaimer = new SegmentReclaimer(pool, index);
+    writer = new JournalWriter(pool, index, reclaimer::addSealed);
+    loadSegments(damageListener);
+    index.getFencedLedgerIds().forEach(this::raiseFence);
+    Step writeBatch =
+        () -> {
+          writer.writeNextBatch();
+          return true;
+        };
+    startThread("journal-writer", writeBatch, onFailure);
+    startThread("journal-allocator", pool::adjustSpares, onFailure);
+    startThread("journal-reclaimer", () -> reclaimer.reclaimSegments(writer), onFailure);
+  }
+
+  private void loadSegments(DamageListener damageListener) throws IOException {
+    List<Segment> unreadable = new ArrayList<>();
+    List<Segment> used = pool.load(unreadable);
+    for (Segment segment : unreadable) {
+      damageListener.onDamage(segment + " is truncated or has a corrupt header");
+      pool.delete(segment);
+    }
+    for (Segment segment : used) {
+      Segment.Scan scan = segment.scan(index::add);
+      boolean isNewest = segment == used.getLast();
+      // Only the newest segment may end in a torn batch, which was never acknowledged.
+      if (scan.hasGap() || !(scan.sealed() || isNewest)) {
+        damageListener.onDamage(segment + " has a corrupt batch");
+        reclaimer.markDamaged(segment);
+      }
+      if (isNewest) {
+        writer.resume(segment, scan.endOffset());
+      } else {
+        reclaimer.addSealed(segment);
+      }
+    }
+  }
+
+  private void startThread(String name, Step step, Consumer<Throwable> onFailure) {
+    Runnable loop =
+        () -> {
+          try {
+            while (!closed) {
+              if (!step.run()) {
+                Thread.sleep(MAINTENANCE_INTERVAL_MILLIS);
+              }
+            }
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            if (!closed) {
+              onFailure.accept(e);
+            }
+          }
+        };
+    threads.add(Thread.ofPlatform().name(name).daemon().start(loop));
+  }
+
+  /**
+   * Stores a writer's entry. {@code payload} must not change until the result completes.
+   *
+   * @return null if the ledger is fenced
+   */
+  public @Nullable CompletableFuture<@Nullable Void> addUnlessFenced(
+      EntryAddress address, ByteBuffer payload) throws IOException {
+    synchronized (fencedLedgerIdByPartition) {
+      int partition = LedgerIds.getPartition(address.ledgerId());
+      boolean fenced = address.ledgerId() <= fencedLedgerIdByPartition.getOrDefault(partition, -1L);
+      return fenced ? null : addCopy(address, payload);
+    }
+  }
+
+  /** Stores an entry that recovery or repair read from another node, whatever the fence. */
+  public CompletableFuture<@Nullable Void> addCopy(EntryAddress address, ByteBuffer payload)
+      throws IOException {
+    if (address.ledgerId() < 0
+        || address.entryId() < 0
+        || payload.remaining() > MAX_PAYLOAD_BYTES) {
+      throw new IOException("invalid entry of " + payload.remaining() + " bytes at " + address);
+    }
+    return writer.submit(new JournalRecord(address.ledgerId(), address.entryId(), payload));
+  }
+
+  /**
+   * Fences a ledger and its predecessors for good. Returns once the fence is durable and every
+   * entry that was accepted before it is readable.
+   */
+  public void fence(long ledgerId) throws IOException, InterruptedException {
+    if (index.isFenced(ledgerId)) {
+      return;
+    }
+    raiseFence(ledgerId);
+    try {
+      writer.submit(JournalRecord.createFence(ledgerId)).get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot store the fence of ledger " + ledgerId, e);
+    }
+  }
+
+  private void raiseFence(long ledgerId) {
+    synchronized (fencedLedgerIdByPartition) {
+      fencedLedgerIdByPartition.merge(LedgerIds.getPartition(ledgerId), ledgerId, Math::max);
+    }
+  }
+
+  /**
+   * Returns an entry, or null if this node never stored it. Recovery counts null as a vote to end
+   * the ledger, so a trimmed or corrupt entry is an exception instead (F5).
+   */
+  public @Nullable ByteBuffer read(EntryAddress address) throws IOException {
+    while (true) {
+      long location = index.getLocation(address);
+      if (location == Locations.CORRUPT || index.isTrimmed(address)) {
+        throw new IOException(address + " is trimmed, or corrupt and not yet repaired");
+      }
+      if (location == Locations.ABSENT) {
+        return null;
+      }
+      JournalRecord record = tryReadRecord(location);
+      if (record != null && record.getAddress().equals(address)) {
+        return record.payload();
+      }
+      // The entry is corrupt, unless it was relocated or trimmed during the read.
+      if (index.markCorrupt(address, location)) {
+        LOG.warn("{} is corrupt and will be copied from another queue node", address);
+      }
+    }
+  }
+
+  private @Nullable JournalRecord tryReadRecord(long location) {
+    Segment segment = pool.findSegment(Locations.getSegmentNumber(location));
+    try {
+      return segment == null ? null : segment.readRecord(location);
+    } catch (IOException e) {
+      LOG.warn("Cannot read {}: {}", segment, e.toString());
+      return null;
+    }
+  }
+
+  /** Returns the highest entry ID that is stored for {@code ledgerId}, or -1. */
+  public long getLastEntryId(long ledgerId) {
+    return index.getLastEntryId(ledgerId);
+  }
+
+  /** Discards the partition's entries before {@code trimPoint}. */
+  public void trim(EntryAddress trimPoint) {
+    index.trim(trimPoint);
+  }
+
+  public Inventory getInventory() {
+    return index.getInventory();
+  }
+
+  /** Returns the parts of {@code range} that are neither readable nor trimmed. */
+  public List<EntryRange> findMissing(EntryRange range) {
+    return index.findMissing(range);
+  }
+
+  /** Returns a number that grows with every write, across restarts. */
+  public long getProgress() {
+    return writer.getProgress();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    threads.forEach(Thread::interrupt);
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
+    pool.close();
+  }
+}

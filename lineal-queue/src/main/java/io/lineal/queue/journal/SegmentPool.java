@@ -1,0 +1,159 @@
+package io.lineal.queue.journal;
+
+import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
+
+import io.lineal.queue.journal.SegmentFormat.Header;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns the segment files. Spares are fully written in advance and reused, so that a journal write
+ * allocates no block and its fdatasync does not wait for the file system's own journal.
+ */
+final class SegmentPool implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentPool.class);
+  private static final String SUFFIX = ".segment";
+  private static final int MIN_SPARE_COUNT = 2;
+  private static final int FILL_CHUNK_BYTES = 1 << 20;
+
+  /**
+   * Surplus spares are deleted only when no spare was needed for this long. Under load they would
+   * be needed again before the next trim, and deleting a file delays other fsyncs on the disk.
+   */
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Path directory;
+  private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
+  private final BlockingQueue<Segment> spares = new LinkedBlockingQueue<>();
+  private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_CHUNK_BYTES);
+  private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
+  private volatile boolean diskFull;
+
+  SegmentPool(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the segments in use, oldest first, and adds unreadable ones to {@code unreadable}. */
+  List<Segment> load(List<Segment> unreadable) throws IOException {
+    List<Segment> used = new ArrayList<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path path : paths) {
+        int number = Integer.parseInt(path.getFileName().toString().replace(SUFFIX, ""));
+        Segment segment = new Segment(number, path);
+        segments.put(number, segment);
+        if (!segment.loadHeader()) {
+          unreadable.add(segment);
+        } else if (segment.getHeader().equals(Header.SPARE)) {
+          spares.add(segment);
+        } else {
+          used.add(segment);
+        }
+      }
+    }
+    used.sort(Comparator.comparingLong(segment -> segment.getHeader().sequence()));
+    return used;
+  }
+
+  @Nullable Segment findSegment(int number) {
+    return segments.get(number);
+  }
+
+  /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
+  @Nullable Segment takeSpare() throws InterruptedException {
+    lastTakeNanos = System.nanoTime();
+    Segment spare = spares.poll();
+    while (spare == null && !diskFull) {
+      spare = spares.poll(10, TimeUnit.MILLISECONDS);
+    }
+    return spare;
+  }
+
+  /** Turns a segment that holds nothing of use into a spare. */
+  void recycle(Segment segment) throws IOException {
+    segment.storeHeader(Header.SPARE);
+    if (segment.loadHeader()) {
+      spares.add(segment);
+    } else {
+      delete(segment);
+    }
+  }
+
+  void delete(Segment segment) throws IOException {
+    segments.remove(segment.getNumber());
+    segment.delete();
+  }
+
+  /** Creates or deletes at most one spare. Returns true if another call has work to do at once. */
+  boolean adjustSpares() throws IOException {
+    if (spares.size() < MIN_SPARE_COUNT) {
+      return tryCreateSpare();
+    }
+    if (spares.size() > MIN_SPARE_COUNT && System.nanoTime() - lastTakeNanos > IDLE_NANOS) {
+      Segment surplus = spares.poll();
+      if (surplus != null) {
+        delete(surplus);
+      }
+    }
+    return false;
+  }
+
+  private boolean tryCreateSpare() {
+    try {
+      spares.add(createSpare());
+      diskFull = false;
+    } catch (IOException e) {
+      if (!diskFull) {
+        LOG.warn("Cannot create a journal segment in {}: {}", directory, e.toString());
+      }
+      diskFull = true;
+    }
+    return !diskFull;
+  }
+
+  private Segment createSpare() throws IOException {
+    Path temporary = directory.resolve("spare.tmp");
+    try (FileChannel channel =
+        FileChannel.open(temporary, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      // Each chunk is flushed by itself, so that an append never queues behind a large flush.
+      for (long offset = 0; offset < SEGMENT_BYTES; ) {
+        zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
+        offset += channel.write(zeros, offset);
+        channel.force(false);
+      }
+      channel.write(SegmentFormat.encodeHeader(Header.SPARE), 0);
+    }
+    int number = 0;
+    while (segments.containsKey(number)) {
+      number++;
+    }
+    Path path = directory.resolve(number + SUFFIX);
+    DurableFiles.move(temporary, path);
+    Segment segment = new Segment(number, path);
+    segments.put(number, segment);
+    return segment;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.lineal.queue.journal;
+
+import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+
+/**
+ * Recycles sealed segments whose entries are trimmed. Partitions share segments, so a few entries
+ * of an idle partition can keep one in use: when most of the space is unused, those are rewritten.
+ */
+final class SegmentReclaimer {
+  /** Segments that trimming is about to empty are not worth rewriting. */
+  private static final long TOLERATED_UNUSED_BYTES = 2L * SEGMENT_BYTES;
+
+  private final SegmentPool pool;
+  private final JournalIndex index;
+  private final Set<Segment> sealed = ConcurrentHashMap.newKeySet();
+  private final Set<Segment> damaged = ConcurrentHashMap.newKeySet();
+
+  SegmentReclaimer(SegmentPool pool, JournalIndex index) {
+    this.pool = pool;
+    this.index = index;
+  }
+
+  void addSealed(Segment segment) {
+    sealed.add(segment);
+  }
+
+  /** Has the segment rewritten once it is sealed, so that later starts find no damage. */
+  void markDamaged(Segment segment) {
+    damaged.add(segment);
+  }
+
+  /** Recycles every empty segment, and empties at most one more. Returns true if it did so. */
+  boolean reclaimSegments(JournalWriter writer) throws IOException, InterruptedException {
+    for (Segment segment : List.copyOf(sealed)) {
+      if (index.getLiveBytes(segment) == 0) {
+        sealed.remove(segment);
+        damaged.remove(segment);
+        pool.recycle(segment);
+      }
+    }
+    for (Segment segment : damaged) {
+      if (sealed.contains(segment)) {
+        return relocateEntries(segment, writer);
+      }
+    }
+    long liveBytes = sealed.stream().mapToLong(index::getLiveBytes).sum();
+    if ((long) sealed.size() * SEGMENT_BYTES <= 2 * liveBytes + TOLERATED_UNUSED_BYTES) {
+      return false;
+    }
+    return relocateEntries(
+        Collections.min(sealed, Comparator.comparingLong(index::getLiveBytes)), writer);
+  }
+
+  /** Returns false if the disk is full. */
+  private boolean relocateEntries(Segment segment, JournalWriter writer)
+      throws IOException, InterruptedException {
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    segment.scan(
+        (record, location) -> {
+          if (!record.isFence() && index.getLocation(record.getAddress()) == location) {
+            ByteBuffer copy = ByteBuffer.allocate(record.payload().remaining());
+            copy.put(record.payload()).flip();
+            writes.add(writer.submit(new JournalRecord(record.ledgerId(), record.entryId(), copy)));
+          }
+        });
+    try {
+      CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)).get();
+    } catch (ExecutionException diskFull) {
+      return false;
+    }
+    if (index.getLiveBytes(segment) > 0) {
+      // The scan skipped these entries, so they are corrupt. Repair fetches them from a peer.
+      index.markSegmentCorrupt(segment);
+    }
+    return true;
+  }
+}

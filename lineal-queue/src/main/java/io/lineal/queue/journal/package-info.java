@@ -1,0 +1,5 @@
+/**
+ * The storage under a bookie. Entries are written once, to a journal of recycled segment files, and
+ * read from there. journal/queue-disk-use.md compares this with BookKeeper's own storage.
+ */
+package io.lineal.queue.journal;

@@ -1,0 +1,132 @@
+package io.lineal.queue;
+
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** The queue nodes of one site, embedded in the test's process, and their clients. */
+class TestSite implements AutoCloseable {
+  static final ClusterIdentity IDENTITY = new ClusterIdentity("test", List.of("a", "b"), "a", 4);
+
+  private static final int FIRST_PORT = 10_000;
+  private static final int PORT_COUNT = 900;
+  private static final String HOST = "127.0.0.1";
+
+  private final Path directory;
+  private final List<QueueNodeAddress> addresses = new ArrayList<>();
+  private final Map<Integer, QueueNode> nodes = new HashMap<>();
+  private final List<QueueClient> clients = new ArrayList<>();
+  private final TaskQueue owner = new TaskQueue();
+  private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+
+  TestSite(Path directory, int nodeCount) {
+    this.directory = directory;
+    for (int index = 0; index < nodeCount; index++) {
+      addresses.add(
+          new QueueNodeAddress(HOST, findPort(), findPort(), findPort(), findPort(), findPort()));
+    }
+  }
+
+  /** Stays below the ephemeral range, where a client's socket could take a stopped node's port. */
+  private int findPort() {
+    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
+      int port = FIRST_PORT + portIndex++ % PORT_COUNT;
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+        return socket.getLocalPort();
+      } catch (IOException inUse) {
+        // The next port is tried.
+      }
+    }
+    throw new AssertionError("no port from " + FIRST_PORT + " is free");
+  }
+
+  List<QueueNodeAddress> getAddresses() {
+    return addresses;
+  }
+
+  Path getDirectory(int index) {
+    return directory.resolve("node-" + index);
+  }
+
+  TaskQueue getOwner() {
+    return owner;
+  }
+
+  QueueNode getNode(int index) {
+    return Objects.requireNonNull(nodes.get(index));
+  }
+
+  void startNode(int index) throws IOException {
+    nodes.put(index, QueueNode.start(new QueueNodeSettings(addresses, index, getDirectory(index))));
+  }
+
+  void stopNode(int index) {
+    QueueNode node = nodes.remove(index);
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  /** Starts the nodes and waits until they are ready. */
+  void start(int... indexes) throws IOException {
+    for (int index : indexes) {
+      startNode(index);
+    }
+    awaitReady(indexes);
+  }
+
+  void startAll() throws IOException {
+    start(IntStream.range(0, addresses.size()).toArray());
+  }
+
+  void stopAll() {
+    IntStream.range(0, addresses.size()).forEach(this::stopNode);
+  }
+
+  boolean isReady(int index) {
+    return QueueNode.isReady(addresses.get(index));
+  }
+
+  void awaitReady(int... indexes) {
+    await()
+        .pollInterval(Duration.ofMillis(20))
+        .atMost(TaskQueue.TIMEOUT)
+        .until(() -> IntStream.of(indexes).allMatch(this::isReady));
+  }
+
+  NodeStatus fetchStatus(int index) throws IOException {
+    return new RepairClient(addresses.get(index)).fetchStatus();
+  }
+
+  QueueClient createClient() throws IOException {
+    clients.add(new QueueClient(addresses));
+    return clients.getLast();
+  }
+
+  QueueClient joinClient() throws IOException, QueueMismatchException {
+    QueueClient client = createClient();
+    client.joinCluster(IDENTITY, null);
+    return client;
+  }
+
+  BlockingWriter open(QueueClient client, int partition) {
+    return BlockingWriter.open(owner, client.getLog(partition, owner), Long.MAX_VALUE);
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(QueueClient::close);
+    stopAll();
+  }
+}
