@@ -30,7 +30,7 @@ public final class Frontend implements AutoCloseable {
    * Listens on the HTTP and Redis addresses of {@code self}.
    *
    * @param client a client of the node's own site, which the caller closes after this front end
-   * @param group serves the connections; the threads of the replicas save a hand-off for each read
+   * @param group serves the connections
    */
   public static Frontend start(
       ClusterConfig config,
@@ -41,8 +41,20 @@ public final class Frontend implements AutoCloseable {
       Class<? extends SocketChannel> channelClass,
       Class<? extends ServerChannel> serverChannelClass)
       throws IOException {
-    Frontend frontend = new Frontend(ConnectionLimits.DEFAULT);
     NodeContext node = new NodeContext(config, self, client, view);
+    return start(node, ConnectionLimits.DEFAULT, group, channelClass, serverChannelClass);
+  }
+
+  static Frontend start(
+      NodeContext node,
+      ConnectionLimits limits,
+      EventLoopGroup group,
+      Class<? extends SocketChannel> channelClass,
+      Class<? extends ServerChannel> serverChannelClass)
+      throws IOException {
+    Frontend frontend = new Frontend(limits);
+    ClusterConfig config = node.config();
+    StorageNodeConfig self = node.self();
     NodeMetrics metrics = new NodeMetrics(node);
     metrics.registerListener("http", frontend.http);
     metrics.registerListener("redis", frontend.redis);

@@ -1,0 +1,182 @@
+package io.lineal.frontend;
+
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lineal.client.Admin;
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RecordPage;
+import io.lineal.client.RefusedException;
+import io.lineal.client.Session;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.core.format.FieldMerger;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** A working site in one map, whose writes a test can delay or fail. */
+public final class InMemorySite implements LinealClient {
+  private final NavigableMap<Key, byte[]> records = new ConcurrentSkipListMap<>();
+  private final Queue<CompletableFuture<Boolean>> writeGates = new ConcurrentLinkedQueue<>();
+  private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
+
+  /** Makes the next write wait for the returned future, and fail if that fails. */
+  public CompletableFuture<Boolean> holdNextWrite() {
+    CompletableFuture<Boolean> gate = new CompletableFuture<>();
+    writeGates.add(gate);
+    return gate;
+  }
+
+  public void failNextWrite(LinealException failure) {
+    holdNextWrite().completeExceptionally(failure);
+  }
+
+  public ReadOptions getLastReadOptions() {
+    return lastReadOptions;
+  }
+
+  /** Returns the current record, as a replica does. */
+  byte[] readEncoding(Key key, ReadOptions options) {
+    lastReadOptions = options;
+    return records.getOrDefault(key, RecordFormat.createHeader(0, 0));
+  }
+
+  @Override
+  public CompletableFuture<VersionedRecord> getAsync(
+      Key key, ReadOptions options, @Nullable Session session) {
+    ReadOptions constrained =
+        session == null ? options : session.getToken().constrainRead(key, options);
+    VersionedRecord record = new VersionedRecord(key, readEncoding(key, constrained));
+    if (record.getVersion() < constrained.minVersion()) {
+      return failedFuture(new RefusedException(Status.VERSION_NOT_FOUND));
+    }
+    observeVersion(session, key, record.getVersion());
+    List<byte[]> names = options.fieldNames();
+    return completedFuture(names == null ? record : record.selectFields(names));
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> writeAsync(
+      Key key, Write write, @Nullable Session session) {
+    return Objects.requireNonNullElse(writeGates.poll(), completedFuture(true))
+        .thenApplyAsync(
+            _ -> {
+              WriteResult result = applyWrite(write.toRequest(0, key, 0, 0));
+              observeVersion(session, key, result.version());
+              return result;
+            });
+  }
+
+  private static void observeVersion(@Nullable Session session, Key key, long version) {
+    if (session != null) {
+      session.observeVersion(key, version, session.getToken());
+    }
+  }
+
+  private synchronized WriteResult applyWrite(WriteRequest write) {
+    byte[] encoding = records.getOrDefault(write.key(), RecordFormat.createHeader(0, 0));
+    VersionedRecord current = new VersionedRecord(write.key(), encoding);
+    if (!write.isConditionMet(current.getVersion(), current.isPresent())) {
+      throw new ConditionFailedException(
+          current.getVersion(), current.getMasterSite(), current.isPresent());
+    }
+    return switch (write.operation()) {
+      case UPDATE -> {
+        FieldMerger merger = new FieldMerger(encoding, write.fields(), 0);
+        yield commit(
+            write,
+            current,
+            merger.hasEffect() ? merger.createRecord() : null,
+            merger.getAffectedCount());
+      }
+      case REPLACE ->
+          commit(
+              write,
+              current,
+              new FieldMerger(new byte[HEADER_BYTES], write.fields(), 0).createRecord(),
+              0);
+      case DELETE -> commit(write, current, current.isPresent() ? new byte[HEADER_BYTES] : null, 0);
+      case MOVE -> commit(write, current, encoding.clone(), 0);
+    };
+  }
+
+  private WriteResult commit(
+      WriteRequest write, VersionedRecord current, byte @Nullable [] next, int affectedCount) {
+    if (next == null) {
+      return new WriteResult(current.getVersion(), current.getMasterSite(), false, 0);
+    }
+    int master = write.masterSite() < 0 ? current.getMasterSite() : write.masterSite();
+    RecordFormat.setState(next, current.getVersion() + 1, master, next.length > HEADER_BYTES);
+    records.put(write.key(), next);
+    return new WriteResult(current.getVersion() + 1, master, true, affectedCount);
+  }
+
+  @Override
+  public CompletableFuture<RecordPage> scanAsync(ScanPosition position, int limit) {
+    List<VersionedRecord> page =
+        records.entrySet().stream()
+            .filter(entry -> isAfter(entry.getKey(), position))
+            .map(entry -> new VersionedRecord(entry.getKey(), entry.getValue()))
+            .filter(VersionedRecord::isPresent)
+            .limit(limit)
+            .toList();
+    return completedFuture(
+        new RecordPage(
+            page, page.size() < limit ? null : ScanPosition.after(page.getLast().getKey())));
+  }
+
+  private static boolean isAfter(Key key, ScanPosition position) {
+    return key.getSlot() == position.slot()
+        ? Arrays.compareUnsigned(key.getBytes(), position.afterKey()) > 0
+        : key.getSlot() > position.slot();
+  }
+
+  @Override
+  public long getClusterId() {
+    return 42;
+  }
+
+  @Override
+  public int getSite() {
+    return 0;
+  }
+
+  @Override
+  public List<String> getSiteNames() {
+    return List.of("eu", "us");
+  }
+
+  @Override
+  public Admin getAdmin() {
+    throw new UnsupportedOperationException("an in-memory site has no nodes");
+  }
+
+  @Override
+  public ScheduledExecutorService getIoExecutor() {
+    return ForkJoinPool.commonPool();
+  }
+
+  @Override
+  public void close() {
+    records.clear();
+  }
+}

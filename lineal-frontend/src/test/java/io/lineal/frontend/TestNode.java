@@ -1,0 +1,186 @@
+package io.lineal.frontend;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.lineal.client.ReadOptions;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.Settings;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.spi.Responder;
+import io.lineal.frontend.net.ConnectionLimits;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
+public final class TestNode implements NodeView, AutoCloseable {
+  private final InMemorySite site = new InMemorySite();
+  private final AtomicIntegerArray leaders = new AtomicIntegerArray(2);
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final ClusterConfig config;
+  private final Frontend frontend;
+  private volatile boolean ready = true;
+  private volatile boolean peerReachable = true;
+
+  public TestNode() {
+    this(Settings.DEFAULTS, ConnectionLimits.DEFAULT);
+  }
+
+  public TestNode(Settings settings, ConnectionLimits limits) {
+    try (ServerSocket http = reservePort();
+        ServerSocket resp = reservePort()) {
+      List<SiteConfig> sites =
+          List.of(
+              createSite(0, "eu", http.getLocalPort(), resp.getLocalPort()),
+              createSite(1, "us", 18101, 18102));
+      config = new ClusterConfig("test", 2, 2, false, Optional.empty(), settings, sites);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    frontend = startFrontend(config, limits);
+  }
+
+  private Frontend startFrontend(ClusterConfig cluster, ConnectionLimits limits) {
+    try {
+      NodeContext node = new NodeContext(cluster, cluster.getStorageNodes().getFirst(), site, this);
+      return Frontend.start(
+          node, limits, group, NioSocketChannel.class, NioServerSocketChannel.class);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static ServerSocket reservePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  /** Only the HTTP and Redis ports of the first node are ever opened or connected to. */
+  private static SiteConfig createSite(int id, String name, int httpPort, int respPort) {
+    int base = 18000 + 100 * id;
+    String host = "127.0.0.1";
+    return new SiteConfig(
+        id,
+        name,
+        List.of(
+            new StorageNodeConfig(
+                2 * id, id, name + "-a", host, base, httpPort, respPort, Path.of(name, "a")),
+            new StorageNodeConfig(
+                2 * id + 1,
+                id,
+                name + "-b",
+                host,
+                base + 10,
+                base + 11,
+                base + 12,
+                Path.of(name, "b"))),
+        List.of(
+            new QueueNodeConfig(
+                id,
+                name + "-q",
+                host,
+                base + 20,
+                base + 21,
+                base + 22,
+                base + 23,
+                base + 24,
+                Path.of(name, "q"))),
+        Map.of());
+  }
+
+  public InMemorySite getSite() {
+    return site;
+  }
+
+  public StorageNodeConfig getConfig(int nodeId) {
+    return config.getStorageNodes().get(nodeId);
+  }
+
+  public void setLeader(int partition, int nodeId) {
+    leaders.set(partition, nodeId);
+  }
+
+  public void setReady(boolean value) {
+    ready = value;
+  }
+
+  public void setPeerReachable(boolean value) {
+    peerReachable = value;
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public int getLeader(int partition) {
+    return leaders.get(partition);
+  }
+
+  @Override
+  public boolean isReachable(int node) {
+    return node == 0 || peerReachable;
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> collectStatus() {
+    boolean leader = getLeader(0) == 0;
+    ReplicaStatus replica =
+        new ReplicaStatus(
+            0,
+            leader,
+            3,
+            true,
+            100,
+            90,
+            List.of(7L, 8L),
+            4096,
+            1,
+            List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),
+            new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1),
+            "");
+    return CompletableFuture.completedFuture(new NodeStatus(List.of(replica), 2048));
+  }
+
+  @Override
+  public void submitRead(ReadRequest request, Responder responder) {
+    ReadOptions options = ReadOptions.of(request.level()).withMinVersion(request.minVersion());
+    byte[] record = site.readEncoding(request.key(), options).clone();
+    if (getLeader(Slots.getPartition(request.key().getSlot(), leaders.length())) != 0
+        || RecordFormat.getVersion(record, 0) < request.minVersion()) {
+      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+    } else {
+      responder.respond(request.requestId(), Status.OK, 0, record, record.length);
+      // A replica reuses the array for its next reply.
+      Arrays.fill(record, (byte) -1);
+    }
+  }
+
+  @Override
+  public void close() {
+    frontend.close();
+    group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,276 @@
+package io.lineal.frontend.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.client.RefusedException;
+import io.lineal.client.SessionToken;
+import io.lineal.client.UnknownOutcomeException;
+import io.lineal.frontend.TestNode;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.Status;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class HttpApiTest {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final String PATH = "/v1/records/k";
+
+  @AutoClose private final TestNode node = new TestNode();
+
+  @AutoClose
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** Sends a body in which apostrophes stand for quotes, with the Content-Type of curl -d. */
+  private HttpResponse<String> send(String method, String path, String body, String... headers)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://" + node.getConfig(0).getHttpAddress() + path))
+            .header("Content-Type", "application/x-www-form-urlencoded")
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> get(String path, String... headers) throws Exception {
+    return send("GET", path, "", headers);
+  }
+
+  private static void assertJson(HttpResponse<String> response, String expected)
+      throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    assertThat(MAPPER.readTree(response.body()))
+        .isEqualTo(MAPPER.readTree(expected.replace('\'', '"')));
+  }
+
+  private static JsonNode assertProblem(HttpResponse<String> response, int status, String detail)
+      throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    assertThat(response.headers().firstValue("Content-Type")).hasValue("application/problem+json");
+    JsonNode problem = MAPPER.readTree(response.body());
+    assertThat(problem.path("detail").asText()).contains(detail);
+    return problem;
+  }
+
+  @Test
+  void replacesUpdatesMovesAndDeletesARecord() throws Exception {
+    assertThat(assertProblem(get(PATH), 404, "does not exist").path("version").asLong(-1)).isZero();
+    assertJson(
+        send("PUT", PATH, "{'a':'1','b':'2'}"), "{'key':'k','version':1,'master_site':'eu'}");
+    send("PATCH", PATH, "{'a':null,'c':'é😀'}");
+    send("POST", "/v1/move/k?site=US", "");
+
+    HttpResponse<String> read = get(PATH);
+    assertJson(read, "{'key':'k','version':3,'master_site':'us','fields':{'b':'2','c':'é😀'}}");
+    assertThat(read.headers().firstValue("ETag")).hasValue("\"3\"");
+    assertJson(
+        get(PATH + "?fields=b,z"), "{'key':'k','version':3,'master_site':'us','fields':{'b':'2'}}");
+
+    assertJson(send("DELETE", PATH, ""), "{'key':'k','version':4,'master_site':'us'}");
+    assertThat(assertProblem(get(PATH), 404, "does not exist").path("version").asLong())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void enforcesConditions() throws Exception {
+    assertProblem(send("PUT", PATH, "{}", "If-Match", "*"), 412, "absent");
+    assertThat(send("PUT", PATH, "{}", "If-None-Match", "*").statusCode()).isEqualTo(200);
+    assertProblem(send("PUT", PATH, "{}", "If-None-Match", "*"), 412, "present");
+    assertThat(send("PUT", PATH, "{}", "If-Match", "\"1\"").statusCode()).isEqualTo(200);
+    JsonNode problem =
+        assertProblem(send("DELETE", PATH, "", "If-Match", "\"1\""), 412, "version 2");
+    assertThat(problem.path("version").asLong()).isEqualTo(2);
+
+    assertThat(get(PATH, "If-None-Match", "\"2\"").statusCode()).isEqualTo(304);
+    assertProblem(get(PATH, "If-Match", "\"1\""), 412, "version 2");
+    assertProblem(send("PUT", PATH, "{}", "If-Match", "\"1\", \"2\""), 400, "one quoted version");
+    assertProblem(send("PUT", PATH, "{}", "If-None-Match", "\"1\""), 400, "If-None-Match: *");
+  }
+
+  @Test
+  void returnsAndHonoursTheSessionToken() throws Exception {
+    send("PUT", PATH, "{}");
+    String token = get(PATH).headers().firstValue("Lineal-Session").orElseThrow();
+    assertThat(SessionToken.parse(token).getVersion(Key.of("k"))).isEqualTo(1);
+    assertThat(get("/none", "Lineal-Session", token).headers().firstValue("Lineal-Session"))
+        .hasValue(token);
+
+    String newer = SessionToken.parse(token).withVersion(Key.of("k"), 9).encode();
+    assertProblem(get(PATH, "Lineal-Session", newer), 503, "minimum version");
+    assertProblem(get(PATH, "Lineal-Session", token.substring(1)), 400, "invalid session token");
+    assertProblem(
+        get(PATH, "Lineal-Session", SessionToken.createEmpty(7).encode()), 400, "another cluster");
+  }
+
+  @Test
+  void answersForAKeyThatAnotherNodeLeads() throws Exception {
+    send("PUT", PATH, "{'a':'1'}");
+    node.setLeader(0, 1);
+    node.setLeader(1, 1);
+    assertThat(get(PATH + "?consistency=LATEST").body()).contains("\"a\":\"1\"");
+    assertThat(node.getSite().getLastReadOptions().level()).isEqualTo(ReadLevel.LATEST);
+    assertThat(get(PATH).body()).contains("\"a\":\"1\"");
+  }
+
+  @Test
+  void distinguishesARefusalFromAnUnknownOutcome() throws Exception {
+    node.getSite().failNextWrite(new RefusedException(Status.UNREACHABLE));
+    assertProblem(send("PUT", PATH, "{}"), 503, "unreachable");
+    node.getSite().failNextWrite(new UnknownOutcomeException());
+    assertProblem(send("PUT", PATH, "{}"), 504, "may have been applied");
+  }
+
+  @Test
+  void neverAltersBinaryData() throws Exception {
+    String path = "/v1/records/%FF%2F+";
+    send("PUT", path + "?encoding=base64", "{'a':'/wA='}");
+    assertProblem(get(path), 406, "encoding=base64");
+    assertJson(
+        get(path + "?encoding=base64"),
+        "{'key_base64':'/y8r','version':1,'master_site':'eu','fields':{'a':'/wA='}}");
+
+    send("PUT", PATH + "?name_encoding=base64", "{'/w==':'1'}");
+    assertProblem(get(PATH), 406, "name_encoding=base64");
+    assertThat(get(PATH + "?name_encoding=base64").body()).contains("{\"/w==\":\"1\"}");
+  }
+
+  @Test
+  void acceptsAByteOrderMark() throws Exception {
+    assertThat(send("PUT", PATH, "\uFEFF{'a':'1'}\r\n").statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          PUT   | k                    | ``                  | expected a JSON object
+          PUT   | k                    | ['a']               | expected a JSON object
+          PUT   | k                    | {'a':'1'            | malformed JSON at line 1
+          PUT   | k                    | {'a':'1'} {}        | content after
+          PUT   | k                    | {'a':1}             | field 'a' must be a JSON string
+          PUT   | k                    | {'a':null}          | field 'a' must be a JSON string
+          PATCH | k                    | {'a':{'b':'c'}}     | string or null
+          PATCH | k                    | {'a':'1','a':null}  | duplicate field 'a'
+          PUT   | k                    | {'a':'\\ud800'}     | unpaired surrogate
+          PUT   | k?encoding=base64    | {'a':'*'}           | not valid base64
+          PUT   | k?sites=3            | {}                  | from 1 to 2
+          PUT   | k?timeout_ms=10001   | {}                  | from 1 to 10000
+          PUT   | ``                   | {}                  | key length is 0
+          GET   | k?consistancy=latest | ``                  | unknown parameter 'consistancy'
+          GET   | k?consistency=strong | ``                  | [any, monotonic, latest]
+          GET   | k?min_version=-1     | ``                  | min_version is '-1'
+          GET   | k?encoding=utf8&encoding=base64 | ``       | repeated
+          """)
+  void namesTheCauseOfABadRequest(String method, String target, String body, String cause)
+      throws Exception {
+    assertProblem(send(method, "/v1/records/" + target, body), 400, cause);
+    assertThat(node.getSite().get("k").getVersion()).isZero();
+  }
+
+  @Test
+  void acceptsTheLargestRecordAndRefusesALargerOne() throws Exception {
+    String escaped = "\\u0001".repeat(Limits.MAX_RECORD_BYTES - 1);
+    assertThat(send("PUT", PATH, "{'a':'" + escaped + "'}").statusCode()).isEqualTo(200);
+    assertProblem(send("PUT", PATH, "{'a':'x" + escaped + "'}"), 413, "1048577 bytes");
+    assertProblem(
+        send("PUT", PATH, " ".repeat(RequestAssembler.MAX_BODY_BYTES + 1)),
+        413,
+        "the body exceeds");
+  }
+
+  @Test
+  void answersEachKeyOfAMultiGet() throws Exception {
+    send("PUT", "/v1/records/a", "{'f':'1'}");
+    send("PUT", "/v1/records/b?encoding=base64", "{'f':'/w=='}");
+    JsonNode records =
+        MAPPER
+            .readTree(send("POST", "/v1/multi-get", "{'keys':['c','a','b']}").body())
+            .path("records");
+    assertThat(records.get(0).toString())
+        .isEqualTo("{\"key\":\"c\",\"version\":0,\"master_site\":\"eu\"}");
+    assertThat(records.at("/1/fields/f").asText()).isEqualTo("1");
+    assertThat(records.at("/2/error/code").asText()).isEqualTo("not_utf8");
+
+    String tooMany = "{'keys':[" + String.join(",", Collections.nCopies(1001, "'a'")) + "]}";
+    assertProblem(send("POST", "/v1/multi-get", tooMany), 400, "limit of 1000");
+    assertProblem(send("POST", "/v1/multi-get", "{'keys':[1]}"), 400, "expected a body");
+  }
+
+  @Test
+  void limitsTheSizeOfAMultiGetResponse() throws Exception {
+    node.getSite().update("a", Map.of("f", "x".repeat(1_000_000)));
+    String keys = "{'keys':[" + String.join(",", Collections.nCopies(100, "'a'")) + "]}";
+    String body = send("POST", "/v1/multi-get", keys).body();
+    assertThat(body.length()).isBetween(16 << 20, 20 << 20);
+    assertThat(MAPPER.readTree(body).at("/records/99/error/code").asText())
+        .isEqualTo("response_too_large");
+  }
+
+  @Test
+  void scansEveryRecordOnce() throws Exception {
+    List<String> expected = List.of("a", "b", "c", "{t}1", "{t}2", "{t}3", "{t}4");
+    expected.forEach(key -> node.getSite().update(key, Map.of("f", "1")));
+    List<String> keys = new ArrayList<>();
+    for (String query = ""; query != null; ) {
+      JsonNode page = MAPPER.readTree(get("/v1/records?limit=2" + query).body());
+      keys.addAll(page.findValuesAsText("key"));
+      query =
+          page.hasNonNull("next_cursor") ? "&cursor=" + page.path("next_cursor").asText() : null;
+    }
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(expected);
+    assertProblem(get("/v1/records?cursor=1-16384-"), 400, "cursor is invalid");
+  }
+
+  @Test
+  void reportsUnknownPathsAndMethods() throws Exception {
+    assertProblem(get("/v2/records/k"), 404, "no endpoint");
+    HttpResponse<String> response = send("POST", PATH, "{}");
+    assertProblem(response, 405, "PUT");
+    assertThat(response.headers().firstValue("Allow")).hasValue("DELETE, GET, HEAD, PATCH, PUT");
+  }
+
+  @Test
+  void servesProbesAndStaticFiles() throws Exception {
+    assertThat(get("/health/ready").statusCode()).isEqualTo(200);
+    node.setReady(false);
+    assertProblem(get("/health/ready"), 503, "not caught up");
+    assertThat(get("/health/live").statusCode()).isEqualTo(200);
+    assertThat(get("/").headers().firstValue("Content-Security-Policy")).isPresent();
+    assertThat(get("/v1/openapi.yaml").body()).startsWith("openapi: 3");
+  }
+
+  @Test
+  void exportsLagOnlyWhileTheReplicaLeads() throws Exception {
+    send("PUT", PATH, "{}", "If-Match", "*");
+    assertThat(get("/metrics").body())
+        .contains(
+            "lineal_lag_seconds{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 1.5",
+            "lineal_copy_progress_ratio{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 0.25",
+            "lineal_commits_total{node=\"eu-a\",partition=\"0\",site=\"eu\"} 11",
+            "lineal_frontend_failures_total{node=\"eu-a\",operation=\"write\",outcome=\"condition_failed\",protocol=\"http\",site=\"eu\"} 1")
+        .doesNotContain("lineal_catchup_remaining_seconds");
+    node.setLeader(0, 1);
+    assertThat(get("/metrics").body())
+        .contains("lineal_leader{")
+        .doesNotContain("lineal_lag_seconds");
+  }
+}

@@ -1,0 +1,101 @@
+package io.lineal.frontend.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tests what an HTTP library would not send. */
+final class HttpConnectionTest {
+  @AutoClose private final TestNode node = new TestNode();
+
+  private String exchange(String requests) throws IOException {
+    try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      socket.send(requests);
+      socket.shutdownOutput();
+      return socket.readToEnd();
+    }
+  }
+
+  private static String formatPut(String body) {
+    return "PUT /v1/records/k HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    String get = "GET /v1/records/k HTTP/1.1\r\n\r\n";
+    String oversized = "PUT /v1/records/k HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n";
+    assertThat(
+            exchange(
+                get
+                    + formatPut("{\"a\":\"1\"}")
+                    + get
+                    + formatPut("{\"a\":\"2\"}")
+                    + get
+                    + oversized))
+        .containsSubsequence("404 Not Found", "\"a\":\"1\"", "\"a\":\"2\"", "HTTP/1.1 413");
+  }
+
+  @Test
+  void omitsTheBodyForHead() throws IOException {
+    assertThat(exchange("HEAD /health/live HTTP/1.1\r\n\r\n"))
+        .contains("content-length: 18")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
+  void continuesAndReadsAChunkedBody() throws IOException {
+    try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      socket.send(
+          """
+          PUT /v1/records/k HTTP/1.1\r
+          Expect: 100-continue\r
+          Connection: close\r
+          Transfer-Encoding: chunked\r
+          \r
+          """);
+      assertThat(socket.readLine()).isEqualTo("HTTP/1.1 100 Continue");
+      socket.send("5\r\n{\"a\":\r\n4\r\n\"1\"}\r\n0\r\n\r\n");
+      assertThat(socket.readToEnd()).contains("200 OK");
+    }
+    assertThat(node.getSite().get("k").getString("a")).isEqualTo("1");
+  }
+
+  @Test
+  void appliesNothingOfATruncatedRequest() throws IOException {
+    exchange("PUT /v1/records/k HTTP/1.1\r\nContent-Length: 9\r\n\r\n{}");
+    assertThat(node.getSite().get("k").getVersion()).isZero();
+  }
+
+  @Test
+  void namesTheCauseOfAMalformedRequest() throws IOException {
+    assertThat(exchange("HGETALL\r\n\r\n")).contains("400 Bad Request", "invalid HTTP");
+    assertThat(exchange("GET /" + "x".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 414");
+    assertThat(exchange("GET /v1/records/%zz HTTP/1.1\r\n\r\n")).contains("400 Bad Request", "hex");
+    assertThat(exchange("PUT / HTTP/1.1\r\nContent-Length: x\r\n\r\n")).contains("400 Bad Request");
+    assertThat(exchange(formatPut("{\"a\":\"\u00ff\"}")))
+        .contains("400 Bad Request", "not valid UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "localhost:80,          Accept: */*,                      200",
+    "[::1]:80,              Accept: */*,                      200",
+    "127.0.0.1:80,          Origin: http://127.0.0.1:80,      200",
+    "127.0.0.1.example.com, Accept: */*,                      403",
+    "localhost:80,          Origin: http://localhost:81,      403",
+    "localhost:80,          Origin: null,                     403",
+    "localhost:80,          Sec-Fetch-Site: cross-site,       403"
+  })
+  void refusesForeignHostsAndOrigins(String host, String header, int status) throws IOException {
+    assertThat(
+            exchange("GET /health/live HTTP/1.1\r\nHost: " + host + "\r\n" + header + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 " + status);
+  }
+}

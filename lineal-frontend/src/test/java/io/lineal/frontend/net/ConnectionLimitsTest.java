@@ -1,0 +1,104 @@
+package io.lineal.frontend.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.config.Settings;
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+final class ConnectionLimitsTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
+  private static final Pattern BUFFERED_BYTES =
+      Pattern.compile("lineal_frontend_buffered_bytes\\{.*protocol=\"redis\".*} (\\S+)");
+
+  private static TestNode startNode(
+      int maxConnections, long sharedBytes, Duration idleTimeout, Duration stallTimeout) {
+    return new TestNode(
+        Settings.DEFAULTS,
+        new ConnectionLimits(maxConnections, sharedBytes, idleTimeout, stallTimeout));
+  }
+
+  private static TestSocket connectToRedis(TestNode node) throws IOException {
+    return new TestSocket(node.getConfig(0).respPort());
+  }
+
+  private static double getBufferedBytes(TestNode node) throws IOException {
+    try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      socket.send("GET /metrics HTTP/1.0\r\n\r\n");
+      Matcher metric = BUFFERED_BYTES.matcher(socket.readToEnd());
+      assertThat(metric.find()).isTrue();
+      return Double.parseDouble(metric.group(1));
+    }
+  }
+
+  @Test
+  void refusesConnectionsBeyondTheLimit() throws IOException {
+    try (TestNode node = startNode(1, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket first = connectToRedis(node)) {
+      assertThat(first.call("PING")).isEqualTo("+PONG");
+      try (TestSocket second = connectToRedis(node)) {
+        assertThat(second.readToEnd()).startsWith("-TRYAGAIN connection count exceeds");
+      }
+      assertThat(first.call("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void closesIdleConnections() throws IOException {
+    try (TestNode node = startNode(8, 1 << 20, SHORT_TIMEOUT, SHORT_TIMEOUT);
+        TestSocket idle = connectToRedis(node)) {
+      assertThat(idle.readToEnd()).isEmpty();
+    }
+  }
+
+  @Test
+  void closesAConnectionWhoseRequestStaysIncomplete() throws IOException {
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, SHORT_TIMEOUT);
+        TestSocket stalled = connectToRedis(node)) {
+      stalled.send("*2\r\n$4\r\nECHO\r\n$100\r\nx");
+      assertThat(stalled.readToEnd()).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesLargeRequestsButNotSmallOnesWhileTheBudgetIsUsed() throws IOException {
+    String command = TestSocket.encodeCommand("ECHO", "x".repeat(700_000));
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+      try (TestSocket incomplete = connectToRedis(node);
+          TestSocket large = connectToRedis(node);
+          TestSocket small = connectToRedis(node)) {
+        incomplete.send(command.substring(0, command.length() - 1));
+        await().until(() -> getBufferedBytes(node) > 600_000);
+        large.send(command);
+        assertThat(large.readToEnd()).startsWith("-TRYAGAIN connection buffers exceed");
+        assertThat(small.call("PING")).isEqualTo("+PONG");
+      }
+      await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  @Test
+  void pausesAClientThatDoesNotReadAndLosesNoReply() throws IOException {
+    String value = "x".repeat(50_000);
+    int commandCount = 4000;
+    try (TestNode node = new TestNode();
+        TestSocket socket = connectToRedis(node)) {
+      node.getSite().update("a", Map.of("f", value));
+      socket.send("HGET a f\r\n".repeat(commandCount));
+      await().until(() -> getBufferedBytes(node) > 0);
+      assertThat(getBufferedBytes(node)).isLessThan(10 << 20);
+      for (int index = 0; index < commandCount; index++) {
+        assertThat(socket.readReply()).isEqualTo(value);
+      }
+      await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+}
