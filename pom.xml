@@ -18,6 +18,7 @@
   <modules>
     <module>lineal-protocol</module>
     <module>lineal-client</module>
+    <module>lineal-transfer</module>
     <module>lineal-config</module>
     <module>lineal-core</module>
     <module>lineal-queue</module>
@@ -82,6 +83,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-transfer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

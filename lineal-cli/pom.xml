@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-transfer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-bench</artifactId>
     </dependency>
     <dependency>

@@ -23,6 +23,14 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     versionProvider = Lineal.VersionProvider.class,
     subcommands = {
+      GetCommand.class,
+      SetCommand.class,
+      DeleteCommand.class,
+      ScanCommand.class,
+      LocateCommand.class,
+      MoveCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Lineal {

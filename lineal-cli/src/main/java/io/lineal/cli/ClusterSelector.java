@@ -1,0 +1,101 @@
+package io.lineal.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.client.LinealClient;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.transfer.Sites;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The options that choose the cluster and the site to which a record command connects. */
+final class ClusterSelector {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(
+      names = "--directory",
+      paramLabel = "DIRECTORY",
+      description = "The directory of a local cluster.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "The configuration file of a cluster.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--site",
+      paramLabel = "SITE",
+      description = "With --directory or --config: the site to connect to. Default: the first.")
+  private @Nullable String siteName;
+
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "The native addresses of storage nodes of one site.")
+  private @Nullable List<Address> addresses;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "2s",
+      description = "The timeout of each request, at most 10s. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  /** Returns the seed addresses of the selected site. */
+  List<Address> readSeeds() throws IOException {
+    if (Stream.of(directory != null, configFile != null, addresses != null)
+            .filter(given -> given)
+            .count()
+        != 1) {
+      throw new ParameterException(
+          spec.commandLine(), "Specify exactly one of --directory, --config and --address");
+    }
+    if (addresses != null) {
+      if (siteName != null) {
+        throw new ParameterException(spec.commandLine(), "--site cannot be used with --address");
+      }
+      return addresses;
+    }
+    List<SiteConfig> sites = readSites();
+    List<String> siteNames = sites.stream().map(SiteConfig::name).toList();
+    return getSeeds(sites.get(siteName == null ? 0 : Sites.findSite(siteNames, siteName)));
+  }
+
+  /** Returns all sites of the cluster, or none if it was selected by address. */
+  List<SiteConfig> readSites() throws IOException {
+    if (addresses != null) {
+      return List.of();
+    }
+    return (directory != null
+            ? LocalCluster.readConfig(directory)
+            : ClusterConfig.read(requireNonNull(configFile)))
+        .sites();
+  }
+
+  LinealClient connect(List<Address> seeds) {
+    return LinealClient.builder()
+        .seeds(seeds.stream().map(Address::toString).toList())
+        .timeout(timeout)
+        .connect();
+  }
+
+  static List<Address> getSeeds(SiteConfig site) {
+    return site.storageNodes().stream().map(StorageNodeConfig::getNativeAddress).toList();
+  }
+}

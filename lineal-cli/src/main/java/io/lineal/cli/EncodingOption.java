@@ -1,0 +1,53 @@
+package io.lineal.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
+import io.lineal.transfer.Encoding;
+import io.lineal.transfer.Row;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Converts keys and values between bytes and the text of arguments and output. */
+final class EncodingOption {
+  @Option(names = "--base64", description = "Keys and values are base64, in arguments and output.")
+  private boolean base64;
+
+  Key parseKey(String text) {
+    return Key.wrap(decodeArgument(text, "KEY"));
+  }
+
+  byte[] decodeArgument(String text, String label) {
+    // The JVM substitutes U+FFFD for argument bytes that the locale cannot decode.
+    if (text.indexOf('\uFFFD') >= 0) {
+      throw new IllegalArgumentException(
+          label + " is not valid in this locale; use a UTF-8 locale or --base64");
+    }
+    return (base64 ? Encoding.BASE64 : Encoding.TEXT).decode(text, label);
+  }
+
+  /** Binary records are shown in base64 even without the option. */
+  Row toRow(VersionedRecord record, LinealClient client) {
+    Encoding required = Encoding.selectFor(record);
+    return Row.fromRecord(
+        record,
+        client.getSiteNames(),
+        base64 && required == Encoding.TEXT ? Encoding.BASE64 : required);
+  }
+
+  static List<String> formatRow(Row row, long version) {
+    List<String> lines = new ArrayList<>();
+    String suffix = row.encoding() == Encoding.TEXT ? "" : "  " + row.encoding().getLabel();
+    lines.add(formatHeading(row.key(), version, requireNonNull(row.masterSite())) + suffix);
+    row.fields()
+        .forEach((name, value) -> lines.add(ClientCommand.escapeText("  " + name + "=" + value)));
+    return lines;
+  }
+
+  static String formatHeading(String key, long version, String masterSite) {
+    return ClientCommand.escapeText(key) + "  version " + version + "  master " + masterSite;
+  }
+}

@@ -1,0 +1,75 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.transfer.CsvFormatter;
+import io.lineal.transfer.Exporter;
+import io.lineal.transfer.JsonLinesFormatter;
+import io.lineal.transfer.RowFormatter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "export", description = "Write all records of a site as JSON Lines or CSV.")
+final class ExportCommand extends TransferCommand {
+  record Report(long exportedCount) {}
+
+  @Option(
+      names = "--fields",
+      paramLabel = "NAME",
+      split = ",",
+      description = "For CSV: the fields to write, one column each.")
+  private List<String> fieldNames = new ArrayList<>();
+
+  @Option(names = "--resume", description = "Continue an interrupted export to FILE.")
+  private boolean resume;
+
+  @Option(names = "--overwrite", description = "Replace FILE if it exists.")
+  private boolean overwrite;
+
+  @Override
+  int runWith(LinealClient client) throws IOException {
+    Exporter exporter = new Exporter(client, createFormatter(), this::reportProgress);
+    if (isStandardStream()) {
+      if (resume || json) {
+        throw new IllegalArgumentException("--resume and --json need a FILE other than -");
+      }
+      // Unlike System.out, this stream reports a full disk or a closed pipe.
+      printMessage(formatCount(exporter.exportToStream(new FileOutputStream(FileDescriptor.out))));
+      return ExitCode.OK;
+    }
+    Path file = Path.of(fileName);
+    if (Files.exists(file) && !(overwrite && Files.isRegularFile(file))) {
+      throw new IOException(file + " exists; --overwrite replaces a regular file");
+    }
+    long recordCount = exporter.exportToFile(file, resume);
+    printResult(new Report(recordCount), List.of(formatCount(recordCount)));
+    return ExitCode.OK;
+  }
+
+  private RowFormatter createFormatter() {
+    boolean jsonLines = getFormat() == Format.JSONL;
+    if (jsonLines != fieldNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--fields is required for CSV, and cannot be used with JSON Lines");
+    }
+    return jsonLines ? new JsonLinesFormatter() : new CsvFormatter(fieldNames, getDelimiter());
+  }
+
+  private void reportProgress(Exporter.Progress progress) {
+    printProgress(
+        () ->
+            "%s (%.0f%%)"
+                .formatted(formatCount(progress.recordCount()), 100 * progress.fraction()));
+  }
+
+  private static String formatCount(long recordCount) {
+    return "%,d exported".formatted(recordCount);
+  }
+}

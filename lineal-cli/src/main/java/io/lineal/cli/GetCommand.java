@@ -1,0 +1,57 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.Session;
+import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.transfer.Row;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "get", description = "Read a record. Exits with 1 if it is absent.")
+final class GetCommand extends KeyCommand {
+  @Option(
+      names = "--consistency",
+      paramLabel = "LEVEL",
+      defaultValue = "monotonic",
+      description = "any, monotonic or latest. Default: ${DEFAULT-VALUE}.")
+  private ReadLevel level;
+
+  @Option(
+      names = "--min-version",
+      paramLabel = "VERSION",
+      description = "The lowest acceptable version.")
+  private long minVersion;
+
+  @Option(
+      names = "--fields",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The fields to return. Default: all.")
+  private String @Nullable [] fieldNames;
+
+  @Override
+  int runInSession(LinealClient client, Session session, Key key) throws IOException {
+    ReadOptions options = ReadOptions.of(level).withMinVersion(minVersion);
+    VersionedRecord record =
+        session.get(key, fieldNames == null ? options : options.withFields(fieldNames));
+    Row row = encoding.toRow(record, client);
+    Map<String, Object> document = row.toJson(record.getVersion());
+    document.put("present", record.isPresent());
+    document.put("session", session.getToken().encode());
+    if (record.isPresent()) {
+      printResult(document, EncodingOption.formatRow(row, record.getVersion()));
+      return ExitCode.OK;
+    }
+    printResult(document, List.of());
+    printMessage("lineal: " + escapeText(keyText) + " is absent at version " + record.getVersion());
+    return ExitCode.SOFTWARE;
+  }
+}

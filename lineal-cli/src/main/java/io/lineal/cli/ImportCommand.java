@@ -1,0 +1,98 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.transfer.CsvReader;
+import io.lineal.transfer.Importer;
+import io.lineal.transfer.JsonLinesReader;
+import io.lineal.transfer.Row;
+import io.lineal.transfer.Sites;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "import",
+    description =
+        "Insert records from JSON Lines or CSV. Keys that exist or were deleted are skipped.")
+final class ImportCommand extends TransferCommand implements Importer.Listener {
+  @Option(
+      names = "--key-column",
+      paramLabel = "NAME",
+      defaultValue = Row.KEY,
+      description = "The column or property that holds the key. Default: ${DEFAULT-VALUE}.")
+  private String keyColumn;
+
+  @Option(
+      names = "--master-site",
+      paramLabel = "SITE",
+      description = "The home site of rows without master_site. Default: the site connected to.")
+  private @Nullable String masterSite;
+
+  @Option(
+      names = "--start-line",
+      paramLabel = "LINE",
+      defaultValue = "1",
+      description = "Resume: ignore the rows before this line.")
+  private long startLine;
+
+  @Option(
+      names = "--max-invalid-rows",
+      paramLabel = "COUNT",
+      defaultValue = "100",
+      description = "Stop once more rows than this are invalid. Default: ${DEFAULT-VALUE}.")
+  private long maxRejectedCount;
+
+  @Override
+  int runWith(LinealClient client) throws IOException {
+    int defaultSite =
+        masterSite == null ? client.getSite() : Sites.findSite(client.getSiteNames(), masterSite);
+    Importer importer =
+        new Importer(client, new Importer.Settings(defaultSite, startLine, maxRejectedCount), this);
+    boolean complete;
+    try (InputStream input =
+        isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {
+      complete = importInput(importer, input);
+    }
+    Importer.Progress progress = importer.getProgress();
+    printResult(progress, List.of(complete ? formatCounts(progress) : formatProgress(progress)));
+    return complete && progress.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  @Override
+  public void onRejectedRow(long lineNumber, String cause) {
+    printMessage(fileName + ": line " + lineNumber + ": " + escapeText(cause));
+  }
+
+  @Override
+  public void onProgress(Importer.Progress progress) {
+    printProgress(() -> formatProgress(progress));
+  }
+
+  private boolean importInput(Importer importer, InputStream input) {
+    try {
+      importer.importRows(
+          getFormat() == Format.JSONL
+              ? new JsonLinesReader(input, keyColumn)
+              : new CsvReader(input, keyColumn, getDelimiter()));
+      return true;
+    } catch (IOException e) {
+      printMessage("lineal: " + fileName + ": " + e.getMessage());
+      return false;
+    }
+  }
+
+  private static String formatProgress(Importer.Progress progress) {
+    return formatCounts(progress) + "; resumable with --start-line " + progress.resumeLine();
+  }
+
+  private static String formatCounts(Importer.Progress progress) {
+    return "%,d imported, %,d skipped as existing, %,d invalid"
+        .formatted(progress.importedCount(), progress.skippedCount(), progress.rejectedCount());
+  }
+}

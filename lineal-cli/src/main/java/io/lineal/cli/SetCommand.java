@@ -1,0 +1,54 @@
+package io.lineal.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.client.Write;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.transfer.Sites;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "set", description = "Set and remove fields of a record, atomically.")
+final class SetCommand extends WriteCommand {
+  @Parameters(index = "1..*", paramLabel = "NAME=VALUE", description = "The fields to set.")
+  private List<String> assignments = new ArrayList<>();
+
+  @Option(names = "--remove", paramLabel = "NAME", description = "A field to remove. Repeatable.")
+  private List<String> removedNames = new ArrayList<>();
+
+  @Option(names = "--replace", description = "Remove all fields that are not set.")
+  private boolean replace;
+
+  @Option(
+      names = "--master-site",
+      paramLabel = "SITE",
+      description = "The site that masters the record after this write.")
+  private @Nullable String masterSite;
+
+  @Override
+  Write createWrite(List<String> siteNames) {
+    if (assignments.isEmpty() && removedNames.isEmpty()) {
+      throw new IllegalArgumentException("Specify at least one NAME=VALUE or --remove");
+    }
+    if (replace && !removedNames.isEmpty()) {
+      throw new IllegalArgumentException("--remove cannot be used with --replace");
+    }
+    FieldsBuilder fields = new FieldsBuilder();
+    for (String assignment : assignments) {
+      int separator = assignment.indexOf('=');
+      if (separator < 0) {
+        throw new IllegalArgumentException("A field has no '='; expected NAME=VALUE");
+      }
+      fields.set(
+          assignment.substring(0, separator).getBytes(UTF_8),
+          encoding.decodeArgument(assignment.substring(separator + 1), "VALUE"));
+    }
+    removedNames.forEach(name -> fields.remove(name.getBytes(UTF_8)));
+    Write write = replace ? Write.replace(fields.build()) : Write.update(fields.build());
+    return masterSite == null ? write : write.withMasterSite(Sites.findSite(siteNames, masterSite));
+  }
+}

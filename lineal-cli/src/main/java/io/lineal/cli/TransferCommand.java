@@ -1,0 +1,67 @@
+package io.lineal.cli;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The file, format and progress display that import and export share. */
+abstract class TransferCommand extends ClientCommand {
+  enum Format {
+    JSONL,
+    CSV,
+    TSV
+  }
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+  @Parameters(paramLabel = "FILE", description = "The file, or - for the standard stream.")
+  String fileName;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "jsonl, csv or tsv. Default: by the file name's extension, else jsonl.")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHARACTER",
+      description = "The CSV delimiter. Default: a comma, or a tab for tsv.")
+  private @Nullable Character delimiter;
+
+  private long progressNanos = System.nanoTime();
+
+  final boolean isStandardStream() {
+    return fileName.equals("-");
+  }
+
+  final Format getFormat() {
+    if (format != null) {
+      return format;
+    }
+    String name = fileName.toLowerCase(Locale.ROOT);
+    if (name.endsWith(".csv")) {
+      return Format.CSV;
+    }
+    return name.endsWith(".tsv") ? Format.TSV : Format.JSONL;
+  }
+
+  final char getDelimiter() {
+    if (delimiter != null) {
+      return delimiter;
+    }
+    return getFormat() == Format.TSV ? '\t' : ',';
+  }
+
+  /** Prints {@code message} unless another was printed within the progress interval. */
+  final void printProgress(Supplier<String> message) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - progressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      progressNanos = nowNanos;
+      printMessage(message.get());
+    }
+  }
+}

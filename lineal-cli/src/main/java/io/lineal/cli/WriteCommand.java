@@ -1,0 +1,69 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.Session;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.protocol.Key;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** A command that makes one write, with the conditions and options that all writes have. */
+abstract class WriteCommand extends KeyCommand {
+  record Report(String key, long version, String masterSite, boolean changed, String session) {}
+
+  @Option(
+      names = "--if-version",
+      paramLabel = "VERSION",
+      description = "Write only if the record is at this version.")
+  private @Nullable Long expectedVersion;
+
+  @Option(names = "--if-absent", description = "Write only if the record is absent.")
+  private boolean ifAbsent;
+
+  @Option(names = "--if-present", description = "Write only if the record is present.")
+  private boolean ifPresent;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "COUNT",
+      defaultValue = "1",
+      description =
+          "Wait until this many sites have committed the write. Default: ${DEFAULT-VALUE}.")
+  private int siteCount;
+
+  abstract Write createWrite(List<String> siteNames);
+
+  @Override
+  final int runInSession(LinealClient client, Session session, Key key) throws IOException {
+    Write write = addCondition(createWrite(client.getSiteNames())).withSiteCount(siteCount);
+    WriteResult result = session.write(key, write);
+    String masterSite = client.getSiteNames().get(result.masterSite());
+    printResult(
+        new Report(
+            keyText, result.version(), masterSite, result.changed(), session.getToken().encode()),
+        List.of(
+            EncodingOption.formatHeading(keyText, result.version(), masterSite)
+                + (result.changed() ? "" : "  unchanged")));
+    return ExitCode.OK;
+  }
+
+  private Write addCondition(Write write) {
+    if (Stream.of(expectedVersion != null, ifAbsent, ifPresent).filter(given -> given).count()
+        > 1) {
+      throw new IllegalArgumentException(
+          "Specify at most one of --if-version, --if-absent and --if-present");
+    }
+    if (expectedVersion != null) {
+      return write.ifVersion(expectedVersion);
+    }
+    if (ifAbsent) {
+      return write.ifAbsent();
+    }
+    return ifPresent ? write.ifPresent() : write;
+  }
+}

@@ -1,0 +1,59 @@
+package io.lineal.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import io.lineal.client.VersionedRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Writes the key, the master site, the encoding and the chosen fields of each record as CSV. */
+public final class CsvFormatter implements RowFormatter {
+  private static final List<String> RESERVED_COLUMNS =
+      List.of(Row.KEY, Row.MASTER_SITE, Row.ENCODING);
+
+  private final List<String> fieldNames;
+  private final List<byte[]> encodedNames;
+  private final ObjectWriter writer;
+
+  public CsvFormatter(List<String> fieldNames, char delimiter) {
+    for (String name : fieldNames) {
+      if (RESERVED_COLUMNS.stream().anyMatch(name::equalsIgnoreCase)
+          || name.isEmpty()
+          || !name.equals(name.strip())) {
+        throw new IllegalArgumentException(
+            "field '" + name + "' cannot be a CSV column; use JSON Lines");
+      }
+    }
+    this.fieldNames = fieldNames.stream().distinct().toList();
+    this.encodedNames = fieldNames.stream().map(name -> name.getBytes(UTF_8)).toList();
+    this.writer = new CsvMapper().writer(CsvSchema.emptySchema().withColumnSeparator(delimiter));
+  }
+
+  @Override
+  public byte[] formatHeader() throws IOException {
+    return writer.writeValueAsBytes(
+        Stream.concat(RESERVED_COLUMNS.stream(), fieldNames.stream()).toArray());
+  }
+
+  @Override
+  public byte[] formatRecord(VersionedRecord record, List<String> siteNames) throws IOException {
+    VersionedRecord selection = record.selectFields(encodedNames);
+    Row row = Row.fromRecord(selection, siteNames, Encoding.selectFor(selection));
+    if (row.fields().containsValue("")) {
+      row = Row.fromRecord(selection, siteNames, Encoding.BASE64);
+    }
+    List<String> cells = new ArrayList<>();
+    cells.add(row.key());
+    cells.add(siteNames.get(record.getMasterSite()));
+    cells.add(row.encoding() == Encoding.TEXT ? "" : row.encoding().getLabel());
+    for (String name : fieldNames) {
+      cells.add(row.fields().getOrDefault(name, ""));
+    }
+    return writer.writeValueAsBytes(cells.toArray());
+  }
+}

@@ -1,0 +1,85 @@
+package io.lineal.transfer;
+
+import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record as text, independent of the file format.
+ *
+ * @param masterSite a site name, or null if the row names none
+ */
+public record Row(
+    String key, Map<String, String> fields, @Nullable String masterSite, Encoding encoding) {
+  public static final String KEY = "key";
+  static final String MASTER_SITE = "master_site";
+  static final String ENCODING = "lineal_encoding";
+
+  public static Row fromRecord(VersionedRecord record, List<String> siteNames, Encoding encoding) {
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (FieldCursor field = record.createCursor(); field.next(); ) {
+      fields.put(
+          encoding.getNameEncoding().encode(field.copyName()), encoding.encode(field.copyValue()));
+    }
+    return new Row(
+        encoding.encode(record.getKey().getBytes()),
+        fields,
+        siteNames.get(record.getMasterSite()),
+        encoding);
+  }
+
+  /** Takes the key, master site and encoding from {@code columns}; the other columns are fields. */
+  static Row fromColumns(Map<String, String> columns, String keyColumn) {
+    Map<String, String> fields = new LinkedHashMap<>(columns);
+    String key = removeColumn(fields, keyColumn);
+    String masterSite = removeColumn(fields, MASTER_SITE);
+    String encoding = removeColumn(fields, ENCODING);
+    if (key == null) {
+      throw new IllegalArgumentException("the row has no value for '" + keyColumn + "'");
+    }
+    return new Row(
+        key, fields, masterSite, encoding == null ? Encoding.TEXT : Encoding.parse(encoding));
+  }
+
+  /** Returns the JSON object of this row, as {@link JsonLinesReader} reads it. */
+  public Map<String, Object> toJson(long version) {
+    Map<String, Object> json = new LinkedHashMap<>();
+    json.put(KEY, key);
+    json.put(JsonLinesReader.VERSION, version);
+    if (masterSite != null) {
+      json.put(MASTER_SITE, masterSite);
+    }
+    if (encoding != Encoding.TEXT) {
+      json.put(ENCODING, encoding.getLabel());
+    }
+    json.put(JsonLinesReader.FIELDS, fields);
+    return json;
+  }
+
+  Key decodeKey() {
+    return Key.wrap(encoding.decode(key, "the key"));
+  }
+
+  byte[] encodeFields() {
+    FieldsBuilder builder = new FieldsBuilder();
+    fields.forEach(
+        (name, value) ->
+            builder.set(
+                encoding.getNameEncoding().decode(name, "a field name"),
+                encoding.decode(value, "a field value")));
+    return builder.build();
+  }
+
+  private static @Nullable String removeColumn(Map<String, String> columns, String name) {
+    List<String> matches = columns.keySet().stream().filter(name::equalsIgnoreCase).toList();
+    if (matches.size() > 1) {
+      throw new IllegalArgumentException("'" + name + "' occurs more than once: " + matches);
+    }
+    return matches.isEmpty() ? null : columns.remove(matches.getFirst());
+  }
+}

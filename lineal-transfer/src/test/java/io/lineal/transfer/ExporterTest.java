@@ -1,0 +1,47 @@
+package io.lineal.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.client.RefusedException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ExporterTest {
+  private final InMemoryClient client = new InMemoryClient();
+  @TempDir private Path directory;
+
+  @Test
+  void resumedExportEqualsUninterruptedExport() throws IOException {
+    for (int index = 0; index < 30; index++) {
+      client.replace("user:" + index, Map.of("photo", "x".repeat(1_000_000)));
+    }
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    createExporter("photo").exportToStream(expected);
+    Path file = directory.resolve("users.csv");
+
+    client.refuseScansAfter(6);
+    assertThatThrownBy(() -> createExporter("photo").exportToFile(file, false))
+        .isInstanceOf(RefusedException.class);
+    assertThat(file).doesNotExist();
+    assertThatThrownBy(() -> createExporter("name").exportToFile(file, true))
+        .hasMessageContaining("list of fields");
+
+    // The checkpoint follows page 5 of 9, so starting over would be refused again.
+    client.refuseScansAfter(4);
+    assertThat(createExporter("photo").exportToFile(file, true)).isEqualTo(30);
+    assertThat(Arrays.mismatch(Files.readAllBytes(file), expected.toByteArray())).isEqualTo(-1);
+    assertThat(directory.toFile().list()).containsExactly("users.csv");
+  }
+
+  private Exporter createExporter(String fieldName) {
+    return new Exporter(client, new CsvFormatter(List.of(fieldName), ','), _ -> {});
+  }
+}
