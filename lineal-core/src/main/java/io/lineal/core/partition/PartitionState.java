@@ -19,6 +19,7 @@ public final class PartitionState {
   private Progress progress;
   private boolean complete;
   private long appliedBytes;
+  private long multiSiteCount;
 
   PartitionState(Host host, Records records, Progress checkpoint) {
     int siteCount = host.settings().siteCount();
@@ -53,6 +54,11 @@ public final class PartitionState {
   /** Returns when {@code origin} committed the last of its mutations that was applied, or 0. */
   public long getLastCommitTimeMillis(int origin) {
     return lastCommitTimeMillis[origin];
+  }
+
+  /** T5: returns how many mutations this process has applied whose master awaits confirmation. */
+  public long getMultiSiteCount() {
+    return multiSiteCount;
   }
 
   public RecentWrites getRecentWrites() {
@@ -114,6 +120,9 @@ public final class PartitionState {
     int origin = mutation.getOrigin();
     cursor.set(origin, mutation.getSequence());
     lastCommitTimeMillis[origin] = mutation.getCommitTimeMillis();
+    if (mutation.isMultiSite() && origin != host.getSite()) {
+      multiSiteCount++;
+    }
     history.addMutation(mutation);
     host.metrics().appliedMutations++;
   }

@@ -26,6 +26,7 @@ public final class Replication {
   private final List<LagMeter> lagMeters;
   private final Importer importer;
   private final LogTrimmer trimmer;
+  private long confirmedMultiSiteCount;
 
   public Replication(
       Partition partition,
@@ -111,8 +112,14 @@ public final class Replication {
     importer.importChanges();
   }
 
-  public void exportMutations() {
+  /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
+  public void handleEntryApplied() {
     exporters.forEach(Exporter::sendMutations);
+    if (confirmedMultiSiteCount != partition.state().getMultiSiteCount()) {
+      confirmedMultiSiteCount = partition.state().getMultiSiteCount();
+      sites.forEach(this::sendStatus);
+    }
+    importer.importChanges();
   }
 
   public void close() {

@@ -27,6 +27,7 @@ final class PendingCalls {
   private final Set<Call> calls = new LinkedHashSet<>();
   private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
   private final Map<Long, Call> callsByForwardId = new HashMap<>();
+  private final Set<Call> siteWatchers = new LinkedHashSet<>();
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
   private long payloadBytes;
   private long nextForwardId = 1;
@@ -58,6 +59,17 @@ final class PendingCalls {
       call.watchingKey = true;
       watchersByKey.computeIfAbsent(call.getKey(), _ -> new LinkedHashSet<>()).add(call);
     }
+  }
+
+  /** T5: routes {@code call} again when another site reports its progress. */
+  void watchSites(Call call) {
+    siteWatchers.add(call);
+  }
+
+  void routeSiteWatchers() {
+    List<Call> watchers = List.copyOf(siteWatchers);
+    siteWatchers.clear();
+    watchers.forEach(router);
   }
 
   void notifyChange(Key key) {
@@ -150,6 +162,9 @@ final class PendingCalls {
     }
     call.finished = true;
     calls.remove(call);
+    if (call.awaitedWrite != null) {
+      siteWatchers.remove(call);
+    }
     payloadBytes -= call.getPayloadBytes();
     if (call.forwarding != null) {
       callsByForwardId.remove(call.forwarding.requestId);

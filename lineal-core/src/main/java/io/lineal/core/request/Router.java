@@ -97,6 +97,10 @@ public final class Router {
     calls.routeNotified();
   }
 
+  public void handleSiteProgress() {
+    calls.routeSiteWatchers();
+  }
+
   public void routeAll() {
     calls.getAll().forEach(this::route);
   }

@@ -209,6 +209,8 @@ final class Sequencer {
                 .count();
     if (siteCount >= write.siteCount()) {
       calls.replyWithHeader(call, Status.OK, committed.affectedCount(), committed.header());
+    } else {
+      calls.watchSites(call);
     }
   }
 }

@@ -109,6 +109,8 @@ public final class Leader implements Role, Appender.Listener {
       case Message.SiteStatus status -> {
         if (replication.handleStatus(node, status)) {
           router.routeAll();
+        } else {
+          router.handleSiteProgress();
         }
       }
       case Message.CopyPage _ -> replication.importChanges();
@@ -128,8 +130,7 @@ public final class Leader implements Role, Appender.Listener {
 
   @Override
   public void onApplied() {
-    replication.exportMutations();
-    replication.importChanges();
+    replication.handleEntryApplied();
     router.handleEntryApplied();
     if (!context.eligibility().isReadable() && partition.state().isComplete()) {
       updateReadability();
