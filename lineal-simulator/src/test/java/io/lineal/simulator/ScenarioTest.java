@@ -119,6 +119,22 @@ class ScenarioTest {
         .doesNotContainKey(Coverage.CHECKPOINT_COPY);
   }
 
+  @Test
+  void idleLeaderThatCannotReadItsLogYieldsSoThatReplayContinues() {
+    Runnable heal = cluster.network.isolateSite(2);
+    long lastVersion = 0;
+    for (int index = 0; index < 40; index++) {
+      lastVersion = awaitVersion(update(0, KEY, "counter"));
+    }
+    SimulatedProcess leader = cluster.selectLeader(0).getProcess();
+    cluster.getLog(0).startOutage(process -> process == leader);
+
+    heal.run();
+
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(lastVersion);
+  }
+
   private Client.Call update(int site, Key key, String fieldName) {
     return write(
         site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);

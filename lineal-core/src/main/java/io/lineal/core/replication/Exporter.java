@@ -10,12 +10,15 @@ import java.util.TreeMap;
 final class Exporter {
   private final Partition partition;
   private final PartitionLog.Writer log;
+  private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
 
-  Exporter(Partition partition, PartitionLog.Writer log, RemoteSite subscriber) {
+  Exporter(
+      Partition partition, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
     this.partition = partition;
     this.log = log;
+    this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
   }
 
@@ -38,7 +41,8 @@ final class Exporter {
         streamsByOrigin.remove(origin);
       }
       if (status.generations().get(origin) != 0) {
-        streamsByOrigin.put(origin, new OutboundStream(partition, log, subscriber, origin));
+        streamsByOrigin.put(
+            origin, new OutboundStream(partition, log, onReadFailure, subscriber, origin));
       }
     }
     sendMutations();

@@ -27,6 +27,7 @@ final class LogTrimmer {
   private final Partition partition;
   private final Host host;
   private final PartitionLog.Writer log;
+  private final Runnable onReadFailure;
   private final Standbys standbys;
   private final List<RemoteSite> sites;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0);
@@ -50,10 +51,15 @@ final class LogTrimmer {
       long expiredBytes) {}
 
   LogTrimmer(
-      Partition partition, PartitionLog.Writer log, Standbys standbys, List<RemoteSite> sites) {
+      Partition partition,
+      PartitionLog.Writer log,
+      Runnable onReadFailure,
+      Standbys standbys,
+      List<RemoteSite> sites) {
     this.partition = partition;
     this.host = partition.host();
     this.log = log;
+    this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
     // An underestimate of the log until the first search, so that a new leader refuses no write.
@@ -162,5 +168,6 @@ final class LogTrimmer {
   private void handleFailure(Exception cause) {
     LOGGER.debug("Partition {} could not search its log", host.settings().partition(), cause);
     searching = false;
+    onReadFailure.run();
   }
 }

@@ -33,6 +33,7 @@ final class OutboundStream {
   private final Host host;
   private final PartitionState state;
   private final PartitionLog.Writer log;
+  private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final int origin;
   private final long subscriberEpoch;
@@ -46,10 +47,16 @@ final class OutboundStream {
   private boolean readingLog;
   private boolean closed;
 
-  OutboundStream(Partition partition, PartitionLog.Writer log, RemoteSite subscriber, int origin) {
+  OutboundStream(
+      Partition partition,
+      PartitionLog.Writer log,
+      Runnable onReadFailure,
+      RemoteSite subscriber,
+      int origin) {
     this.host = partition.host();
     this.state = partition.state();
     this.log = log;
+    this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;
     this.subscriberEpoch = subscriber.getEpoch();
@@ -179,5 +186,6 @@ final class OutboundStream {
         "Replay for site {} failed at sequence {}", subscriber.getSite(), nextSequence, cause);
     logPosition = UNKNOWN_POSITION;
     readingLog = false;
+    onReadFailure.run();
   }
 }

@@ -45,10 +45,22 @@ public final class Replication {
             .filter(site -> site != host.getSite())
             .mapToObj(site -> new RemoteSite(host, site))
             .toList();
-    this.exporters = sites.stream().map(site -> new Exporter(partition, log, site)).toList();
+    Runnable onReadFailure = () -> probeLog(appender, lease);
+    this.exporters =
+        sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
     this.importer = new Importer(partition, appender, lease, copyReceiver, sites);
-    this.trimmer = new LogTrimmer(partition, log, standbys, sites);
+    this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
+  }
+
+  /**
+   * C3: only a failed append ends a leadership. Without this one, a leader that has lost the queue
+   * and takes no writes would block replay and trimming indefinitely.
+   */
+  private static void probeLog(Appender appender, Lease lease) {
+    if (lease.isActive()) {
+      appender.addBarrier(() -> {});
+    }
   }
 
   /** Returns every site except this one. */
