@@ -6,6 +6,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,17 @@ final class Client {
             site,
             write.request.deadlineNanos(),
             /* needsLeader= */ true,
-            (node, onReply) -> cluster.replyChecker.submitWrite(node, write, onReply))
+            (node, onReply) ->
+                cluster.replyChecker.submitWrite(
+                    node, write, onReply.andThen(reply -> probeAfterWrite(node, write, reply))))
         .start();
+  }
+
+  private void probeAfterWrite(Node node, Write write, Reply reply) {
+    if (reply.status() == Status.OK) {
+      environment.loop.schedule(
+          0, () -> cluster.prober.readAtOtherLeaders(node, write.request.key()));
+    }
   }
 
   /** One operation in progress. */

@@ -1,7 +1,9 @@
 package io.lineal.simulator;
 
+import io.lineal.core.format.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** All sites of one partition, with the checkers that observe them. */
@@ -12,24 +14,29 @@ final class Cluster {
   final ReplyChecker replyChecker;
   final MessageObserver messageObserver;
   final SimulatedNetwork network;
+  final Prober prober = new Prober(this);
   final List<Node> nodes = new ArrayList<>();
 
   private final List<SimulatedLog> logs = new ArrayList<>();
   private final List<List<Integer>> nodeIdsBySite = new ArrayList<>();
+  private Consumer<Node> transitionListener = _ -> {};
 
   Cluster(Environment environment, Configuration configuration) {
     this.environment = environment;
     this.configuration = configuration;
     this.timelines = new Timelines(environment, configuration.getSiteCount());
     this.replyChecker = new ReplyChecker(environment, timelines);
-    this.messageObserver = new MessageObserver(environment);
+    this.messageObserver = new MessageObserver(this);
     this.network = new SimulatedNetwork(environment, configuration, nodes);
     int firstId = 0;
     for (int replicaCount : configuration.replicaCounts()) {
       int site = logs.size();
       logs.add(
           new SimulatedLog(
-              environment, configuration.rates(), entry -> timelines.recordEntry(site, entry)));
+              environment,
+              configuration.rates(),
+              entry -> timelines.recordEntry(site, entry),
+              entry -> checkTrimmedEntry(site, entry)));
       nodeIdsBySite.add(IntStream.range(firstId, firstId + replicaCount).boxed().toList());
       firstId += replicaCount;
     }
@@ -38,6 +45,15 @@ final class Cluster {
         nodes.add(new Node(this, id, site));
       }
     }
+  }
+
+  void setTransitionListener(Consumer<Node> listener) {
+    transitionListener = listener;
+  }
+
+  /** Reports that {@code node} is changing its role or taking a copy, where faults matter most. */
+  void reportTransition(Node node) {
+    transitionListener.accept(node);
   }
 
   int getSiteCount() {
@@ -62,5 +78,18 @@ final class Cluster {
   Node selectLeader(int site) {
     List<Node> leaders = getNodes(site).stream().filter(Node::isLeader).toList();
     return environment.drawElement(leaders.isEmpty() ? getNodes(site) : leaders);
+  }
+
+  /** S4, B9: a site's mutation leaves its log only after another site has checkpointed it. */
+  private void checkTrimmedEntry(int site, byte[] entry) {
+    long sequence = LogEntry.parse(entry).required().get(site);
+    Violation.require(
+        getSiteCount() == 1
+            || nodes.stream()
+                .anyMatch(node -> node.site != site && node.hasEverCheckpointed(site, sequence)),
+        "trimmed too early",
+        "site %d trimmed its sequence %d",
+        site,
+        sequence);
   }
 }

@@ -56,10 +56,6 @@ final class Environment {
     return coverage;
   }
 
-  boolean isTracing() {
-    return TRACE;
-  }
-
   @FormatMethod
   void trace(String format, Object... arguments) {
     if (TRACE) {

@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ final class FaultInjector {
     LINK_CUT,
     ONE_WAY_CUT,
     NODE_CUT,
-    LOCAL_SPLIT
+    LOCAL_SPLIT,
+    PLACEMENT_CHANGE
   }
 
   private final Cluster cluster;
@@ -51,14 +53,18 @@ final class FaultInjector {
   }
 
   void injectFault() {
+    int site = environment.random.nextInt(cluster.getSiteCount());
+    injectFaultAt(
+        environment.drawBoolean(0.6)
+            ? cluster.selectLeader(site)
+            : environment.drawElement(cluster.getNodes(site)));
+  }
+
+  void injectFaultAt(Node node) {
     if (ended) {
       return;
     }
-    int site = environment.random.nextInt(cluster.getSiteCount());
-    Node node =
-        environment.drawBoolean(0.6)
-            ? cluster.selectLeader(site)
-            : environment.drawElement(cluster.getNodes(site));
+    int site = node.site;
     int other = environment.random.nextInt(cluster.getSiteCount());
     Fault fault = environment.drawElement(enabledFaults);
     environment.trace("fault %s at %s, other site %d", fault, node, other);
@@ -75,7 +81,8 @@ final class FaultInjector {
       case LINK_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site == other);
       case ONE_WAY_CUT -> cut(fault, (from, to) -> from.site == site && to.site == other);
       case NODE_CUT -> cutBothWays(fault, (from, _) -> from == node);
-      case LOCAL_SPLIT -> cut(fault, (from, to) -> from == node && to.site == site);
+      case LOCAL_SPLIT -> splitSite(node);
+      case PLACEMENT_CHANGE -> changePlacement(node);
     }
   }
 
@@ -113,6 +120,7 @@ final class FaultInjector {
 
   private void crash(Node node) {
     if (node.isRunning()) {
+      cluster.prober.readAllKeys(node);
       node.crash();
       handleExit(node);
     }
@@ -164,9 +172,32 @@ final class FaultInjector {
   private boolean canLoseDisk(Node node) {
     DiskLoss previous = lastDiskLosses.get(node.site);
     long trimPosition = cluster.getLog(node.site).getTrimPosition();
-    return (previous == null || previous.node.getDurablePosition() >= previous.position)
+    return (previous == null || previous.node.getCheckpoint().position() >= previous.position)
         && cluster.getNodes(node.site).stream()
-            .anyMatch(peer -> peer != node && peer.getDurablePosition() + 1 >= trimPosition);
+            .anyMatch(peer -> peer != node && peer.getCheckpoint().position() + 1 >= trimPosition);
+  }
+
+  /** Cuts the links inside a site that leave {@code node}, that reach it, or all of them. */
+  private void splitSite(Node node) {
+    List<BiPredicate<Node, Node>> choices =
+        List.of((from, _) -> from == node, (_, to) -> to == node, (_, _) -> true);
+    cut(
+        Fault.LOCAL_SPLIT,
+        environment
+            .drawElement(choices)
+            .and((from, to) -> from.site == node.site && to.site == node.site));
+  }
+
+  /** Gives {@code node} another order of its site's replicas, perhaps without one of them. */
+  private void changePlacement(Node node) {
+    List<Integer> nodeIds = new ArrayList<>(cluster.getNodeIds(node.site));
+    Collections.shuffle(nodeIds, environment.random);
+    if (nodeIds.size() > 1 && environment.random.nextBoolean()) {
+      nodeIds.removeLast();
+    }
+    node.setLocalPlacement(nodeIds);
+    scheduleRepair(
+        Fault.PLACEMENT_CHANGE, () -> node.setLocalPlacement(cluster.getNodeIds(node.site)));
   }
 
   private void cutBothWays(Fault fault, BiPredicate<Node, Node> links) {

@@ -8,19 +8,23 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Checks that a cluster recovers once its faults have ended. */
 final class LivenessChecker {
   private static final long RECOVERY_TIMEOUT = 60 * SECOND;
-  private static final long WRITE_TIMEOUT = 5 * SECOND;
+  private static final long CALL_TIMEOUT = 5 * SECOND;
 
   // The core's deliberate waits: before it hands over to a node that failed to lead, and before it
   // completes a checkpoint of a partition with few writes (an interval, then a paced flush).
@@ -64,28 +68,26 @@ final class LivenessChecker {
         RECOVERY_TIMEOUT,
         () ->
             hasLeaders()
-                && cluster.nodes.stream().allMatch(node -> node.getStatus().readable())
+                && areReplicasReadable()
                 && areReplicasIdentical()
                 && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1));
   }
 
-  void checkKeysWritable() {
-    List<Key> remainingKeys = new ArrayList<>(cluster.timelines.getKeys());
-    long endNanos = environment.loop.getNanos() + RECOVERY_TIMEOUT;
-    while (!remainingKeys.isEmpty()) {
-      if (environment.loop.getNanos() > endNanos) {
-        throw new Violation("not writable", "%s%n%s", remainingKeys, describeNodes());
-      }
-      List<Key> keys = List.copyOf(remainingKeys);
-      List<Client.Call> calls = keys.stream().map(this::writeFromAnySite).toList();
-      environment.loop.runUntil(() -> calls.stream().allMatch(Client.Call::isDone), WRITE_TIMEOUT);
-      for (int index = 0; index < keys.size(); index++) {
-        Reply reply = calls.get(index).getFinalReply();
-        if (reply != null && reply.status() == Status.OK) {
-          remainingKeys.remove(keys.get(index));
-        }
-      }
+  /** F6, B5: each site reads and writes the records that it masters, whatever else it lacks. */
+  void checkMasteredKeysAvailable() {
+    if (cluster.configuration.importsByValue()) {
+      waitUntil("replica not readable", RECOVERY_TIMEOUT, this::areReplicasReadable);
     }
+    checkKeysServed("mastered key not readable", this::readAtMaster, this::isInTransit);
+    checkKeysServed(
+        "mastered key not writable",
+        key -> write(cluster.timelines.getLatest(key).masterSite(), key, /* siteCount= */ 1),
+        key -> isInTransit(key) || isMasterLogFull(key));
+  }
+
+  void checkKeysWritable() {
+    checkKeysServed(
+        "not writable", key -> write(drawSite(), key, /* siteCount= */ 1 + drawSite()), _ -> false);
   }
 
   /** S5: after its first entry, the changes that a log keeps fit in the retention. */
@@ -117,27 +119,72 @@ final class LivenessChecker {
         .sum();
   }
 
-  private Client.Call writeFromAnySite(Key key) {
+  private Client.Call readAtMaster(Key key) {
+    long deadlineNanos = environment.loop.getNanos() + CALL_TIMEOUT;
+    return client.read(
+        cluster.timelines.getLatest(key).masterSite(),
+        new ReadRequest(0, key, deadlineNanos, ReadLevel.MONOTONIC, 0));
+  }
+
+  private Client.Call write(int site, Key key, int siteCount) {
     byte[] name = "final".getBytes(UTF_8);
     WriteRequest request =
         new WriteRequest(
             0,
             key,
-            environment.loop.getNanos() + WRITE_TIMEOUT,
+            environment.loop.getNanos() + CALL_TIMEOUT,
             environment.random.nextLong(),
             Operation.UPDATE,
             new FieldsBuilder().set(name, name).build(),
             WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1 + environment.random.nextInt(cluster.getSiteCount()),
+            siteCount,
             WriteRequest.AUTOMATIC_MASTER);
-    int site = environment.random.nextInt(cluster.getSiteCount());
     return client.write(site, cluster.timelines.registerWrite(request));
+  }
+
+  /** Repeats {@code call} for each key until its reply is final or {@code isExempt} holds. */
+  private void checkKeysServed(
+      String property, Function<Key, Client.Call> call, Predicate<Key> isExempt) {
+    Map<Key, Client.Call> calls = new TreeMap<>();
+    cluster.timelines.getKeys().forEach(key -> calls.put(key, call.apply(key)));
+    waitUntil(
+        property,
+        RECOVERY_TIMEOUT,
+        () -> {
+          calls
+              .entrySet()
+              .removeIf(
+                  entry ->
+                      entry.getValue().getFinalReply() != null || isExempt.test(entry.getKey()));
+          calls.replaceAll((key, last) -> last.isDone() ? call.apply(key) : last);
+          return calls.isEmpty();
+        });
+  }
+
+  /** M2: nobody masters a record until the move has reached its new master. */
+  private boolean isInTransit(Key key) {
+    Version latest = cluster.timelines.getLatest(key);
+    return !cluster.timelines.isLogged(latest.masterSite(), key, latest.number());
+  }
+
+  /** S4: a site that is cut off cannot trim, and refuses writes at the limit. */
+  private boolean isMasterLogFull(Key key) {
+    Node leader = cluster.selectLeader(cluster.timelines.getLatest(key).masterSite());
+    return leader.getStatus().logBytes() >= cluster.configuration.maxLogBytes();
+  }
+
+  private int drawSite() {
+    return environment.random.nextInt(cluster.getSiteCount());
   }
 
   private boolean hasLeaders() {
     return cluster.nodes.stream().allMatch(Node::isRunning)
         && IntStream.range(0, cluster.getSiteCount())
             .allMatch(site -> cluster.getNodes(site).stream().filter(Node::isLeader).count() == 1);
+  }
+
+  private boolean areReplicasReadable() {
+    return cluster.nodes.stream().allMatch(node -> node.getStatus().readable());
   }
 
   private boolean areReplicasIdentical() {

@@ -2,20 +2,25 @@ package io.lineal.simulator;
 
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
+import io.lineal.protocol.WriteRequest;
 
-/** Derives coverage and the trace from the messages that replicas receive. */
+/**
+ * Derives coverage and the trace from the messages that replicas receive, and checks T2 in them.
+ */
 final class MessageObserver {
+  private final Cluster cluster;
   private final Environment environment;
 
-  MessageObserver(Environment environment) {
-    this.environment = environment;
+  MessageObserver(Cluster cluster) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
   }
 
   void observe(Node source, Node target, byte[] bytes) {
     Message message = MessageCodec.decode(bytes);
     environment.trace("%s -> %s %s", source, target, message);
     switch (message) {
-      case Message.Forward _ -> environment.count(Coverage.FORWARD);
+      case Message.Forward forward -> checkForward(target, forward);
       case Message.Handover _ -> environment.count(Coverage.HANDOVER);
       case Message.Heartbeat heartbeat when !heartbeat.applied().isComplete() ->
           environment.count(Coverage.INCOMPLETE_REPLICA);
@@ -24,9 +29,25 @@ final class MessageObserver {
           environment.count(Coverage.RELAY);
       case Message.ForwardReply reply when reply.copy().length > 0 ->
           environment.count(Coverage.RECORD_COPY);
-      case Message.CopyPage _ when source.site == target.site ->
-          environment.count(Coverage.LOCAL_COPY);
+      case Message.CopyPage page when page.copies().length > 0 -> {
+        environment.count(Coverage.LOCAL_COPY, source.site == target.site ? 1 : 0);
+        cluster.reportTransition(environment.random.nextBoolean() ? source : target);
+      }
       default -> {}
+    }
+  }
+
+  /** A deadline that is rounded late by 1% would almost never show in the order of writes. */
+  private void checkForward(Node target, Message.Forward forward) {
+    environment.count(Coverage.FORWARD);
+    if (forward.request() instanceof WriteRequest request
+        && target.isLeader()
+        && target.getStatus().epoch() == forward.receiverEpoch()) {
+      Write write = cluster.timelines.getWrite(request.writeId());
+      long excessNanos =
+          request.deadlineNanos() - target.getProcess().toLocalNanos(write.request.deadlineNanos());
+      Violation.require(
+          excessNanos <= 0, "deadline rounded late", "%s by %d ns", write, excessNanos);
     }
   }
 }

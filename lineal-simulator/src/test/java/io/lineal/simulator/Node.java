@@ -6,6 +6,7 @@ import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.spi.Transport;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +23,8 @@ final class Node {
   private SimulatedDisk disk = new SimulatedDisk();
   private SimulatedProcess process;
   private Replica replica;
+  private final SequenceVector lostCheckpointCursor;
+  private List<Integer> localPlacement;
   private boolean stopping;
 
   Node(Cluster cluster, int id, int site) {
@@ -29,6 +32,8 @@ final class Node {
     this.environment = cluster.environment;
     this.id = id;
     this.site = site;
+    this.lostCheckpointCursor = new SequenceVector(cluster.getSiteCount());
+    this.localPlacement = cluster.getNodeIds(site);
     start();
   }
 
@@ -53,7 +58,7 @@ final class Node {
             store);
     replica = started;
     stopping = false;
-    process.deliverNow(() -> started.start(this::traceStatus));
+    process.deliverNow(() -> started.start(this::handleRoutingChange));
   }
 
   void crash() {
@@ -117,19 +122,32 @@ final class Node {
   /** The process must have exited. */
   void replaceDisk(SimulatedDisk replacement) {
     environment.trace("%s gets another disk", this);
+    lostCheckpointCursor.raiseTo(getCheckpoint().cursor());
     disk = replacement;
   }
 
-  /** Returns the position after which a restart would replay the log. */
-  long getDurablePosition() {
+  /** Returns the progress from which a restart would replay the log. */
+  Progress getCheckpoint() {
     byte[] metadata = disk.getMetadata();
-    return metadata == null ? 0 : Progress.parseCheckpoint(metadata).position();
+    return metadata == null
+        ? Progress.createEmpty(cluster.getSiteCount())
+        : Progress.parseCheckpoint(metadata);
   }
 
-  private void traceStatus() {
-    if (environment.isTracing()) {
-      environment.trace("%s %s", this, getStatus());
-    }
+  boolean hasEverCheckpointed(int origin, long sequence) {
+    return getCheckpoint().cursor().covers(origin, sequence)
+        || lostCheckpointCursor.covers(origin, sequence);
+  }
+
+  /** Sets this node's view of its site's replicas, which may differ from its peers' views. */
+  void setLocalPlacement(List<Integer> nodeIds) {
+    localPlacement = nodeIds;
+  }
+
+  private void handleRoutingChange() {
+    environment.trace("%s %s", this, getStatus());
+    environment.loop.schedule(0, () -> cluster.prober.readAllKeys(this));
+    cluster.reportTransition(this);
   }
 
   @Override
@@ -145,7 +163,7 @@ final class Node {
 
     @Override
     public List<Integer> getReplicaNodes(int replicaSite) {
-      return cluster.getNodeIds(replicaSite);
+      return replicaSite == site ? localPlacement : cluster.getNodeIds(replicaSite);
     }
   }
 }

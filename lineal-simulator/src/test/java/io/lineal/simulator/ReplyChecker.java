@@ -44,7 +44,7 @@ final class ReplyChecker {
       Node node,
       SimulatedProcess process,
       Key key,
-      long deadlineNanos,
+      long replyDueNanos,
       long nodeFloor,
       long siteFloor,
       long latestFloor) {}
@@ -105,8 +105,7 @@ final class ReplyChecker {
   void checkAllAnswered() {
     for (Attempt attempt : unanswered) {
       require(
-          !attempt.process.isAlive()
-              || environment.loop.getNanos() < attempt.deadlineNanos + MAX_REPLY_DELAY,
+          !attempt.process.isAlive() || environment.loop.getNanos() < attempt.replyDueNanos,
           "no reply",
           "%s never answered attempt %d",
           attempt.node,
@@ -122,7 +121,7 @@ final class ReplyChecker {
             node,
             node.getProcess(),
             key,
-            request.deadlineNanos(),
+            Math.max(request.deadlineNanos(), environment.loop.getNanos()) + MAX_REPLY_DELAY,
             nodeFloors.getOrDefault(new Scope(node.id, key), 0L),
             siteFloors.getOrDefault(new Scope(node.site, key), 0L),
             timelines.getLatest(key).number());

@@ -23,6 +23,7 @@ final class SimulatedLog {
   private final Environment environment;
   private final FaultRates rates;
   private final Consumer<byte[]> onCommit;
+  private final Consumer<byte[]> onTrim;
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Predicate<SimulatedProcess>> outages = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
@@ -30,8 +31,16 @@ final class SimulatedLog {
   private long firstPosition = 1;
   private long trimPosition = 1;
 
-  /** {@code onCommit} sees each entry at the moment from which it can no longer be lost. */
-  SimulatedLog(Environment environment, FaultRates rates, Consumer<byte[]> onCommit) {
+  /**
+   * {@code onCommit} sees each entry at the moment from which it can no longer be lost, and {@code
+   * onTrim} the last entry of each trimmed range.
+   */
+  SimulatedLog(
+      Environment environment,
+      FaultRates rates,
+      Consumer<byte[]> onCommit,
+      Consumer<byte[]> onTrim) {
+    this.onTrim = onTrim;
     this.environment = environment;
     this.rates = rates;
     this.onCommit = onCommit;
@@ -273,6 +282,7 @@ final class SimulatedLog {
           position <= reportedPosition + 1, CONTRACT, "trim of uncommitted position %d", position);
       environment.trace("log trimmed: epoch %d below position %d", writerEpoch, position);
       environment.count(Coverage.TRIM);
+      onTrim.accept(entries.get((int) position - 2));
       trimPosition = position;
       firstPosition =
           environment.drawFault(0.2)

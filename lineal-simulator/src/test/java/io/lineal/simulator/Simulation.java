@@ -13,6 +13,7 @@ final class Simulation {
   private final Workload workload;
   private final FaultInjector faults;
   private final LivenessChecker liveness;
+  private int targetedFaultBudget;
 
   Simulation(long seed) {
     environment = new Environment(seed);
@@ -29,12 +30,13 @@ final class Simulation {
   void run() {
     boolean isLongRun = environment.drawBoolean(0.4);
     runFaultPhase(environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1));
-    if (cluster.getSiteCount() > 2 && environment.drawBoolean(0.5)) {
+    if (cluster.getSiteCount() > 1 && environment.drawBoolean(0.5)) {
       int site = environment.random.nextInt(cluster.getSiteCount());
       environment.trace("faults end, except that site %d is cut off", site);
       Runnable heal = cluster.network.isolateSite(site);
       faults.repairAll();
       liveness.checkConvergenceWithout(site);
+      liveness.checkMasteredKeysAvailable();
       heal.run();
     }
     environment.trace("all faults end");
@@ -71,6 +73,8 @@ final class Simulation {
   /** Operations and faults come in bursts, because the races are in the first second of a fault. */
   private void runFaultPhase(long durationNanos) {
     environment.setFaultsEnabled(true);
+    targetedFaultBudget = environment.drawElement(List.of(0, 5, 20));
+    cluster.setTransitionListener(this::handleTransition);
     workload.scheduleOperations((int) (durationNanos / (200 * MILLISECOND)), durationNanos);
     for (int burstCount = environment.random.nextInt(3, 12); burstCount > 0; burstCount--) {
       environment.loop.schedule(
@@ -78,6 +82,17 @@ final class Simulation {
     }
     environment.loop.runFor(durationNanos);
     environment.setFaultsEnabled(false);
+  }
+
+  /** Chains faults: a failover or a copy that one fault caused is often hit by the next. */
+  private void handleTransition(Node node) {
+    if (targetedFaultBudget > 0 && environment.drawFault(0.25)) {
+      targetedFaultBudget--;
+      environment.loop.schedule(
+          environment.drawDuration(MILLISECOND, 300 * MILLISECOND),
+          () -> faults.injectFaultAt(node));
+      workload.scheduleOperations(15, 700 * MILLISECOND);
+    }
   }
 
   private void startBurst() {

@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.Violation.require;
+import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Each key's committed writes in version order, taken from the logs as their entries commit. */
 final class Timelines {
@@ -42,6 +44,10 @@ final class Timelines {
     Write write = new Write(request);
     writesById.put(request.writeId(), write);
     return write;
+  }
+
+  Write getWrite(long writeId) {
+    return requireNonNull(writesById.get(writeId), "no client sent this write ID");
   }
 
   long countUnacknowledgedCommits() {
@@ -70,10 +76,13 @@ final class Timelines {
     return getTimeline(key).versions.get((int) number);
   }
 
+  /** Returns true if the queue of {@code site} alone can reproduce the version or a later one. */
+  boolean isLogged(int site, Key key, long version) {
+    return getTimeline(key).loggedVersions[site] >= version;
+  }
+
   long countSitesWith(Key key, long version) {
-    return Arrays.stream(getTimeline(key).loggedVersions)
-        .filter(logged -> logged >= version)
-        .count();
+    return IntStream.range(0, siteCount).filter(site -> isLogged(site, key, version)).count();
   }
 
   /** Checks that {@code header} is that of a committed version, and returns that version. */
@@ -135,10 +144,8 @@ final class Timelines {
   }
 
   private void extendTimeline(Key key, Change mutation) {
-    Write write = writesById.get(mutation.getWriteId());
-    if (write == null || !write.request.key().equals(key)) {
-      throw new Violation("unknown write", "no client wrote %x to %s", mutation.getWriteId(), key);
-    }
+    Write write = getWrite(mutation.getWriteId());
+    require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
     Version previous = getLatest(key);
     checkCommit(write, mutation, previous);
     Version version = previous.apply(write.request, mutation.getNextMasterSite());
