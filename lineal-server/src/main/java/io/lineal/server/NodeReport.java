@@ -1,0 +1,67 @@
+package io.lineal.server;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.lineal.server.replica.ReplicaReport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The status document of a storage node. docs/wire-protocol.md lists its members. */
+record NodeReport(
+    String node,
+    String site,
+    boolean ready,
+    long pid,
+    double cpuSeconds,
+    long rssBytes,
+    long crossSiteBytesSent,
+    List<ReplicaReport> replicas) {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
+
+  static NodeReport create(
+      String node,
+      String site,
+      boolean ready,
+      long crossSiteBytesSent,
+      List<ReplicaReport> replicas) {
+    ProcessHandle process = ProcessHandle.current();
+    double cpuSeconds = process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
+    return new NodeReport(
+        node,
+        site,
+        ready,
+        process.pid(),
+        cpuSeconds,
+        readResidentBytes(),
+        crossSiteBytesSent,
+        replicas);
+  }
+
+  String toJson() {
+    try {
+      return MAPPER.writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns 0 on a platform without procfs. */
+  private static long readResidentBytes() {
+    try (Stream<String> lines = Files.lines(PROCESS_STATUS_FILE)) {
+      return lines
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

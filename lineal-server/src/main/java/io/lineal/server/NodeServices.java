@@ -1,0 +1,199 @@
+package io.lineal.server;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.spi.Responder;
+import io.lineal.frontend.NodeStatus;
+import io.lineal.frontend.NodeView;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.queue.QueueClient;
+import io.lineal.server.client.ClientConnections;
+import io.lineal.server.client.ClientService;
+import io.lineal.server.net.FramedConnection;
+import io.lineal.server.net.Listener;
+import io.lineal.server.net.NodeIdentity;
+import io.lineal.server.net.Shard;
+import io.lineal.server.peer.InboundConnection;
+import io.lineal.server.peer.PeerLinks;
+import io.lineal.server.peer.PeerNetwork;
+import io.lineal.server.placement.SiteMonitor;
+import io.lineal.server.placement.SiteView;
+import io.lineal.server.replica.DataDirectory;
+import io.lineal.server.replica.ReplicaEnvironment;
+import io.lineal.server.replica.ReplicaManager;
+import io.lineal.server.replica.ReplicaReport;
+import io.lineal.server.replica.ReplicaRunner;
+import io.lineal.store.StoreEngine;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of a storage node: routes connections, messages and events between them. */
+final class NodeServices
+    implements Listener.Acceptor, ClientService, SiteMonitor.Observer, NodeView {
+  private final ClusterConfig config;
+  private final StorageNodeConfig self;
+  private final List<Integer> configuredPartitions;
+  private final NodeIdentity identity;
+  private final Shard controlShard;
+  private final List<Shard> shards;
+  private final PeerNetwork network;
+  private final SiteMonitor monitor;
+  private final ReplicaManager replicas;
+  private final List<ClientConnections> clientsByShard;
+
+  NodeServices(
+      ClusterConfig config,
+      StorageNodeConfig self,
+      NodeThreads threads,
+      DataDirectory directory,
+      StoreEngine stores,
+      QueueClient queue) {
+    this.config = config;
+    this.self = self;
+    this.configuredPartitions = config.getPartitions(self);
+    this.identity = NodeIdentity.of(config, self);
+    this.controlShard = threads.controlShard();
+    this.shards = threads.shards();
+    this.network = new PeerNetwork(config, identity, this::handleProcessExit);
+    this.monitor =
+        new SiteMonitor(config, self, controlShard, new PeerLinks(controlShard, network), this);
+    List<PeerLinks> links = shards.stream().map(shard -> new PeerLinks(shard, network)).toList();
+    this.replicas =
+        new ReplicaManager(
+            new ReplicaEnvironment(
+                config, self, shards, links, controlShard, monitor, stores, queue),
+            directory);
+    this.clientsByShard =
+        shards.stream().map(shard -> new ClientConnections(shard, identity, this)).toList();
+  }
+
+  SiteMonitor getMonitor() {
+    return monitor;
+  }
+
+  ReplicaManager getReplicas() {
+    return replicas;
+  }
+
+  @Override
+  public FramedConnection createConnection(HelloFrame hello) {
+    int shardIndex = hello.shard() % shards.size();
+    if (hello.node() == HelloFrame.CLIENT) {
+      return clientsByShard.get(shardIndex).createConnection();
+    }
+    network.validateHello(hello);
+    Shard shard = hello.shard() == HelloFrame.CONTROL_SHARD ? controlShard : shards.get(shardIndex);
+    return new InboundConnection(shard, identity, hello.node(), this::handlePeerMessage);
+  }
+
+  private void handlePeerMessage(int node, PeerFrame frame) {
+    int partition = frame.partition();
+    if (partition == PeerFrame.NODE) {
+      controlShard.dispatch(() -> monitor.handleAnnouncement(node, frame.message()));
+      return;
+    }
+    if (partition < 0 || partition >= config.partitionCount()) {
+      throw new MalformedFrameException(
+          "partition is %d; expected 0 to %d".formatted(partition, config.partitionCount() - 1));
+    }
+    ReplicaRunner replica = replicas.findReplica(partition);
+    if (replica != null) {
+      replica.submitMessage(node, frame.message());
+    }
+  }
+
+  private void handleProcessExit(int node) {
+    controlShard.executeUnlessShutDown(() -> monitor.handleProcessExit(node));
+    replicas.handleProcessExit(node);
+  }
+
+  @Override
+  public @Nullable ReplicaRunner findReplica(int slot) {
+    return replicas.findReplica(Slots.getPartition(slot, config.partitionCount()));
+  }
+
+  @Override
+  public Topology getTopology() {
+    return monitor.getView().topology();
+  }
+
+  /**
+   * Builds the document off the event loops, because it reads procfs and its first use loads
+   * Jackson.
+   */
+  @Override
+  public CompletableFuture<String> collectStatusJson() {
+    String siteName = config.sites().get(self.site()).name();
+    return replicas
+        .collectReports()
+        .thenApplyAsync(
+            reports ->
+                NodeReport.create(
+                        self.name(), siteName, isReady(), network.getCrossSiteBytesSent(), reports)
+                    .toJson());
+  }
+
+  @Override
+  public void handleTopologyChange() {
+    clientsByShard.forEach(ClientConnections::pushTopology);
+  }
+
+  @Override
+  public void addReplica(int partition) {
+    replicas.addReplica(partition);
+  }
+
+  @Override
+  public void removeReplica(int partition) {
+    replicas.removeReplica(partition);
+  }
+
+  @Override
+  public boolean isReady() {
+    SiteView view = monitor.getView();
+    return configuredPartitions.stream()
+        .allMatch(
+            partition ->
+                view.isReadable(partition, self.id())
+                    && view.leaders().get(partition) != SiteView.NO_LEADER);
+  }
+
+  @Override
+  public int getLeader(int partition) {
+    return monitor.getView().leaders().get(partition);
+  }
+
+  @Override
+  public boolean isReachable(int node) {
+    return monitor.getView().reachableNodes().contains(node);
+  }
+
+  @Override
+  public void submitRead(ReadRequest request, Responder responder) {
+    ReplicaRunner replica = findReplica(request.key().getSlot());
+    if (replica == null) {
+      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+    } else {
+      replica.getShard().dispatch(() -> replica.handleRequest(request, responder));
+    }
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> collectStatus() {
+    return replicas
+        .collectReports()
+        .thenApply(
+            reports ->
+                new NodeStatus(
+                    reports.stream().map(ReplicaReport::status).toList(),
+                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum()));
+  }
+}

@@ -1,0 +1,24 @@
+package io.lineal.server;
+
+import io.lineal.config.SiteConfig;
+import io.lineal.queue.QueueNodeAddress;
+import java.util.List;
+
+/** Translates the configuration for the queue module. */
+public final class QueueAddresses {
+  private QueueAddresses() {}
+
+  public static List<QueueNodeAddress> listForSite(SiteConfig site) {
+    return site.queueNodes().stream()
+        .map(
+            node ->
+                new QueueNodeAddress(
+                    node.host(),
+                    node.bookiePort(),
+                    node.zookeeperPort(),
+                    node.quorumPort(),
+                    node.electionPort(),
+                    node.repairPort()))
+        .toList();
+  }
+}

@@ -1,0 +1,167 @@
+package io.lineal.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lineal.client.LinealClient;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.frontend.Frontend;
+import io.lineal.frontend.NodeView;
+import io.lineal.queue.ClusterIdentity;
+import io.lineal.queue.QueueClient;
+import io.lineal.queue.QueueMismatchException;
+import io.lineal.server.net.Listener;
+import io.lineal.server.net.Sockets;
+import io.lineal.server.replica.DataDirectory;
+import io.lineal.server.replica.ReplicaManager;
+import io.lineal.store.StoreEngine;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running storage node: its replicas, its native port, and its HTTP and Redis front ends. */
+public final class StorageNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration JOIN_RETRY_DELAY = Duration.ofMillis(100);
+
+  private final Resources resources = new Resources();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final ClusterConfig config;
+  private final StorageNodeConfig self;
+
+  private StorageNode(ClusterConfig config, StorageNodeConfig self) {
+    this.config = config;
+    this.self = self;
+  }
+
+  /**
+   * Starts the node {@code nodeName} and returns once it listens. It waits for the queue and
+   * catches up in the background.
+   *
+   * @throws IOException if a port is in use, or the data directory is locked or another node's
+   */
+  public static StorageNode start(ClusterConfig config, String nodeName) throws IOException {
+    if (!(config.getNode(nodeName) instanceof StorageNodeConfig self)) {
+      throw new IllegalArgumentException("node " + nodeName + " is not a storage node");
+    }
+    StorageNode node = new StorageNode(config, self);
+    try {
+      node.startComponents();
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Waits until the node is closed.
+   *
+   * @throws IOException if it cannot run, as when the queue is not the one that its data came from
+   *     (F8)
+   */
+  public void awaitTermination() throws IOException, InterruptedException {
+    try {
+      termination.get();
+    } catch (ExecutionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+
+  /** Hands leadership over to standbys, within a time limit, and stops. */
+  @Override
+  public void close() {
+    resources.close();
+    termination.complete(null);
+  }
+
+  private void startComponents() throws IOException {
+    DataDirectory directory = resources.add(DataDirectory.open(config, self));
+    StoreEngine stores =
+        resources.add(
+            new StoreEngine(directory.getStoreDirectory(), config.settings().cacheBytes()));
+    QueueClient queue =
+        resources.add(new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site()))));
+    NodeThreads threads = resources.add(NodeThreads.create(config.settings().storageThreads()));
+    NodeServices services = new NodeServices(config, self, threads, directory, stores, queue);
+    resources.add(Listener.bind(self.getNativeAddress(), threads.controlShard(), services));
+    services.getMonitor().start();
+    startFrontend(services);
+    resources.add(() -> services.getReplicas().stop(STOP_TIMEOUT));
+    Thread starter =
+        Thread.ofPlatform()
+            .daemon()
+            .name("queue-join")
+            .start(() -> startReplicas(queue, directory, services.getReplicas()));
+    resources.add(
+        () -> {
+          starter.interrupt();
+          var _ = starter.join(STOP_TIMEOUT);
+        });
+    LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
+  }
+
+  /**
+   * The front ends have their own threads, so that rendering JSON or metrics never delays a
+   * heartbeat.
+   */
+  private void startFrontend(NodeView view) throws IOException {
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            config.settings().storageThreads(),
+            new DefaultThreadFactory("frontend"),
+            Sockets.createIoHandlerFactory());
+    resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
+    LinealClient client = resources.add(LinealClient.connect(self.getNativeAddress().toString()));
+    resources.add(
+        Frontend.start(
+            config,
+            self,
+            client,
+            view,
+            group,
+            Sockets.getChannelClass(),
+            Sockets.getServerChannelClass()));
+  }
+
+  private void startReplicas(QueueClient queue, DataDirectory directory, ReplicaManager replicas) {
+    try {
+      directory.saveQueueIncarnation(joinQueue(queue, directory.getQueueIncarnation()));
+      replicas.start();
+    } catch (InterruptedException | ClosedByInterruptException _) {
+      LOG.info("Stopped before the replicas had started");
+    } catch (QueueMismatchException | IOException | RuntimeException e) {
+      LOG.error("Storage node {} cannot start its replicas: {}", self.name(), e.getMessage());
+      termination.completeExceptionally(e);
+    }
+  }
+
+  private UUID joinQueue(QueueClient queue, @Nullable UUID rememberedIncarnation)
+      throws QueueMismatchException, InterruptedException {
+    List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
+    ClusterIdentity identity =
+        new ClusterIdentity(
+            config.name(), siteNames, siteNames.get(self.site()), config.partitionCount());
+    while (true) {
+      try {
+        return queue.joinCluster(identity, rememberedIncarnation);
+      } catch (IOException e) {
+        LOG.info("Waiting for the queue: {}", e.getMessage());
+        Thread.sleep(JOIN_RETRY_DELAY);
+      }
+    }
+  }
+}

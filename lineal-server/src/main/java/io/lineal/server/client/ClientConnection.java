@@ -1,0 +1,263 @@
+package io.lineal.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.RecordTooLargeException;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.Frames;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.PingFrame;
+import io.lineal.protocol.wire.ReadFrame;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.StatusFrame;
+import io.lineal.protocol.wire.StatusRequestFrame;
+import io.lineal.protocol.wire.TopologyRequestFrame;
+import io.lineal.protocol.wire.WriteFrame;
+import io.lineal.server.net.AcceptedConnection;
+import io.lineal.server.net.NodeIdentity;
+import io.lineal.server.net.Shard;
+import io.lineal.server.replica.PendingRequests;
+import io.lineal.server.replica.ReplicaRunner;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
+final class ClientConnection extends AcceptedConnection implements Responder {
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(60);
+  private static final long MAX_UNSENT_BYTES = 32 << 20;
+  private static final long MAX_HAND_OFF_BYTES = 16 << 20;
+  private static final int MAX_PENDING_STATUS_COUNT = 16;
+
+  private final ClientService service;
+  private final Set<ClientConnection> openConnections;
+  private final int siteCount;
+  private long batchStartNanos;
+  private long bytesToSkip;
+  private long handOffBytes;
+  private int pendingStatusCount;
+  private boolean subscribedToTopology;
+
+  ClientConnection(
+      Shard shard,
+      NodeIdentity identity,
+      ClientService service,
+      Set<ClientConnection> openConnections) {
+    super(shard, SILENCE_TIMEOUT, identity);
+    this.service = service;
+    this.openConnections = openConnections;
+    this.siteCount = service.getTopology().siteNames().size();
+  }
+
+  @Override
+  protected void handleAdopted() {
+    super.handleAdopted();
+    openConnections.add(this);
+  }
+
+  @Override
+  protected void handleClosed(String cause) {
+    openConnections.remove(this);
+  }
+
+  @Override
+  protected void beginBatch() {
+    batchStartNanos = System.nanoTime();
+  }
+
+  @Override
+  protected boolean consumeFrame(ByteBuf in) {
+    if (bytesToSkip > 0) {
+      int length = (int) Math.min(bytesToSkip, in.readableBytes());
+      in.skipBytes(length);
+      bytesToSkip -= length;
+      return true;
+    }
+    if (in.readableBytes() < Frames.HEADER_BYTES) {
+      return false;
+    }
+    if (WriteFrame.isOversized(in)) {
+      return refuseOversizedWrite(in);
+    }
+    Frame frame = Frames.read(in, Frames.MAX_REQUEST_LENGTH);
+    if (frame == null) {
+      return false;
+    }
+    handleFrame(frame);
+    return true;
+  }
+
+  private boolean refuseOversizedWrite(ByteBuf in) {
+    if (in.readableBytes() < Frames.HEADER_BYTES + Long.BYTES) {
+      return false;
+    }
+    bytesToSkip = Integer.BYTES + in.getUnsignedIntLE(in.readerIndex());
+    refuse(in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES), Status.TOO_LARGE);
+    return true;
+  }
+
+  private void handleFrame(Frame frame) {
+    if (frame instanceof ReadFrame read) {
+      handleRead(read);
+      return;
+    }
+    switch (frame) {
+      case WriteFrame write -> handleWrite(write.request());
+      case ScanFrame scan -> handleScan(scan);
+      case PingFrame ping -> sendPong(ping.token());
+      case StatusRequestFrame request -> handleStatusRequest(request.requestId());
+      case TopologyRequestFrame _ -> {
+        subscribedToTopology = true;
+        pushTopology();
+      }
+      default -> throw new MalformedFrameException("a client may not send " + frame.getType());
+    }
+  }
+
+  private void handleRead(ReadFrame read) {
+    ReadRequest request;
+    try {
+      request = RequestValidator.validateRead(read.request(), batchStartNanos);
+    } catch (IllegalArgumentException e) {
+      refuseInvalid(read.request().requestId(), e);
+      return;
+    }
+    List<byte[]> fieldNames = read.fieldNames();
+    submitRequest(request, fieldNames == null ? this : new FieldSelector(fieldNames, this));
+  }
+
+  private void handleWrite(WriteRequest write) {
+    WriteRequest request;
+    try {
+      request = RequestValidator.validateWrite(write, siteCount, batchStartNanos);
+    } catch (RecordTooLargeException e) {
+      refuse(write.requestId(), Status.TOO_LARGE);
+      return;
+    } catch (IllegalArgumentException e) {
+      refuseInvalid(write.requestId(), e);
+      return;
+    }
+    submitRequest(request, this);
+  }
+
+  private void submitRequest(Request request, Responder responder) {
+    ReplicaRunner replica = service.findReplica(request.key().getSlot());
+    if (replica == null) {
+      refuse(request.requestId(), Status.NOT_LEADER);
+    } else if (replica.getShard() == shard) {
+      replica.handleRequest(request, responder);
+    } else if (handOffBytes > MAX_HAND_OFF_BYTES) {
+      refuse(request.requestId(), Status.OVERLOADED);
+    } else {
+      handOffRequest(replica, request, responder);
+    }
+  }
+
+  private void handOffRequest(ReplicaRunner replica, Request request, Responder responder) {
+    int requestBytes = PendingRequests.estimateBytes(request);
+    handOffBytes += requestBytes;
+    Responder relay =
+        (requestId, status, affectedCount, record, recordLength) -> {
+          byte[] copy = Arrays.copyOf(record, recordLength);
+          shard.execute(
+              () -> {
+                handOffBytes -= requestBytes;
+                responder.respond(requestId, status, affectedCount, copy, recordLength);
+              });
+        };
+    replica.getShard().execute(() -> replica.handleRequest(request, relay));
+  }
+
+  private void handleScan(ScanFrame scan) {
+    try {
+      RequestValidator.validateScan(scan);
+    } catch (IllegalArgumentException e) {
+      refuseInvalid(scan.requestId(), e);
+      return;
+    }
+    ReplicaRunner replica = service.findReplica(scan.from().slot());
+    if (replica == null) {
+      refuse(scan.requestId(), Status.NOT_LEADER);
+    } else {
+      replica.submitScan(scan, this::sendFromAnyThread);
+    }
+  }
+
+  private void handleStatusRequest(long requestId) {
+    if (pendingStatusCount == MAX_PENDING_STATUS_COUNT) {
+      refuse(requestId, Status.OVERLOADED);
+      return;
+    }
+    pendingStatusCount++;
+    var _ =
+        service
+            .collectStatusJson()
+            .whenCompleteAsync(
+                (json, failure) -> {
+                  pendingStatusCount--;
+                  send(
+                      failure == null
+                          ? new StatusFrame(requestId, json)
+                          : ReplyFrame.createRefusal(requestId, Status.OVERLOADED));
+                },
+                shard);
+  }
+
+  void pushTopology() {
+    if (subscribedToTopology) {
+      send(service.getTopology());
+    }
+  }
+
+  @Override
+  public void respond(
+      long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+    if (isClosed()) {
+      return;
+    }
+    // Pausing the input does not stop the reads that were waiting. Only reads return fields.
+    if (recordLength > RecordFormat.HEADER_BYTES
+        && output.getUnsentBytes() > MAX_UNSENT_BYTES
+        && status == Status.OK) {
+      refuse(requestId, Status.OVERLOADED);
+      return;
+    }
+    ReplyFrame.write(
+        output.reserve(ReplyFrame.OVERHEAD_BYTES + recordLength),
+        requestId,
+        status,
+        affectedCount,
+        record,
+        recordLength);
+  }
+
+  private void refuse(long requestId, Status status) {
+    send(ReplyFrame.createRefusal(requestId, status));
+  }
+
+  private void refuseInvalid(long requestId, IllegalArgumentException cause) {
+    send(
+        new ReplyFrame(
+            requestId, Status.INVALID, 0, requireNonNull(cause.getMessage()).getBytes(UTF_8)));
+  }
+
+  private void sendFromAnyThread(Frame frame) {
+    shard.dispatch(() -> send(frame));
+  }
+
+  private void send(Frame frame) {
+    if (!isClosed()) {
+      output.write(frame);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.lineal.server.client;
+
+import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.ScanFrame;
+
+/**
+ * Checks client input before it reaches a replica. Each method throws {@link
+ * IllegalArgumentException}.
+ */
+final class RequestValidator {
+  private static final long MAX_TIMEOUT_NANOS = Limits.MAX_TIMEOUT.toNanos();
+
+  private RequestValidator() {}
+
+  /** Returns {@code read}, with its deadline limited to the maximum timeout. */
+  static ReadRequest validateRead(ReadRequest read, long nowNanos) {
+    checkRange("minVersion", read.minVersion(), 0, Long.MAX_VALUE);
+    return read.deadlineNanos() - nowNanos <= MAX_TIMEOUT_NANOS
+        ? read
+        : new ReadRequest(
+            read.requestId(),
+            read.key(),
+            nowNanos + MAX_TIMEOUT_NANOS,
+            read.level(),
+            read.minVersion());
+  }
+
+  /** Returns {@code write}, with its deadline limited to the time for which T1 remembers its ID. */
+  static WriteRequest validateWrite(WriteRequest write, int siteCount, long nowNanos) {
+    checkRange("condition", write.condition(), WriteRequest.IF_PRESENT, Long.MAX_VALUE);
+    checkRange("siteCount", write.siteCount(), 0, siteCount);
+    int minMasterSite = write.operation() == Operation.MOVE ? 0 : WriteRequest.AUTOMATIC_MASTER;
+    checkRange("masterSite", write.masterSite(), minMasterSite, siteCount - 1);
+    switch (write.operation()) {
+      case UPDATE -> FieldsFormat.validate(write.fields(), /* allowRemovals= */ true);
+      case REPLACE -> FieldsFormat.validate(write.fields(), /* allowRemovals= */ false);
+      case DELETE, MOVE -> checkRange("the length of the fields", write.fields().length, 0, 0);
+    }
+    return write.deadlineNanos() - nowNanos <= MAX_TIMEOUT_NANOS
+        ? write
+        : write.withAttempt(write.requestId(), nowNanos + MAX_TIMEOUT_NANOS);
+  }
+
+  static void validateScan(ScanFrame scan) {
+    checkRange("slot", scan.from().slot(), 0, Slots.COUNT - 1);
+    checkRange("the length of afterKey", scan.from().afterKey().length, 0, Limits.MAX_KEY_BYTES);
+    checkRange("maxBytes", scan.maxBytes(), 1, Integer.MAX_VALUE);
+  }
+
+  private static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s is %d; expected %d to %d".formatted(name, value, minimum, maximum));
+    }
+  }
+}

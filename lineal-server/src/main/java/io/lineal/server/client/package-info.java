@@ -1,0 +1,2 @@
+/** Serves clients of the native protocol. */
+package io.lineal.server.client;

@@ -1,0 +1,26 @@
+package io.lineal.server.net;
+
+import io.lineal.protocol.wire.PongFrame;
+import io.lineal.protocol.wire.WelcomeFrame;
+import java.time.Duration;
+
+/** A connection that passed the handshake. It sends the welcome frame and answers pings. */
+public abstract class AcceptedConnection extends FramedConnection {
+  private final NodeIdentity identity;
+
+  protected AcceptedConnection(Shard shard, Duration silenceTimeout, NodeIdentity identity) {
+    super(shard, silenceTimeout);
+    this.identity = identity;
+  }
+
+  @Override
+  protected void handleAdopted() {
+    output.write(
+        new WelcomeFrame(
+            identity.getClusterId(), identity.site(), identity.node(), System.nanoTime()));
+  }
+
+  protected final void sendPong(long token) {
+    output.write(new PongFrame(token, System.nanoTime()));
+  }
+}

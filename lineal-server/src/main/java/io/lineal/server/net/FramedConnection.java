@@ -1,0 +1,224 @@
+package io.lineal.server.net;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.protocol.wire.ErrorFrame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection that exchanges frames on one shard. It decodes straight from the read buffer, and
+ * closes after a protocol violation or a period of silence.
+ */
+public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
+  /** The interval of {@link #handleTick}. */
+  protected static final Duration TICK = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
+
+  protected final Shard shard;
+  protected final FrameOutput output;
+
+  private final long maxSilentTicks;
+  private @Nullable Channel channel;
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
+  // Ticks are counted instead of time, so that a pause of this process is not the peer's silence.
+  private int silentTicks;
+  private boolean paused;
+  private boolean closed;
+
+  @SuppressWarnings("this-escape") // The output calls back only after it has a channel.
+  protected FramedConnection(Shard shard, Duration silenceTimeout) {
+    this.shard = shard;
+    this.output = new FrameOutput(shard, this::handleWritten);
+    this.maxSilentTicks = silenceTimeout.dividedBy(TICK);
+  }
+
+  /**
+   * Consumes and handles the next frame of {@code in}. Returns false if that needs more input.
+   *
+   * @throws MalformedFrameException to close the connection with an error frame
+   */
+  protected abstract boolean consumeFrame(ByteBuf in);
+
+  /** Runs in {@link #adoptChannel}, before the first frame is consumed. */
+  protected void handleAdopted() {}
+
+  /** Runs before each series of {@link #consumeFrame} calls. */
+  protected void beginBatch() {}
+
+  /** Runs every {@link #TICK}; {@code received} is true if bytes arrived since the last one. */
+  protected void handleTick(boolean received) {}
+
+  /** Runs once, when either side has closed the connection. */
+  protected void handleClosed(String cause) {}
+
+  /** Returns the unsent output above which this connection stops reading. */
+  protected long getPauseThresholdBytes() {
+    return 256 << 10;
+  }
+
+  /** Takes over a channel of this shard, with the bytes that were already read from it. */
+  public final void adoptChannel(Channel connectedChannel, ByteBuf unreadInput) {
+    connectedChannel.pipeline().addLast(this);
+    connectedChannel.config().setAutoRead(true);
+    output.attach(connectedChannel);
+    input = unreadInput;
+    handleAdopted();
+    consumeInput();
+  }
+
+  /** Gives up the channel without closing it, and returns the bytes that were not consumed. */
+  protected final ByteBuf releaseChannel() {
+    closed = true;
+    getChannel().config().setAutoRead(false);
+    getChannel().pipeline().remove(this);
+    ByteBuf unreadInput = input;
+    input = Unpooled.EMPTY_BUFFER;
+    return unreadInput;
+  }
+
+  protected final Channel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  public final boolean isClosed() {
+    return closed;
+  }
+
+  /** Returns the memory that the buffers of this connection hold. */
+  public final long getBufferedBytes() {
+    return input.capacity() + output.getUnsentBytes();
+  }
+
+  /** Tells the other side {@code cause}, if the socket has room for it, and closes. */
+  public final void closeWithError(String cause) {
+    if (!closed) {
+      LOG.info("Closing the connection with {}: {}", getChannel().remoteAddress(), cause);
+      output.write(new ErrorFrame(cause));
+      output.flush();
+      close(cause);
+    }
+  }
+
+  public final void close(String cause) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
+    output.discard();
+    if (channel != null) {
+      var _ = channel.close();
+    }
+    handleClosed(cause);
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    shard.runAfter(TICK.toNanos(), this::runTick);
+  }
+
+  @Override
+  public final void channelActive(ChannelHandlerContext context) {
+    output.attach(context.channel());
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf received = (ByteBuf) message;
+    if (closed) {
+      received.release();
+      return;
+    }
+    silentTicks = 0;
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, received);
+    consumeInput();
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    close("closed by the other side");
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.error("The connection with {} failed", context.channel().remoteAddress(), cause);
+    }
+    close(cause.toString());
+  }
+
+  private void consumeInput() {
+    beginBatch();
+    try {
+      while (input.isReadable() && !pauseIfOutputIsFull()) {
+        if (!consumeFrame(input)) {
+          input.discardSomeReadBytes();
+          return;
+        }
+      }
+    } catch (MalformedFrameException e) {
+      closeWithError(requireNonNull(e.getMessage()));
+    }
+    if (!input.isReadable()) {
+      input.release();
+      input = Unpooled.EMPTY_BUFFER;
+    }
+  }
+
+  private boolean pauseIfOutputIsFull() {
+    if (!paused && isOutputFull()) {
+      output.flush();
+      if (isOutputFull()) {
+        paused = true;
+        getChannel().config().setAutoRead(false);
+      }
+    }
+    return paused || closed;
+  }
+
+  private boolean isOutputFull() {
+    return output.getUnsentBytes() > getPauseThresholdBytes();
+  }
+
+  private void handleWritten() {
+    if (paused) {
+      silentTicks = 0;
+      shard.defer(this::resumeReading);
+    }
+  }
+
+  private void resumeReading() {
+    if (paused && !closed) {
+      paused = false;
+      getChannel().config().setAutoRead(true);
+      consumeInput();
+    }
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    if (silentTicks >= maxSilentTicks) {
+      closeWithError("no progress for " + TICK.multipliedBy(maxSilentTicks).toMillis() + " ms");
+      return;
+    }
+    handleTick(silentTicks == 0);
+    silentTicks++;
+    shard.runAfter(TICK.toNanos(), this::runTick);
+  }
+}

@@ -1,0 +1,83 @@
+package io.lineal.server.net;
+
+import io.lineal.config.Address;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The native port of a storage node. */
+public final class Listener implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 20_000;
+
+  /** Decides what serves an accepted connection. */
+  @FunctionalInterface
+  public interface Acceptor {
+    /**
+     * Returns the handler for the connection that sent {@code hello}.
+     *
+     * @throws MalformedFrameException to refuse the connection
+     */
+    FramedConnection createConnection(HelloFrame hello);
+  }
+
+  private final Channel serverChannel;
+
+  private Listener(Channel serverChannel) {
+    this.serverChannel = serverChannel;
+  }
+
+  /** Listens on {@code address}. Handshakes run on {@code shard}. */
+  public static Listener bind(Address address, Shard shard, Acceptor acceptor) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(shard)
+            .channel(Sockets.getServerChannelClass())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(new Initializer(shard, acceptor))
+            .bind(address.toSocketAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
+          binding.cause());
+    }
+    return new Listener(binding.channel());
+  }
+
+  @Override
+  public void close() {
+    serverChannel.close().awaitUninterruptibly();
+  }
+
+  private static final class Initializer extends ChannelInitializer<Channel> {
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Shard shard;
+    private final Acceptor acceptor;
+
+    Initializer(Shard shard, Acceptor acceptor) {
+      this.shard = shard;
+      this.acceptor = acceptor;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      Sockets.configureChannel(channel);
+      channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+      boolean withinLimit = connectionCount.incrementAndGet() <= MAX_CONNECTION_COUNT;
+      channel
+          .pipeline()
+          .addLast(new Handshake(shard, withinLimit ? acceptor : Initializer::refuseConnection));
+    }
+
+    private static FramedConnection refuseConnection(HelloFrame hello) {
+      throw new MalformedFrameException(
+          "the node is at its limit of " + MAX_CONNECTION_COUNT + " connections");
+    }
+  }
+}

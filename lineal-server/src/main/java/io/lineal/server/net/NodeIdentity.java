@@ -1,0 +1,28 @@
+package io.lineal.server.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Who a storage node is. Peers and data directories must agree on {@code cluster}.
+ *
+ * @param cluster the settings that give stored and replicated data its meaning, as readable text
+ */
+public record NodeIdentity(String cluster, String clusterName, int site, int node) {
+  public static NodeIdentity of(ClusterConfig config, StorageNodeConfig self) {
+    List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
+    String cluster =
+        "name %s, sites %s, %d partitions"
+            .formatted(config.name(), siteNames, config.partitionCount());
+    return new NodeIdentity(cluster, config.name(), self.site(), self.id());
+  }
+
+  public long getClusterId() {
+    return UUID.nameUUIDFromBytes(clusterName.getBytes(UTF_8)).getMostSignificantBits();
+  }
+}

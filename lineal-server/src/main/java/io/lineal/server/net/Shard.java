@@ -1,0 +1,82 @@
+package io.lineal.server.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * One event loop thread. Each pass reads the sockets, runs Netty's tasks, runs the deferred tasks,
+ * and then writes each connection that has output, so a batch is whatever arrived during the last
+ * pass.
+ */
+public final class Shard extends SingleThreadIoEventLoop {
+  private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
+
+  public Shard(String threadName) {
+    super(null, new DefaultThreadFactory(threadName), Sockets.createIoHandlerFactory());
+  }
+
+  /**
+   * Runs {@code task} at the end of this pass, or of the next if a deferred task is the caller.
+   * Unlike with {@link #execute}, a task that resubmits itself cannot starve the sockets. Only for
+   * this thread.
+   */
+  public void defer(Runnable task) {
+    deferredTasks.add(task);
+  }
+
+  /** Runs {@code task} on this thread: inside this call if possible. */
+  public void dispatch(Runnable task) {
+    if (inEventLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
+  /** Submits {@code task} from a thread that may outlive this one. */
+  public void executeUnlessShutDown(Runnable task) {
+    try {
+      execute(task);
+    } catch (RejectedExecutionException _) {
+      // The node has stopped, so the task has nothing to act on.
+    }
+  }
+
+  public void runAfter(long delayNanos, Runnable task) {
+    var _ = schedule(task, delayNanos, NANOSECONDS);
+  }
+
+  /** Runs {@code task} until shutdown. Runs that were missed during a pause are not made up. */
+  public void runPeriodically(Duration period, Runnable task) {
+    var _ =
+        scheduleWithFixedDelay(
+            () -> safeExecute(task), period.toNanos(), period.toNanos(), NANOSECONDS);
+  }
+
+  void requestFlush(FrameOutput output) {
+    unflushedOutputs.add(output);
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    for (int remaining = deferredTasks.size(); remaining > 0; remaining--) {
+      safeExecute(deferredTasks.remove());
+    }
+    while (!unflushedOutputs.isEmpty()) {
+      unflushedOutputs.remove().handleEndOfPass();
+    }
+  }
+
+  @Override
+  protected boolean hasTasks() {
+    return super.hasTasks() || !deferredTasks.isEmpty() || !unflushedOutputs.isEmpty();
+  }
+}

@@ -1,0 +1,2 @@
+/** Event loops and framed connections, shared by client and peer traffic. */
+package io.lineal.server.net;

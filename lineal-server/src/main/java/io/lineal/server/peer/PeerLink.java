@@ -1,0 +1,94 @@
+package io.lineal.server.peer;
+
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.spi.Transport;
+import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.server.net.Shard;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one lane's messages from a local shard to a shard of another node. It connects on demand
+ * and never resends, so a message arrives at most once.
+ */
+final class PeerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
+  private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Shard shard;
+  private final PeerNetwork network;
+  private final StorageNodeConfig target;
+  private final int targetShard;
+  private final Transport.Lane lane;
+  private @Nullable OutboundConnection connection;
+  private long backoffNanos;
+  private boolean established;
+  private String loggedFailure = "";
+
+  PeerLink(
+      Shard shard,
+      PeerNetwork network,
+      StorageNodeConfig target,
+      int targetShard,
+      Transport.Lane lane) {
+    this.shard = shard;
+    this.network = network;
+    this.target = target;
+    this.targetShard = targetShard;
+    this.lane = lane;
+  }
+
+  void send(PeerFrame frame) {
+    if (getConnection().send(frame, getMaxUnsentBytes())) {
+      network.recordSentBytes(target, PeerFrame.OVERHEAD_BYTES + frame.message().length);
+    }
+  }
+
+  /** The bulk lanes hold the core's send windows. A same-site CONTROL lane feeds standbys. */
+  private long getMaxUnsentBytes() {
+    return lane == Transport.Lane.CONTROL && !network.isLocal(target) ? 16 << 20 : 64 << 20;
+  }
+
+  private OutboundConnection getConnection() {
+    OutboundConnection result = connection;
+    if (result == null) {
+      OutboundConnection attempt =
+          new OutboundConnection(shard, this, target.id(), network.createHello(targetShard));
+      shard.runAfter(backoffNanos, () -> network.connect(shard, target, attempt));
+      connection = attempt;
+      result = attempt;
+    }
+    return result;
+  }
+
+  void handleEstablished() {
+    if (!loggedFailure.isEmpty()) {
+      LOG.info("The {} link to {} is restored", lane, target.name());
+    }
+    established = true;
+    loggedFailure = "";
+    backoffNanos = 0;
+  }
+
+  void handleClosed(String cause) {
+    connection = null;
+    if (shard.isShuttingDown()) {
+      return;
+    }
+    if (!cause.equals(loggedFailure)) {
+      loggedFailure = cause;
+      LOG.info("The {} link to {} is down: {}", lane, target.name(), cause);
+    }
+    boolean wasEstablished = established;
+    established = false;
+    if (!wasEstablished) {
+      backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    } else if (network.isLocal(target)) {
+      // A closed connection may be a timeout. Only a refused one shows that the process has exited.
+      var _ = getConnection();
+    }
+  }
+}

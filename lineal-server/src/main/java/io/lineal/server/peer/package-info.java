@@ -1,0 +1,2 @@
+/** Connections between storage nodes. Each carries messages in one direction. */
+package io.lineal.server.peer;

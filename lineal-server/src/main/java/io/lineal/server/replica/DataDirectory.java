@@ -1,0 +1,171 @@
+package io.lineal.server.replica;
+
+import io.lineal.config.AtomicFiles;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Bytes;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locked data directory of a storage node. It remembers whose data it holds, so that it is
+ * never served as that of another cluster, site or node, or against another queue (F8).
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final String FORMAT_VERSION = "1";
+  private static final String QUEUE_INCARNATION = "queue_incarnation";
+
+  private final Path root;
+  private final FileChannel lockFile;
+  private final Properties identity = new Properties();
+
+  private DataDirectory(Path root, FileChannel lockFile) {
+    this.root = root;
+    this.lockFile = lockFile;
+  }
+
+  /**
+   * Creates or reopens the directory of {@code node}. The exception names the cause of a refusal.
+   */
+  public static DataDirectory open(ClusterConfig config, StorageNodeConfig node)
+      throws IOException {
+    Path root = Files.createDirectories(node.dataDirectory());
+    DataDirectory directory =
+        new DataDirectory(
+            root,
+            FileChannel.open(
+                root.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    try {
+      directory.acquireLock();
+      directory.verifyIdentity(describeNode(config, node));
+      Files.createDirectories(directory.getMarkerDirectory());
+      return directory;
+    } catch (IOException | RuntimeException e) {
+      directory.close();
+      throw e;
+    }
+  }
+
+  public Path getStoreDirectory() {
+    return root.resolve("store");
+  }
+
+  /**
+   * Returns the incarnation of the queue whose log the stores reflect, or null before the first
+   * contact.
+   */
+  public @Nullable UUID getQueueIncarnation() {
+    String text = identity.getProperty(QUEUE_INCARNATION);
+    return text == null ? null : UUID.fromString(text);
+  }
+
+  public void saveQueueIncarnation(UUID incarnation) throws IOException {
+    if (!incarnation.equals(getQueueIncarnation())) {
+      identity.setProperty(QUEUE_INCARNATION, incarnation.toString());
+      saveIdentity();
+    }
+  }
+
+  List<Integer> listPartitions() throws IOException {
+    try (Stream<Path> markers = Files.list(getMarkerDirectory())) {
+      return markers
+          .map(marker -> marker.getFileName().toString())
+          .filter(name -> name.matches("\\d+"))
+          .map(Integer::valueOf)
+          .toList();
+    }
+  }
+
+  void addPartition(int partition) throws IOException {
+    Files.write(getMarkerDirectory().resolve(Integer.toString(partition)), Bytes.EMPTY);
+  }
+
+  void removePartition(int partition) throws IOException {
+    Files.deleteIfExists(getMarkerDirectory().resolve(Integer.toString(partition)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private static Map<String, String> describeNode(ClusterConfig config, StorageNodeConfig node) {
+    Map<String, String> values = new LinkedHashMap<>();
+    values.put("format", FORMAT_VERSION);
+    values.put("cluster", config.name());
+    values.put(
+        "sites", config.sites().stream().map(SiteConfig::name).collect(Collectors.joining(",")));
+    values.put("partitions", Integer.toString(config.partitionCount()));
+    values.put("site", config.sites().get(node.site()).name());
+    values.put("node", node.name());
+    return values;
+  }
+
+  private void acquireLock() throws IOException {
+    String message = "data directory " + root + " is in use by another running node";
+    try {
+      if (lockFile.tryLock() == null) {
+        throw new IOException(message);
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(message, e);
+    }
+  }
+
+  private void verifyIdentity(Map<String, String> expected) throws IOException {
+    if (!Files.exists(getIdentityFile())) {
+      if (Files.exists(getStoreDirectory())) {
+        throw new IOException(
+            "data directory %s has records but no %s; restore that file, or empty the directory"
+                .formatted(root, getIdentityFile().getFileName()));
+      }
+      expected.forEach(identity::setProperty);
+      saveIdentity();
+      return;
+    }
+    try (Reader reader = Files.newBufferedReader(getIdentityFile())) {
+      identity.load(reader);
+    }
+    for (Map.Entry<String, String> entry : expected.entrySet()) {
+      String actual = identity.getProperty(entry.getKey());
+      if (!entry.getValue().equals(actual)) {
+        throw new IOException(
+            "data directory %s was created with %s = %s, but this node has %s = %s"
+                .formatted(root, entry.getKey(), actual, entry.getKey(), entry.getValue()));
+      }
+    }
+  }
+
+  private void saveIdentity() throws IOException {
+    StringWriter text = new StringWriter();
+    identity.store(text, "Written by Lineal. Do not edit.");
+    AtomicFiles.writeString(getIdentityFile(), text.toString());
+    // The rename must be durable before any record is, or a power loss would separate them.
+    try (FileChannel directory = FileChannel.open(root)) {
+      directory.force(true);
+    }
+  }
+
+  private Path getIdentityFile() {
+    return root.resolve("identity.properties");
+  }
+
+  private Path getMarkerDirectory() {
+    return root.resolve("partitions");
+  }
+}

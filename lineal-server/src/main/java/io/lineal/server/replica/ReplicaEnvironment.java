@@ -1,0 +1,82 @@
+package io.lineal.server.replica;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Settings;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.ReplicaSettings;
+import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.Transport;
+import io.lineal.protocol.Slots;
+import io.lineal.queue.QueueClient;
+import io.lineal.server.net.Shard;
+import io.lineal.server.peer.PeerLinks;
+import io.lineal.server.placement.ReplicaState;
+import io.lineal.server.placement.SiteMonitor;
+import io.lineal.store.PartitionStore;
+import io.lineal.store.StoreEngine;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What the replicas of one node share.
+ *
+ * @param links the outgoing links of each of {@code shards}
+ * @param controlShard the thread of {@code monitor}
+ */
+public record ReplicaEnvironment(
+    ClusterConfig config,
+    StorageNodeConfig self,
+    List<Shard> shards,
+    List<PeerLinks> links,
+    Shard controlShard,
+    SiteMonitor monitor,
+    StoreEngine stores,
+    QueueClient queue) {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  Shard getShard(int partition) {
+    return shards.get(config.getShard(self.site(), partition));
+  }
+
+  Transport createTransport(int partition) {
+    return new PartitionTransport(
+        partition, links.get(config.getShard(self.site(), partition)), monitor::getView);
+  }
+
+  /** Blocks while the files are opened. */
+  PartitionStore openStore(int partition, Scheduler owner, Consumer<Throwable> onFailure)
+      throws IOException {
+    int firstSlot = Slots.getFirstSlot(partition, config.partitionCount());
+    int endSlot = Slots.getFirstSlot(partition + 1, config.partitionCount());
+    return stores.open(partition, firstSlot, endSlot, owner, onFailure);
+  }
+
+  ReplicaSettings createSettings(int partition) {
+    Settings settings = config.settings();
+    int localReplicaCount = Math.max(1, config.getPartitions(self).size());
+    return new ReplicaSettings(
+        self.site(),
+        config.sites().size(),
+        self.id(),
+        partition,
+        config.partitionCount(),
+        RANDOM.nextLong(),
+        settings.importsByValue(),
+        settings.suspicionTimeout(),
+        settings.leaseDuration(),
+        settings.appendInterval(),
+        settings.historyBytes() / localReplicaCount,
+        settings.retentionBytes() / config.partitionCount(),
+        settings.maxLogBytes() / config.partitionCount());
+  }
+
+  void publishState(ReplicaState state) {
+    controlShard.executeUnlessShutDown(() -> monitor.setLocalState(state));
+  }
+
+  void withdrawState(int partition) {
+    controlShard.executeUnlessShutDown(() -> monitor.removeLocalState(partition));
+  }
+}

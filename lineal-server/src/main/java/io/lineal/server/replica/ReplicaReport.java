@@ -1,0 +1,23 @@
+package io.lineal.server.replica;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.store.StoreStatistics;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The status of one replica and, if it is running, of its store. */
+public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable StoreStatistics store) {
+  static ReplicaReport createStopped(int partition, String problem) {
+    ReplicaStatus.Counters counters =
+        new ReplicaStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new ReplicaReport(
+        new ReplicaStatus(
+            partition, false, 0, false, 0, 0, List.of(), 0, 0, List.of(), counters, problem),
+        null);
+  }
+
+  public long getCacheBytes() {
+    return store == null ? 0 : store.cacheBytes();
+  }
+}

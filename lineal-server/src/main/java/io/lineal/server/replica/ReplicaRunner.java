@@ -1,0 +1,194 @@
+package io.lineal.server.replica;
+
+import io.lineal.core.PartitionReplica;
+import io.lineal.core.Replica;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
+import io.lineal.server.net.Shard;
+import io.lineal.server.placement.ReplicaState;
+import io.lineal.store.PartitionStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a replica on its shard, from opening its store until it stops or fails. */
+public final class ReplicaRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRunner.class);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PENDING_SCAN_COUNT = 64;
+
+  private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
+  private final PendingRequests pendingRequests = new PendingRequests();
+  private final Set<Runnable> scanAborts = new HashSet<>();
+  private final AtomicInteger pendingScanCount = new AtomicInteger();
+  private final ReplicaEnvironment environment;
+  private final int partition;
+  private final Shard shard;
+  private final ReplicaScheduler scheduler;
+  private final PartitionStore store;
+  private final CloseableLog log;
+  private final Replica replica;
+
+  /** Opens the store, which blocks, so the caller is not a shard. */
+  ReplicaRunner(ReplicaEnvironment environment, int partition) throws IOException {
+    this.environment = environment;
+    this.partition = partition;
+    this.shard = environment.getShard(partition);
+    this.scheduler = new ReplicaScheduler(shard, this::terminate);
+    this.log = new CloseableLog(environment.queue().getLog(partition, scheduler));
+    this.store = environment.openStore(partition, scheduler, this::terminate);
+    try {
+      this.replica = CompletableFuture.supplyAsync(this::createReplica, shard).join();
+    } catch (CompletionException e) {
+      shard.execute(store::close);
+      throw new IOException("cannot load the checkpoint: " + e.getCause(), e);
+    }
+  }
+
+  private Replica createReplica() {
+    return new PartitionReplica(
+        environment.createSettings(partition),
+        scheduler,
+        environment.createTransport(partition),
+        log,
+        store);
+  }
+
+  /**
+   * Starts the replica. The result completes when it has stopped, with the failure if there was
+   * one.
+   */
+  CompletableFuture<@Nullable Throwable> start() {
+    scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
+    return termination;
+  }
+
+  /** Hands leadership over and stops, within a time limit. May be called on any thread. */
+  void stop() {
+    scheduler.execute(
+        () -> {
+          scheduler.schedule(HANDOVER_TIMEOUT.toNanos(), () -> terminate(null));
+          replica.stop(() -> scheduler.execute(() -> terminate(null)));
+        });
+  }
+
+  public Shard getShard() {
+    return shard;
+  }
+
+  /** Serves a validated request. Only for the thread of {@link #getShard}. */
+  public void handleRequest(Request request, Responder responder) {
+    if (scheduler.isStopped()) {
+      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      return;
+    }
+    try {
+      pendingRequests.submit(replica, request, responder);
+    } catch (Throwable failure) {
+      terminate(failure);
+    }
+  }
+
+  /** May be called on any thread. {@code onAnswer} runs once, on any thread. */
+  public void submitScan(ScanFrame scan, Consumer<Frame> onAnswer) {
+    Consumer<Frame> finish =
+        answer -> {
+          pendingScanCount.decrementAndGet();
+          onAnswer.accept(answer);
+        };
+    if (pendingScanCount.incrementAndGet() > MAX_PENDING_SCAN_COUNT) {
+      finish.accept(ReplyFrame.createRefusal(scan.requestId(), Status.OVERLOADED));
+    } else {
+      shard.dispatch(() -> startScan(scan, finish));
+    }
+  }
+
+  private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
+    Runnable abort =
+        () -> onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), Status.NOT_LEADER));
+    if (scheduler.isStopped()) {
+      abort.run();
+      return;
+    }
+    scanAborts.add(abort);
+    Consumer<ScanPage> onPage =
+        page -> {
+          scanAborts.remove(abort);
+          onAnswer.accept(new ScanPageFrame(scan.requestId(), page));
+        };
+    scheduler.runGuarded(
+        () -> {
+          if (!replica.handleScan(
+              scan.from(), Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES), onPage)) {
+            scanAborts.remove(abort);
+            abort.run();
+          }
+        });
+  }
+
+  /** May be called on any thread. */
+  public void submitMessage(int node, byte[] message) {
+    shard.dispatch(() -> scheduler.runGuarded(() -> replica.handleMessage(node, message)));
+  }
+
+  /** May be called on any thread. */
+  void submitDisconnect(int node) {
+    scheduler.execute(() -> replica.handleDisconnect(node));
+  }
+
+  /** May be called on any thread. */
+  CompletableFuture<ReplicaReport> collectReport() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            scheduler.isStopped()
+                ? ReplicaReport.createStopped(partition, "stopped")
+                : new ReplicaReport(replica.getStatus(), store.getStatistics()),
+        shard);
+  }
+
+  private void publishState() {
+    ReplicaStatus status = replica.getStatus();
+    LOG.info(
+        "Partition {}: leader={}, readable={}, epoch={}, position={}",
+        partition,
+        status.leader(),
+        status.readable(),
+        status.epoch(),
+        status.position());
+    environment.publishState(
+        new ReplicaState(partition, status.leader(), status.epoch(), status.readable()));
+  }
+
+  private void terminate(@Nullable Throwable failure) {
+    if (scheduler.isStopped()) {
+      return;
+    }
+    scheduler.stop();
+    try {
+      environment.publishState(ReplicaState.createUnavailable(partition));
+      pendingRequests.abortAll();
+      scanAborts.forEach(Runnable::run);
+      log.close();
+      store.close();
+    } finally {
+      termination.complete(failure);
+    }
+  }
+}

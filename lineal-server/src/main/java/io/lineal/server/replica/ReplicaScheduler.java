@@ -1,0 +1,63 @@
+package io.lineal.server.replica;
+
+import io.lineal.core.spi.Scheduler;
+import io.lineal.server.net.Shard;
+import java.util.function.Consumer;
+
+/**
+ * The scheduler of one run of a replica. It reports a task that throws (X5), and drops every task
+ * once the run has ended. {@link #execute} may be called on any thread.
+ */
+final class ReplicaScheduler implements Scheduler {
+  private final Shard shard;
+  private final Consumer<Throwable> onFailure;
+  private boolean stopped;
+
+  ReplicaScheduler(Shard shard, Consumer<Throwable> onFailure) {
+    this.shard = shard;
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (shard.inEventLoop()) {
+      shard.defer(() -> runGuarded(task));
+    } else {
+      shard.executeUnlessShutDown(() -> runGuarded(task));
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    shard.runAfter(delayNanos, () -> runGuarded(task));
+  }
+
+  void runGuarded(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      onFailure.accept(failure);
+    }
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void stop() {
+    stopped = true;
+  }
+}

@@ -1,0 +1,118 @@
+package io.lineal.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Storage nodes stop, crash, lose their data and return while clients write. No write may fail. */
+class FailoverTest {
+  @TempDir Path directory;
+
+  @Test
+  void crashedLeaderIsReplacedAndTakesItsPartitionBack() throws IOException {
+    try (TestCluster cluster = new TestCluster(TestConfigs.create(directory, 2, 2, 2))) {
+      cluster.startProcess(0);
+      cluster.startAll();
+      waitForLeadership(cluster, 0, List.of(0));
+      Counters counters = new Counters(cluster.getClient(0), cluster.getClient(1));
+      try (counters) {
+        counters.waitForProgress();
+        cluster.killProcess(0);
+        counters.waitForProgress();
+        waitForLeadership(cluster, 1, List.of(0, 1));
+        cluster.startNode(0);
+        waitForLeadership(cluster, 0, List.of(0));
+        counters.waitForProgress();
+      }
+      counters.verifyReplicas(cluster.getClient(0));
+      counters.verifyReplicas(cluster.getClient(1));
+    }
+  }
+
+  @Test
+  void stoppedNodeHandsOverAndTheClusterSurvivesARestart() throws IOException {
+    try (TestCluster cluster = new TestCluster(TestConfigs.create(directory, 1, 2, 2))) {
+      cluster.startAll();
+      Counters counters = new Counters(cluster.getClient(0));
+      try (counters) {
+        counters.waitForProgress();
+        cluster.stopNode(0);
+        counters.waitForProgress();
+      }
+      assertThat(cluster.listPartitions(1, "leader")).containsExactly(0, 1);
+      assertThat(cluster.getCounter(1, "failovers")).isZero();
+
+      cluster.stopAll();
+      cluster.startAll();
+      counters.verifyReplicas(cluster.getClient(0));
+    }
+  }
+
+  @Test
+  void corruptReplicaIsRebuiltFromItsPeer() throws IOException {
+    try (TestCluster cluster = new TestCluster(TestConfigs.create(directory, 1, 2, 1))) {
+      cluster.startAll();
+      Counters counters = new Counters(cluster.getClient(0));
+      try (counters) {
+        counters.waitForProgress();
+        cluster.stopNode(1);
+        overwriteFiles(cluster.getNode(1).dataDirectory().resolve("store"));
+        cluster.startAll();
+        counters.waitForProgress();
+      }
+      counters.verifyReplicas(cluster.getClient(0));
+    }
+  }
+
+  @Test
+  void replicaIsRebuiltOnAnotherNodeUntilItsOwnReturns() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 2, 3, 1);
+    try (TestCluster cluster =
+        new TestCluster(config.withOverrides(Map.of(Settings.REBUILD_DELAY, "2s")))) {
+      cluster.startAll();
+      Counters counters = new Counters(cluster.getClient(0), cluster.getClient(1));
+      try (counters) {
+        counters.waitForProgress();
+        cluster.stopNode(0);
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> cluster.listPartitions(2, "readable").contains(0));
+        cluster.stopNode(1);
+        waitForLeadership(cluster, 2, List.of(0));
+        counters.waitForProgress();
+        cluster.startAll();
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> cluster.getStatus(2).get("replicas").isEmpty());
+        counters.waitForProgress();
+      }
+      counters.verifyReplicas(cluster.getClient(0));
+      counters.verifyReplicas(cluster.getClient(1));
+    }
+  }
+
+  private static void waitForLeadership(TestCluster cluster, int node, List<Integer> partitions) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () -> assertThat(cluster.listPartitions(node, "leader")).isEqualTo(partitions));
+  }
+
+  private static void overwriteFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.writeString(file, "x".repeat((int) Files.size(file)));
+      }
+    }
+  }
+}

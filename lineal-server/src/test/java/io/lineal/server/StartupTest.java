@@ -1,0 +1,68 @@
+package io.lineal.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.queue.QueueMismatchException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that cannot run says why, and releases what it had acquired. */
+class StartupTest {
+  private static final String NODE = "site0-storage0";
+
+  @TempDir Path directory;
+
+  @Test
+  void portInUseIsNamed() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 1, 1, 2);
+    for (Address address : config.getNode(NODE).getAddresses()) {
+      try (ServerSocket _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+        assertThatThrownBy(() -> StorageNode.start(config, NODE))
+            .isInstanceOf(IOException.class)
+            .hasMessageContaining(Integer.toString(address.port()));
+      }
+    }
+    StorageNode.start(config, NODE).close();
+  }
+
+  @Test
+  void directoryOfARunningNodeIsRefused() throws IOException {
+    try (StorageNode _ = StorageNode.start(TestConfigs.create(directory, 1, 1, 2), NODE)) {
+      assertThatThrownBy(() -> StorageNode.start(TestConfigs.create(directory, 1, 1, 2), NODE))
+          .hasMessageContaining("in use by another running node");
+    }
+  }
+
+  @Test
+  void directoryOfAnotherConfigurationIsRefused() throws IOException {
+    StorageNode.start(TestConfigs.create(directory, 1, 2, 2), NODE).close();
+    assertThatThrownBy(() -> StorageNode.start(TestConfigs.create(directory, 1, 2, 4), NODE))
+        .hasMessageContaining("created with partitions = 2, but this node has partitions = 4");
+    Files.move(directory.resolve(NODE), directory.resolve("site0-storage1"));
+    assertThatThrownBy(
+            () -> StorageNode.start(TestConfigs.create(directory, 1, 2, 2), "site0-storage1"))
+        .hasMessageContaining("created with node = site0-storage0");
+  }
+
+  @Test
+  @Timeout(120)
+  void lostQueueStopsTheNode() throws IOException {
+    try (TestCluster cluster = new TestCluster(TestConfigs.create(directory, 1, 1, 1))) {
+      cluster.startAll();
+      cluster.stopNode(0);
+      cluster.stopQueue(0);
+      Files.move(directory.resolve("site0-queue"), directory.resolve("lost"));
+      cluster.startQueue(0);
+      assertThatThrownBy(cluster.startNode(0)::awaitTermination)
+          .hasRootCauseInstanceOf(QueueMismatchException.class);
+    }
+  }
+}
