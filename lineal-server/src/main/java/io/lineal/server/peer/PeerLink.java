@@ -41,6 +41,10 @@ final class PeerLink {
     this.lane = lane;
   }
 
+  void connect() {
+    var _ = getConnection();
+  }
+
   void send(PeerFrame frame) {
     if (getConnection().send(frame, getMaxUnsentBytes())) {
       network.recordSentBytes(target, PeerFrame.OVERHEAD_BYTES + frame.message().length);
@@ -88,7 +92,7 @@ final class PeerLink {
       backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     } else if (network.isLocal(target)) {
       // A closed connection may be a timeout. Only a refused one shows that the process has exited.
-      var _ = getConnection();
+      connect();
     }
   }
 }

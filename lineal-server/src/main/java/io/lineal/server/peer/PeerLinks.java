@@ -21,8 +21,17 @@ public final class PeerLinks {
 
   /** Sends {@code frame} at the end of this pass, or drops it. */
   public void send(int node, Transport.Lane lane, PeerFrame frame) {
-    LinkKey key = new LinkKey(node, network.getTargetShard(node, frame.partition()), lane);
-    links.computeIfAbsent(key, this::createLink).send(frame);
+    getLink(node, lane, frame.partition()).send(frame);
+  }
+
+  /** Opens the link that {@link #send} would use, unless it is open. */
+  public void connect(int node, Transport.Lane lane, int partition) {
+    getLink(node, lane, partition).connect();
+  }
+
+  private PeerLink getLink(int node, Transport.Lane lane, int partition) {
+    return links.computeIfAbsent(
+        new LinkKey(node, network.getTargetShard(node, partition), lane), this::createLink);
   }
 
   private PeerLink createLink(LinkKey key) {

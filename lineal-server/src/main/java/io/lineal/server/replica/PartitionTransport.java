@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.protocol.wire.Topology;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.placement.SiteView;
 import java.util.List;
@@ -13,6 +14,22 @@ record PartitionTransport(int partition, PeerLinks links, Supplier<SiteView> vie
   @Override
   public void send(int node, Lane lane, byte[] message) {
     links.send(node, lane, new PeerFrame(partition, message));
+  }
+
+  /**
+   * Opens the links that a change of leader would need, here or at another site. Each one that is
+   * opened only then adds a WAN round trip to the outage (journal/failover-gap.md).
+   */
+  void openLinks() {
+    Topology topology = view.get().topology();
+    for (int site = 0; site < topology.siteNames().size(); site++) {
+      if (site != topology.site()) {
+        for (int node : getReplicaNodes(site)) {
+          links.connect(node, Lane.CONTROL, partition);
+          links.connect(node, Lane.STREAM, partition);
+        }
+      }
+    }
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.spi.Scheduler;
-import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Slots;
 import io.lineal.queue.QueueClient;
 import io.lineal.server.net.Shard;
@@ -40,7 +39,7 @@ public record ReplicaEnvironment(
     return shards.get(config.getShard(self.site(), partition));
   }
 
-  Transport createTransport(int partition) {
+  PartitionTransport createTransport(int partition) {
     return new PartitionTransport(
         partition, links.get(config.getShard(self.site(), partition)), monitor::getView);
   }

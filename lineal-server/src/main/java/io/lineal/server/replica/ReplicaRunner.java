@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRunner.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration LINK_CHECK_PERIOD = Duration.ofSeconds(1);
   private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
   private static final int MAX_PENDING_SCAN_COUNT = 64;
 
@@ -43,6 +44,7 @@ public final class ReplicaRunner {
   private final Shard shard;
   private final ReplicaScheduler scheduler;
   private final PartitionStore store;
+  private final PartitionTransport transport;
   private final CloseableLog log;
   private final Replica replica;
 
@@ -52,6 +54,7 @@ public final class ReplicaRunner {
     this.partition = partition;
     this.shard = environment.getShard(partition);
     this.scheduler = new ReplicaScheduler(shard, this::terminate);
+    this.transport = environment.createTransport(partition);
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler));
     this.store = environment.openStore(partition, scheduler, this::terminate);
     try {
@@ -64,11 +67,7 @@ public final class ReplicaRunner {
 
   private Replica createReplica() {
     return new PartitionReplica(
-        environment.createSettings(partition),
-        scheduler,
-        environment.createTransport(partition),
-        log,
-        store);
+        environment.createSettings(partition), scheduler, transport, log, store);
   }
 
   /**
@@ -77,6 +76,7 @@ public final class ReplicaRunner {
    */
   CompletableFuture<@Nullable Throwable> start() {
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
+    scheduler.execute(this::keepLinksOpen);
     return termination;
   }
 
@@ -161,6 +161,11 @@ public final class ReplicaRunner {
                 ? ReplicaReport.createStopped(partition, "stopped")
                 : new ReplicaReport(replica.getStatus(), store.getStatistics()),
         shard);
+  }
+
+  private void keepLinksOpen() {
+    transport.openLinks();
+    scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::keepLinksOpen);
   }
 
   private void publishState() {
