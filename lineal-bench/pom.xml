@@ -13,5 +13,21 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../workloads</directory>
+        <targetPath>workloads</targetPath>
+        <includes>
+          <include>peak.toml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -31,6 +31,7 @@ import picocli.CommandLine.TypeConversionException;
       MoveCommand.class,
       ImportCommand.class,
       ExportCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Lineal {

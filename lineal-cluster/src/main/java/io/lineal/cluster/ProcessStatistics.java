@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 
 /** Reads what Linux reports about a process and {@link ProcessHandle} does not. */
-final class ProcessStatistics {
+public final class ProcessStatistics {
   private ProcessStatistics() {}
 
   /**
@@ -16,17 +16,22 @@ final class ProcessStatistics {
    */
   static boolean hasExited(ProcessHandle process) {
     return !process.isAlive()
-        || (readField(process, "State").orElse("Z").startsWith("Z")
-            && readField(process, "Threads").orElse("1").equals("1"));
+        || (readField(process, "status", "State").orElse("Z").startsWith("Z")
+            && readField(process, "status", "Threads").orElse("1").equals("1"));
   }
 
-  static long getResidentBytes(ProcessHandle process) {
-    return readField(process, "VmRSS").map(Units::parseSize).orElse(0L);
+  public static long getResidentBytes(ProcessHandle process) {
+    return readField(process, "status", "VmRSS").map(Units::parseSize).orElse(0L);
   }
 
-  private static Optional<String> readField(ProcessHandle process, String field) {
+  /** Returns the bytes that the process has caused to be written to disk, or 0 if it has exited. */
+  public static long getWrittenBytes(ProcessHandle process) {
+    return readField(process, "io", "write_bytes").map(Long::parseLong).orElse(0L);
+  }
+
+  private static Optional<String> readField(ProcessHandle process, String file, String field) {
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
+      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), file)).stream()
           .filter(line -> line.startsWith(field + ":"))
           .map(line -> line.substring(field.length() + 1).strip())
           .findFirst();

@@ -1,0 +1,38 @@
+package io.lineal.bench.driver;
+
+import io.lineal.client.ReadResult;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * A client of one site. No method blocks. The future of a request that was started on the
+ * executor's thread completes on that thread.
+ *
+ * <p>A write fails with {@link io.lineal.client.ConditionFailedException} or {@link
+ * io.lineal.client.RefusedException} if it is never applied. Any other failure means that its
+ * outcome is unknown.
+ */
+public interface Connection extends AutoCloseable {
+  /** Returns the single thread that performs this connection's I/O. */
+  ScheduledExecutorService getExecutor();
+
+  CompletableFuture<VersionedRecord> readRecord(Key key, ReadLevel level);
+
+  /** Reads as a user who has seen {@code seenVersion} of {@code key}. */
+  CompletableFuture<VersionedRecord> readInSession(Key key, long seenVersion);
+
+  /** Reads at the {@code MONOTONIC} level. The results are in the order of {@code keys}. */
+  CompletableFuture<List<ReadResult>> readRecords(List<Key> keys);
+
+  /** Writes independently of all other writes, as another device of the user would. */
+  CompletableFuture<WriteResult> writeRecord(Key key, Write write);
+
+  @Override
+  void close();
+}

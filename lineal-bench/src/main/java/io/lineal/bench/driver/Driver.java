@@ -1,0 +1,46 @@
+package io.lineal.bench.driver;
+
+import io.lineal.protocol.Key;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** A running store. Methods may block unless they say otherwise. Sites are numbered from 0. */
+public interface Driver extends AutoCloseable {
+  int getSiteCount();
+
+  Duration getRoundTrip(int firstSite, int secondSite);
+
+  /** Returns the time within which every request ends, and after which no write commits. */
+  Duration getTimeout();
+
+  int getPartitionCount();
+
+  /** Does not block. */
+  int getPartition(Key key);
+
+  /** Returns the site that masters {@code key} if it never existed. Does not block. */
+  int getInsertSite(Key key);
+
+  /** Opens a connection to {@code site} that has a thread of its own. */
+  Connection connect(int site);
+
+  /** Opens {@code count} connections to {@code site} that share one thread. */
+  List<Connection> connectGroup(int site, int count);
+
+  /** Returns the replicas of {@code partition}, at all sites, whose nodes are running. */
+  List<ReplicaScanner> getReplicas(int partition);
+
+  /** Returns true if every running replica has applied every committed write. */
+  boolean isConverged();
+
+  /** Returns the number of failovers that the running nodes have performed. */
+  long getFailoverCount();
+
+  /** Returns the servers' resource use, or nothing if they run on other machines. */
+  Optional<ResourceSample> sampleResources() throws IOException;
+
+  @Override
+  void close();
+}

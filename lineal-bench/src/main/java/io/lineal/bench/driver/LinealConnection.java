@@ -1,0 +1,65 @@
+package io.lineal.bench.driver;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.ReadResult;
+import io.lineal.client.SessionToken;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** Sends the benchmark's requests through the shipped Java client. */
+final class LinealConnection implements Connection {
+  private final LinealClient client;
+  private final SessionToken emptyToken;
+
+  LinealConnection(LinealClient client) {
+    this.client = client;
+    emptyToken = SessionToken.createEmpty(client.getClusterId());
+  }
+
+  @Override
+  public ScheduledExecutorService getExecutor() {
+    return client.getIoExecutor();
+  }
+
+  @Override
+  public CompletableFuture<VersionedRecord> readRecord(Key key, ReadLevel level) {
+    return client.getAsync(
+        key,
+        switch (level) {
+          case ANY -> ReadOptions.ANY;
+          case MONOTONIC -> ReadOptions.MONOTONIC;
+          case LATEST -> ReadOptions.LATEST;
+        });
+  }
+
+  /** R3: the token supplies the minimum version, and any replica that has it may answer. */
+  @Override
+  public CompletableFuture<VersionedRecord> readInSession(Key key, long seenVersion) {
+    return client
+        .restoreSession(emptyToken.withVersion(key, seenVersion))
+        .getAsync(key, ReadOptions.ANY);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> readRecords(List<Key> keys) {
+    return client.getAllAsync(keys, ReadOptions.MONOTONIC);
+  }
+
+  /** Without a session of its own, the write would wait for earlier writes to its key (T4). */
+  @Override
+  public CompletableFuture<WriteResult> writeRecord(Key key, Write write) {
+    return client.restoreSession(emptyToken).writeAsync(key, write);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,215 @@
+package io.lineal.bench.driver;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.client.Admin;
+import io.lineal.client.ClientBuilder;
+import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
+import io.lineal.cluster.Json;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.wire.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a running Lineal cluster through the Java client. */
+public final class LinealDriver implements Driver {
+  private final ClusterConfig config;
+  private final @Nullable LocalResources resources;
+
+  /** One client per site, for status requests and scans. */
+  private final List<LinealClient> clients = new ArrayList<>();
+
+  private record NodeReport(List<ReplicaReport> replicas) {}
+
+  private record ReplicaReport(int partition, List<Long> cursor, Map<String, Long> counters) {}
+
+  private LinealDriver(ClusterConfig config, @Nullable LocalResources resources)
+      throws IOException {
+    this.config = config;
+    this.resources = resources;
+    for (SiteConfig site : config.sites()) {
+      try {
+        clients.add(createBuilder(site.id()).connect());
+      } catch (LinealException e) {
+        close();
+        throw new IOException(
+            "cannot connect to site %s: %s".formatted(site.name(), e.getMessage()), e);
+      }
+    }
+  }
+
+  /** Connects to the local cluster in {@code directory}, whose resource use it can measure. */
+  public static LinealDriver forLocalCluster(Path directory) throws IOException {
+    LocalCluster cluster = LocalCluster.attach(directory);
+    return new LinealDriver(cluster.getConfig(), new LocalResources(cluster));
+  }
+
+  public static LinealDriver forConfig(ClusterConfig config) throws IOException {
+    return new LinealDriver(config, null);
+  }
+
+  @Override
+  public int getSiteCount() {
+    return config.sites().size();
+  }
+
+  @Override
+  public Duration getRoundTrip(int firstSite, int secondSite) {
+    return config.getRoundTrip(firstSite, secondSite);
+  }
+
+  @Override
+  public Duration getTimeout() {
+    return Limits.DEFAULT_TIMEOUT;
+  }
+
+  @Override
+  public int getPartitionCount() {
+    return config.partitionCount();
+  }
+
+  @Override
+  public int getPartition(Key key) {
+    return Slots.getPartition(key.getSlot(), getPartitionCount());
+  }
+
+  @Override
+  public int getInsertSite(Key key) {
+    return Slots.getInsertSite(getPartition(key), getSiteCount());
+  }
+
+  @Override
+  public Connection connect(int site) {
+    return new LinealConnection(createBuilder(site).connect());
+  }
+
+  @Override
+  public List<Connection> connectGroup(int site, int count) {
+    LinealClient owner = createBuilder(site).connect();
+    ClientBuilder builder = createBuilder(site).shareIoThread(owner);
+    return Stream.concat(Stream.of(owner), Stream.generate(builder::connect).limit(count - 1L))
+        .<Connection>map(LinealConnection::new)
+        .toList();
+  }
+
+  @Override
+  public List<ReplicaScanner> getReplicas(int partition) {
+    return List.copyOf(listReplicas(partition));
+  }
+
+  /** The replicas of a partition have applied the same mutations if their cursors are equal. */
+  @Override
+  public boolean isConverged() {
+    Map<Integer, NodeReport> reports = fetchReports();
+    for (int partition = 0; partition < getPartitionCount(); partition++) {
+      Set<Optional<List<Long>>> cursors = new HashSet<>();
+      Set<Admin> sites = new HashSet<>();
+      for (LinealReplica replica : listReplicas(partition)) {
+        cursors.add(findCursor(reports.get(replica.node()), partition));
+        sites.add(replica.site());
+      }
+      if (sites.size() < getSiteCount()
+          || cursors.size() > 1
+          || cursors.contains(Optional.empty())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long getFailoverCount() {
+    return fetchReports().values().stream()
+        .flatMap(report -> report.replicas().stream())
+        .mapToLong(replica -> replica.counters().getOrDefault("failovers", 0L))
+        .sum();
+  }
+
+  @Override
+  public Optional<ResourceSample> sampleResources() throws IOException {
+    return resources == null ? Optional.empty() : Optional.of(resources.sampleResources());
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(LinealClient::close);
+  }
+
+  private ClientBuilder createBuilder(int site) {
+    return LinealClient.builder()
+        .seeds(
+            config.sites().get(site).storageNodes().stream()
+                .map(node -> node.getNativeAddress().toString())
+                .toList());
+  }
+
+  private List<LinealReplica> listReplicas(int partition) {
+    return clients.stream()
+        .map(LinealClient::getAdmin)
+        .flatMap(
+            site ->
+                site.getTopology().partitions().get(partition).replicas().stream()
+                    .filter(Topology.Replica::readable)
+                    .map(replica -> new LinealReplica(site, replica.node(), partition)))
+        .toList();
+  }
+
+  /** Returns the status of each node that has a readable replica and answers, by node ID. */
+  private Map<Integer, NodeReport> fetchReports() {
+    Map<Integer, CompletableFuture<String>> requests = new HashMap<>();
+    IntStream.range(0, getPartitionCount())
+        .mapToObj(this::listReplicas)
+        .flatMap(List::stream)
+        .forEach(
+            replica ->
+                requests.computeIfAbsent(
+                    replica.node(),
+                    node -> replica.site().getNodeStatusAsync(node).exceptionally(failure -> "")));
+    Map<Integer, NodeReport> reports = new HashMap<>();
+    requests.forEach(
+        (node, request) -> {
+          String json = request.join();
+          if (!json.isEmpty()) {
+            reports.put(node, parseReport(json));
+          }
+        });
+    return reports;
+  }
+
+  private static Optional<List<Long>> findCursor(@Nullable NodeReport report, int partition) {
+    if (report == null) {
+      return Optional.empty();
+    }
+    return report.replicas().stream()
+        .filter(replica -> replica.partition() == partition)
+        .map(ReplicaReport::cursor)
+        .findFirst();
+  }
+
+  private static NodeReport parseReport(String json) {
+    try {
+      return Json.parse(json.getBytes(UTF_8), NodeReport.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

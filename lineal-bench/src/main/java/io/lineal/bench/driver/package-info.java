@@ -1,0 +1,2 @@
+/** The store under test, behind an interface that other stores can implement too. */
+package io.lineal.bench.driver;

@@ -1,0 +1,146 @@
+package io.lineal.bench.generator;
+
+import io.lineal.bench.driver.Connection;
+import io.lineal.bench.driver.Driver;
+import io.lineal.bench.driver.ExclusiveConnectionPool;
+import io.lineal.bench.verify.ExpectedState;
+import io.lineal.bench.workload.RequestStream;
+import io.lineal.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The generator threads of all sites for one run. One thread controls it. */
+public final class Traffic implements AutoCloseable {
+  /** The operations per second for which a site gets one thread. */
+  private static final double RATE_PER_THREAD = 450_000;
+
+  private static final long RELOCATION_TICK_NANOS = 5_000_000;
+  private static final long QUERY_TIMEOUT_SECONDS = 30;
+
+  private final Driver driver;
+  private final ExpectedState state;
+  private final Workload workload;
+  private final double rate;
+  private final List<Worker> workers = new ArrayList<>();
+  private final CompletableFuture<?> fatalFailure = new CompletableFuture<>();
+  private long relocationCount;
+
+  public Traffic(Driver driver, ExpectedState state, double rate) {
+    this.driver = driver;
+    this.state = state;
+    this.rate = rate;
+    workload = state.getWorkload();
+  }
+
+  /**
+   * Connects and starts sending.
+   *
+   * @param exclusiveConnectionCount the number of connections that each have one request in flight,
+   *     or 0 for one pipelined connection per thread
+   * @return the {@link System#nanoTime} at which the warm-up starts
+   */
+  public long startSending(int exclusiveConnectionCount) {
+    List<RequestStream> streams = connectWorkers(exclusiveConnectionCount);
+    List<Generator> generators =
+        IntStream.range(0, workers.size())
+            .mapToObj(
+                index ->
+                    new Generator(workers.get(index), workers, streams.get(index), driver, state))
+            .toList();
+    long startNanos = System.nanoTime();
+    workers.forEach(worker -> worker.setStartNanos(startNanos));
+    for (int index = 0; index < workers.size(); index++) {
+      workers.get(index).submitTask(generators.get(index)::runTick);
+    }
+    workers.getFirst().submitTask(this::relocateUsers);
+    return startNanos;
+  }
+
+  public int getThreadCount() {
+    return workers.size();
+  }
+
+  /** Returns true if the schedule has ended, and so has every request and probe. */
+  public boolean isFinished() {
+    // The second pass sees a probe that a finishing worker handed to one that was already idle.
+    return IntStream.range(0, 2).noneMatch(pass -> queryWorkers(Worker::isIdle).contains(false));
+  }
+
+  /** Removes and merges the results of the requests scheduled before {@code endSecond}. */
+  public Tally collectTally(int endSecond) {
+    Tally merged = new Tally();
+    queryWorkers(worker -> worker.removeTallies(endSecond)).stream()
+        .flatMap(List::stream)
+        .forEach(merged::addTally);
+    return merged;
+  }
+
+  @Override
+  public void close() {
+    workers.forEach(worker -> worker.getConnection().close());
+  }
+
+  /** Creates the workers, and returns the stream of each. */
+  private List<RequestStream> connectWorkers(int exclusiveConnectionCount) {
+    int[] threadCounts =
+        IntStream.range(0, workload.getSiteCount()).map(this::computeThreadCount).toArray();
+    int totalThreadCount = IntStream.of(threadCounts).sum();
+    List<RequestStream> streams = new ArrayList<>();
+    for (int site = 0; site < threadCounts.length; site++) {
+      for (int index = 0; index < threadCounts[site]; index++) {
+        int connectionShare = (exclusiveConnectionCount + workers.size()) / totalThreadCount;
+        Connection connection =
+            exclusiveConnectionCount == 0
+                ? driver.connect(site)
+                : new ExclusiveConnectionPool(
+                    driver.connectGroup(site, Math.max(1, connectionShare)), driver.getTimeout());
+        workers.add(new Worker(site, connection, workload.warmupSeconds(), fatalFailure));
+        streams.add(
+            new RequestStream(workload, rate, state.getHomes(), site, index, threadCounts[site]));
+      }
+    }
+    return streams;
+  }
+
+  private int computeThreadCount(int site) {
+    double siteRate = rate * RequestStream.estimateSiteShare(workload, site);
+    int limit = Math.max(1, Runtime.getRuntime().availableProcessors() / workload.getSiteCount());
+    return Math.clamp((long) Math.ceil(siteRate / RATE_PER_THREAD), 1, limit);
+  }
+
+  private void relocateUsers() {
+    Worker worker = workers.getFirst();
+    double elapsedSeconds = worker.getElapsedNanos() / 1e9;
+    double relocationRate = workload.sites().relocationsPerSecond();
+    if (elapsedSeconds < workload.warmupSeconds() + workload.durationSeconds()
+        && relocationRate > 0
+        && workload.getSiteCount() > 1) {
+      for (; relocationCount < (long) (elapsedSeconds * relocationRate); relocationCount++) {
+        state.getHomes().relocateUser();
+      }
+      worker.scheduleTask(this::relocateUsers, RELOCATION_TICK_NANOS);
+    }
+  }
+
+  private <T> List<T> queryWorkers(Function<Worker, T> query) {
+    List<CompletableFuture<T>> results =
+        workers.stream()
+            .map(worker -> worker.submitQuery(() -> query.apply(worker)))
+            .map(result -> result.orTimeout(QUERY_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .toList();
+    try {
+      List<T> values = results.stream().map(CompletableFuture::join).toList();
+      if (fatalFailure.isDone()) {
+        fatalFailure.join();
+      }
+      return values;
+    } catch (CompletionException e) {
+      throw new IllegalStateException("a generator thread failed: " + e.getCause(), e);
+    }
+  }
+}

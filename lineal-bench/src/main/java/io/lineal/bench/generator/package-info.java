@@ -1,0 +1,2 @@
+/** The threads that send requests on schedule, and classify and time the answers. */
+package io.lineal.bench.generator;

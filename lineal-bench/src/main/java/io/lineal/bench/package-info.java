@@ -1,0 +1,2 @@
+/** The benchmark: loads records, sends open-loop traffic, checks every answer, and reports. */
+package io.lineal.bench;

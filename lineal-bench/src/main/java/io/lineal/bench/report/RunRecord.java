@@ -1,0 +1,146 @@
+package io.lineal.bench.report;
+
+import io.lineal.bench.driver.ResourceSample;
+import io.lineal.bench.generator.Counter;
+import io.lineal.bench.generator.LatencyClass;
+import io.lineal.bench.generator.Tally;
+import io.lineal.bench.report.Report.GeneratorUse;
+import io.lineal.bench.report.Report.Latency;
+import io.lineal.bench.report.Report.Window;
+import io.lineal.bench.verify.Audit;
+import io.lineal.bench.verify.Violations;
+import io.lineal.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Accumulates the measured seconds of a run into windows, and builds the report. */
+public final class RunRecord {
+  private static final int WINDOW_SECONDS = 10;
+
+  private final Workload workload;
+  private final double rate;
+  private final int threadCount;
+  private final int exclusiveConnectionCount;
+  private final Tally total = new Tally();
+  private final List<Window> windows = new ArrayList<>();
+  private final List<Observation> observations = new ArrayList<>();
+  private Tally windowTally = new Tally();
+  private int secondCount;
+
+  public RunRecord(Workload workload, double rate, int threadCount, int exclusiveConnectionCount) {
+    this.workload = workload;
+    this.rate = rate;
+    this.threadCount = threadCount;
+    this.exclusiveConnectionCount = exclusiveConnectionCount;
+  }
+
+  /** Adds the observation at the start of the measured period, or at the end of its next second. */
+  public void addObservation(Observation observation) {
+    observations.add(observation);
+  }
+
+  /** Adds the next measured second, whose observation must have been added. */
+  public void addSecond(Tally tally) {
+    total.addTally(tally);
+    windowTally.addTally(tally);
+    secondCount++;
+    if (secondCount % WINDOW_SECONDS == 0 || secondCount == workload.durationSeconds()) {
+      windows.add(createWindow(windows.size() * WINDOW_SECONDS));
+      windowTally = new Tally();
+    }
+  }
+
+  /** Returns the report; {@code otherFailures} are limits that the caller found to have failed. */
+  public Report createReport(
+      Violations violations, Audit.Summary audit, long failoverCount, List<String> otherFailures) {
+    double recordGrowth = (double) total.getCount(Counter.NEW_KEYS) / workload.recordCount();
+    Flatness flatness = Flatness.compareWindows(windows, secondCount, recordGrowth);
+    List<String> failedLimits = LimitRules.checkRun(total, windows);
+    failedLimits.addAll(flatness.findFailedLimits());
+    failedLimits.addAll(otherFailures);
+    double goodRate = computeRate(Counter.GOOD_OPERATIONS);
+    Observation first = observations.getFirst();
+    Observation last = observations.getLast();
+    Optional<Double> serverCores = last.computeServerCores(first);
+    return new Report(
+        failedLimits.isEmpty() && violations.getCount() == 0,
+        violations.getCount(),
+        goodRate,
+        serverCores.orElse(null),
+        serverCores.map(cores -> goodRate / cores).orElse(null),
+        mapClasses(this::summarizeLatency),
+        failedLimits,
+        rate,
+        getCounts(),
+        total.getErrorCountsByCause(),
+        failoverCount,
+        new GeneratorUse(last.computeGeneratorCores(first), threadCount, exclusiveConnectionCount),
+        Resources.summarizeObservations(
+                observations, audit.storedCopyCount(), computeRate(Counter.COMMITS))
+            .orElse(null),
+        flatness,
+        audit,
+        violations.getExamples(),
+        windows,
+        workload);
+  }
+
+  private Window createWindow(int startSecond) {
+    List<Observation> period = observations.subList(startSecond, secondCount + 1);
+    return new Window(
+        startSecond,
+        (double) windowTally.getCount(Counter.GOOD_OPERATIONS) / (secondCount - startSecond),
+        windowTally.getCount(Counter.ERRORS),
+        mapClasses(latencyClass -> windowTally.getPercentileMillis(latencyClass, 99)),
+        period.getLast().computeServerCores(period.getFirst()).orElse(null),
+        findPeak(period, ResourceSample::getResidentBytes),
+        findPeak(period, ResourceSample::getDiskBytes),
+        LimitRules.checkPeriod(windowTally));
+  }
+
+  private Latency summarizeLatency(LatencyClass latencyClass) {
+    return new Latency(
+        total.getCount(latencyClass),
+        total.getPercentileMillis(latencyClass, 50),
+        total.getPercentileMillis(latencyClass, 99),
+        total.getPercentileMillis(latencyClass, 99.9),
+        total.getPercentileMillis(latencyClass, 100),
+        latencyClass.getP99LimitMillis(),
+        latencyClass.getAllowance());
+  }
+
+  private double computeRate(Counter counter) {
+    return (double) total.getCount(counter) / secondCount;
+  }
+
+  private Map<String, Long> getCounts() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (Counter counter : Counter.values()) {
+      counts.put(counter.getKey(), total.getCount(counter));
+    }
+    return counts;
+  }
+
+  private static <T> Map<String, T> mapClasses(Function<LatencyClass, T> summary) {
+    Map<String, T> summaries = new LinkedHashMap<>();
+    for (LatencyClass latencyClass : LatencyClass.values()) {
+      summaries.put(latencyClass.getKey(), summary.apply(latencyClass));
+    }
+    return summaries;
+  }
+
+  private static @Nullable Long findPeak(
+      List<Observation> period, ToLongFunction<ResourceSample> bytes) {
+    return period.stream()
+        .flatMap(observation -> observation.servers().stream())
+        .map(bytes::applyAsLong)
+        .max(Long::compare)
+        .orElse(null);
+  }
+}

@@ -1,0 +1,149 @@
+package io.lineal.bench.verify;
+
+import io.lineal.bench.driver.Driver;
+import io.lineal.bench.driver.ReplicaScanner;
+import io.lineal.bench.verify.Violations.Kind;
+import io.lineal.bench.workload.Hashes;
+import io.lineal.bench.workload.KeySpace;
+import io.lineal.client.VersionedRecord;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/**
+ * The check after a run: scans every replica, compares the replicas with each other and with every
+ * acknowledgement, and folds the sampled histories.
+ */
+public final class Audit {
+  private final Driver driver;
+  private final ExpectedState state;
+  private final KeyTable table;
+  private final Violations violations;
+  private final List<List<ReplicaScanner>> replicasByPartition;
+
+  /** Per row: the version in the high half and a hash of the rest, from the first replica. */
+  private final AtomicLongArray digests;
+
+  private final AtomicIntegerArray copyCounts;
+  private final LongAdder storedCopyCount = new LongAdder();
+
+  /**
+   * What was checked.
+   *
+   * @param replicaCount the fewest replicas of any partition that were scanned
+   * @param storedCopyCount the present records of any workload, summed over all replicas
+   * @param historyInterval one key in this many has its full history checked, as do the hottest
+   */
+  public record Summary(
+      int replicaCount,
+      int keyCount,
+      long storedCopyCount,
+      int historyInterval,
+      int historyKeyCount,
+      long historyVersionCount) {}
+
+  /** The store must have converged, and no request may be in flight. */
+  public Audit(Driver driver, ExpectedState state) {
+    this.driver = driver;
+    this.state = state;
+    table = state.getTable();
+    violations = state.getViolations();
+    replicasByPartition =
+        IntStream.range(0, driver.getPartitionCount()).mapToObj(driver::getReplicas).toList();
+    digests = new AtomicLongArray(state.getUsedRowCount());
+    copyCounts = new AtomicIntegerArray(state.getUsedRowCount());
+  }
+
+  public Summary checkReplicas() {
+    Scans.runInParallel(
+        replicasByPartition.stream().flatMap(List::stream).toList(),
+        replica -> {
+          ReadChecker checker = new ReadChecker(state);
+          replica.scanRecords(record -> checkCopy(replica, record, checker));
+        });
+    int historyKeyCount = 0;
+    long historyVersionCount = 0;
+    for (int row = 0; row < digests.length(); row++) {
+      checkCopyCount(row);
+      KeyHistory history = state.findHistory(row);
+      if (history != null) {
+        historyKeyCount++;
+        historyVersionCount += history.checkTimeline((int) (digests.get(row) >>> 32));
+      }
+    }
+    return new Summary(
+        replicasByPartition.stream().mapToInt(List::size).min().orElseThrow(),
+        digests.length(),
+        storedCopyCount.sum(),
+        state.getHistoryInterval(),
+        historyKeyCount,
+        historyVersionCount);
+  }
+
+  private void checkCopy(ReplicaScanner replica, VersionedRecord record, ReadChecker checker) {
+    if (record.isPresent()) {
+      storedCopyCount.increment();
+    }
+    long keyId = state.getKeySpace().parseKeyId(record.getKey());
+    if (keyId == KeySpace.FOREIGN_ID) {
+      return;
+    }
+    int row = state.findRow(keyId);
+    if (row == ExpectedState.NO_ROW) {
+      checker.decodeRecord(keyId, record);
+      return;
+    }
+    copyCounts.incrementAndGet(row);
+    if (!checkFinalVersion(replica, keyId, row, record.getVersion())
+        || !checker.checkRecord(keyId, row, record)) {
+      return;
+    }
+    long digest = computeDigest(record, checker.getWriteIds());
+    long first = digests.compareAndExchange(row, 0, digest);
+    if (first != 0 && first != digest) {
+      violations.addViolation(
+          Kind.DIVERGED_REPLICAS,
+          keyId,
+          "version %d at %s differs from version %d at another replica"
+              .formatted(record.getVersion(), replica.getName(), first >>> 32));
+    }
+  }
+
+  private boolean checkFinalVersion(ReplicaScanner replica, long keyId, int row, long version) {
+    int seenVersion = table.getInt(row, KeyTable.SEEN_VERSION);
+    int minVersion = Math.max(seenVersion, table.getInt(row, KeyTable.MIN_FINAL_VERSION));
+    if (version < minVersion) {
+      // More acknowledged commits than versions means that two of them share one.
+      violations.addViolation(
+          version < seenVersion ? Kind.LOST_WRITE : Kind.FORKED_VERSION,
+          keyId,
+          "%s has version %d; the acknowledgements require %d"
+              .formatted(replica.getName(), version, minVersion));
+    }
+    return version >= minVersion;
+  }
+
+  private void checkCopyCount(int row) {
+    long keyId = state.getKeyId(row);
+    int partition = driver.getPartition(state.getKeySpace().createKey(keyId));
+    int replicaCount = replicasByPartition.get(partition).size();
+    int copyCount = copyCounts.get(row);
+    boolean committed = table.getInt(row, KeyTable.SEEN_VERSION) > 0;
+    if (copyCount != replicaCount && (committed || copyCount > 0)) {
+      violations.addViolation(
+          committed ? Kind.LOST_WRITE : Kind.DIVERGED_REPLICAS,
+          keyId,
+          "%d of %d replicas have the key".formatted(copyCount, replicaCount));
+    }
+  }
+
+  private static long computeDigest(VersionedRecord record, int[] writeIds) {
+    long hash = record.getMasterSite();
+    for (int writeId : writeIds) {
+      hash = Hashes.computeHash(hash, writeId);
+    }
+    return record.getVersion() << 32 | hash >>> 32;
+  }
+}

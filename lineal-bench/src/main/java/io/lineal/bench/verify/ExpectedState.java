@@ -1,0 +1,168 @@
+package io.lineal.bench.verify;
+
+import io.lineal.bench.workload.Hashes;
+import io.lineal.bench.workload.KeySpace;
+import io.lineal.bench.workload.OperationType;
+import io.lineal.bench.workload.Ranking;
+import io.lineal.bench.workload.UserHomes;
+import io.lineal.bench.workload.Workload;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The generator's model of the store during one run, shared by all threads. The users' keys have
+ * the first rows of the {@link KeyTable}, and the keys that this run inserts have the rest.
+ */
+public final class ExpectedState {
+  public static final int NO_ROW = -1;
+
+  private static final int MIN_HISTORY_INTERVAL = 16;
+  private static final int HOT_HISTORY_COUNT = 16;
+
+  /** The sample is sized so that its histories hold about this many field observations. */
+  private static final double HISTORY_FIELD_BUDGET = 4_000_000;
+
+  private final Workload workload;
+  private final KeySpace keySpace;
+  private final Violations violations;
+  private final UserHomes homes;
+  private final KeyTable table;
+  private final int historyInterval;
+  private final BitSet sampledUsers = new BitSet();
+  private final @Nullable KeyHistory[] histories;
+  private final AtomicInteger historyCount = new AtomicInteger();
+  private final AtomicLong firstInsertId = new AtomicLong(KeySpace.FIRST_INSERT_ID);
+  private final AtomicInteger insertCount = new AtomicInteger();
+
+  public ExpectedState(Workload workload, double rate) {
+    this.workload = workload;
+    keySpace = new KeySpace(workload.record());
+    violations = new Violations(keySpace);
+    homes = new UserHomes(workload);
+    double requestCount = rate * (workload.warmupSeconds() + workload.durationSeconds());
+    table = new KeyTable(computeRowCount(workload, requestCount), workload.getSiteCount());
+    double stateCount = workload.recordCount() + requestCount * workload.getWriteShare();
+    double fieldCount = stateCount * Math.max(16, workload.record().fieldCount());
+    historyInterval = (int) Math.max(MIN_HISTORY_INTERVAL, fieldCount / HISTORY_FIELD_BUDGET);
+    selectSample();
+    histories = new KeyHistory[sampledUsers.cardinality()];
+  }
+
+  public Workload getWorkload() {
+    return workload;
+  }
+
+  public KeySpace getKeySpace() {
+    return keySpace;
+  }
+
+  public Violations getViolations() {
+    return violations;
+  }
+
+  public UserHomes getHomes() {
+    return homes;
+  }
+
+  public KeyTable getTable() {
+    return table;
+  }
+
+  /** Returns the row of a key, or {@link #NO_ROW} if this run does not write the key. */
+  public int findRow(long keyId) {
+    if (keyId < workload.recordCount()) {
+      return (int) keyId;
+    }
+    long insertIndex = keyId - firstInsertId.get();
+    return insertIndex >= 0 && insertIndex < insertCount.get()
+        ? workload.recordCount() + (int) insertIndex
+        : NO_ROW;
+  }
+
+  /** Returns the ID of a key that never existed, and assigns a row to it. */
+  public long allocateInsertId() {
+    return firstInsertId.get() + insertCount.getAndIncrement();
+  }
+
+  int getUsedRowCount() {
+    return workload.recordCount() + insertCount.get();
+  }
+
+  long getKeyId(int row) {
+    int insertIndex = row - workload.recordCount();
+    return insertIndex < 0 ? row : firstInsertId.get() + insertIndex;
+  }
+
+  int getHistoryInterval() {
+    return historyInterval;
+  }
+
+  @Nullable KeyHistory findHistory(int row) {
+    int number = table.getInt(row, KeyTable.FLAGS) >>> 1;
+    return number == 0 ? null : histories[number - 1];
+  }
+
+  boolean isDeleteSent(int row) {
+    return (table.getInt(row, KeyTable.FLAGS) & 1) != 0;
+  }
+
+  void markDeleteSent(int row) {
+    table.raiseInt(row, KeyTable.FLAGS, table.getInt(row, KeyTable.FLAGS) | 1);
+  }
+
+  /** Excludes the ID of a key that an earlier run inserted from this run's inserts. */
+  void reserveInsertId(long keyId) {
+    firstInsertId.accumulateAndGet(keyId + 1, Math::max);
+  }
+
+  /** Records the version that all replicas have before the run. Its master is the user's home. */
+  void initializeUser(int user, int version, int masterSite) {
+    homes.setHome(user, masterSite);
+    table.setLong(
+        user,
+        KeyTable.MASTERSHIP,
+        new Mastership(version, masterSite, masterSite, Mastership.UNKNOWN_SITE, 0).pack());
+    table.setInt(user, KeyTable.SEEN_VERSION, version);
+    table.setInt(user, KeyTable.SESSION_VERSION, version);
+    table.setInt(user, KeyTable.MIN_FINAL_VERSION, version);
+    table.setInt(user, KeyTable.MAX_VERSION, version);
+    for (int site = 0; site < workload.getSiteCount(); site++) {
+      table.setInt(user, KeyTable.getSiteVersionColumn(site), version);
+    }
+  }
+
+  /** Starts the history of {@code user}, if the user is in the sample. */
+  void initializeHistory(int user, int version, int[] writeIds) {
+    if (sampledUsers.get(user) && findHistory(user) == null) {
+      int number = historyCount.incrementAndGet();
+      histories[number - 1] = new KeyHistory(user, version, writeIds, violations);
+      table.setInt(user, KeyTable.FLAGS, number << 1);
+    }
+  }
+
+  /** Samples at random, and adds the initially hottest keys because their requests race most. */
+  private void selectSample() {
+    for (int user = 0; user < workload.recordCount(); user++) {
+      if (Hashes.scaleToBound(Hashes.computeHash(workload.seed(), ~user), historyInterval) == 0) {
+        sampledUsers.set(user);
+      }
+    }
+    Ranking ranking = new Ranking(workload, 0);
+    for (int rank = 0; rank < Math.min(HOT_HISTORY_COUNT, workload.recordCount()); rank++) {
+      sampledUsers.set(ranking.getUser(rank));
+    }
+  }
+
+  private static int computeRowCount(Workload workload, double requestCount) {
+    // The number of inserts is binomial; the margin exceeds ten standard deviations.
+    double insertLimit = 1.05 * requestCount * workload.getShare(OperationType.INSERT) + 1000;
+    if (workload.recordCount() + insertLimit > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "the run would insert %.0f keys; the limit on all keys is %d"
+              .formatted(insertLimit, Integer.MAX_VALUE));
+    }
+    return workload.recordCount() + (int) insertLimit;
+  }
+}

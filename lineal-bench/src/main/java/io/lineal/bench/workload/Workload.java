@@ -1,0 +1,91 @@
+package io.lineal.bench.workload;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The traffic of a benchmark, apart from its rate. docs/benchmark.md describes each key.
+ *
+ * @param operations the share of every operation type; the shares sum to 1
+ */
+public record Workload(
+    String name,
+    long seed,
+    int recordCount,
+    int durationSeconds,
+    int warmupSeconds,
+    RecordShape record,
+    Keys keys,
+    Sites sites,
+    Map<OperationType, Double> operations,
+    Sizes sizes) {
+
+  public static final int MAX_RECORD_COUNT = 1_000_000_000;
+  public static final int MAX_SECONDS = 7 * 24 * 3600;
+
+  /** The {@code [record]} table. */
+  public record RecordShape(
+      int sizeBytes, double sizeSigma, int fieldCount, double randomFraction) {}
+
+  /** The {@code [keys]} table. */
+  public record Keys(
+      double zipfExponent,
+      double writeZipfExponent,
+      double missingFraction,
+      double hotSetShiftSeconds) {}
+
+  /** The {@code [sites]} table. The weights sum to 1. */
+  public record Sites(
+      List<Double> weights,
+      double remoteReadFraction,
+      double remoteWriteFraction,
+      double relocationsPerSecond) {}
+
+  /** The {@code [sizes]} table. */
+  public record Sizes(int updateFieldCount, int multiReadKeyCount) {}
+
+  public int getSiteCount() {
+    return sites.weights().size();
+  }
+
+  public double getShare(OperationType type) {
+    return operations.getOrDefault(type, 0.0);
+  }
+
+  public double getWriteShare() {
+    return operations.keySet().stream()
+        .filter(OperationType::isWrite)
+        .mapToDouble(this::getShare)
+        .sum();
+  }
+
+  public Workload withSeed(long value) {
+    return copy(value, recordCount, durationSeconds, warmupSeconds);
+  }
+
+  public Workload withRecordCount(int value) {
+    return copy(seed, value, durationSeconds, warmupSeconds);
+  }
+
+  public Workload withDurationSeconds(int value) {
+    return copy(seed, recordCount, value, warmupSeconds);
+  }
+
+  public Workload withWarmupSeconds(int value) {
+    return copy(seed, recordCount, durationSeconds, value);
+  }
+
+  private Workload copy(long newSeed, int newRecordCount, int newDuration, int newWarmup) {
+    return new Workload(
+        name,
+        newSeed,
+        newRecordCount,
+        newDuration,
+        newWarmup,
+        record,
+        keys,
+        sites,
+        operations,
+        sizes);
+  }
+}

@@ -1,0 +1,81 @@
+package io.lineal.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DistributionTest {
+  private static final int DRAW_COUNT = 1_000_000;
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 0.99, 1, 1.5, 3, 1000})
+  void zipfMatchesTheExactCumulativeDistribution(double exponent) {
+    int rankCount = 100_000;
+    ZipfSampler sampler = new ZipfSampler(rankCount, exponent);
+    int[] counts = new int[rankCount];
+    for (int draw = 0; draw < DRAW_COUNT; draw++) {
+      counts[sampler.drawRank(Hashes.computeHash(1, draw))]++;
+    }
+
+    double total =
+        IntStream.rangeClosed(1, rankCount).mapToDouble(rank -> Math.pow(rank, -exponent)).sum();
+    double error = 0;
+    double maxError = 0;
+    for (int rank = 0; rank < rankCount; rank++) {
+      error += (double) counts[rank] / DRAW_COUNT - Math.pow(rank + 1, -exponent) / total;
+      maxError = Math.max(maxError, Math.abs(error));
+    }
+    assertThat(maxError).isLessThan(0.002);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 360, 1009})
+  void rankingIsPermutation(int userCount) throws IOException {
+    Ranking ranking = new Ranking(WorkloadFile.readPeak().withRecordCount(userCount), 3);
+
+    assertThat(IntStream.range(0, userCount).map(ranking::getUser).sorted().toArray())
+        .isEqualTo(IntStream.range(0, userCount).toArray());
+  }
+
+  @Test
+  void streamsPartitionTheScheduleAndFollowTheShares() throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(10_000);
+    UserHomes homes = new UserHomes(workload);
+    // Indexed by 0 for reads and 1 for writes.
+    double[] counts = new double[2];
+    double[] remoteCounts = new double[2];
+    double missingCount = 0;
+    for (int thread = 0; thread < 10; thread++) {
+      int site = thread / 2;
+      RequestStream stream = new RequestStream(workload, DRAW_COUNT, homes, site, thread % 2, 2);
+      while (stream.advance(1_000_000_000)) {
+        int kind = stream.getType().isWrite() ? 1 : 0;
+        counts[kind]++;
+        remoteCounts[kind] += homes.getHome(stream.getUser()) == site ? 0 : 1;
+        missingCount += KeySpace.isMissing(stream.drawReadKeyId(0)) ? 1 : 0;
+      }
+    }
+
+    assertThat(counts[0] + counts[1]).isEqualTo(DRAW_COUNT);
+    assertThat(counts[1] / DRAW_COUNT).isCloseTo(0.07, within(0.001));
+    assertThat(remoteCounts[0] / counts[0]).isCloseTo(0.3, within(0.002));
+    assertThat(remoteCounts[1] / counts[1]).isCloseTo(0.1, within(0.005));
+    assertThat(missingCount / DRAW_COUNT).isCloseTo(0.02, within(0.001));
+  }
+
+  @Test
+  void relocationsPreserveTheSiteWeights() throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(100_000);
+    UserHomes homes = new UserHomes(workload);
+
+    IntStream.range(0, DRAW_COUNT).forEach(count -> homes.relocateUser());
+
+    assertThat(IntStream.range(0, 100_000).filter(user -> homes.getHome(user) == 0).count())
+        .isBetween(29_000L, 31_000L);
+  }
+}

@@ -1,0 +1,182 @@
+package io.lineal.cli;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.lineal.bench.Benchmark;
+import io.lineal.bench.RateSearch;
+import io.lineal.bench.driver.Driver;
+import io.lineal.bench.driver.LinealDriver;
+import io.lineal.bench.report.Report;
+import io.lineal.bench.report.TextReport;
+import io.lineal.bench.workload.Workload;
+import io.lineal.bench.workload.WorkloadFile;
+import io.lineal.cluster.ClusterOptions;
+import io.lineal.cluster.Json;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.ClusterConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = {
+      "Loads records if they are absent, sends a workload, checks every answer and audits all"
+          + " replicas.",
+      "Without --directory or --config it starts and removes a cluster of its own. The exit code is"
+          + " 1 if a limit or a check fails."
+    })
+final class BenchCommand implements Callable<Integer> {
+  private static final int MAX_RATE = 1_000_000_000;
+  private static final int MAX_CONNECTION_COUNT = 10_000;
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--directory", paramLabel = "D", description = "A running local cluster.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A running cluster's configuration.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "FILE",
+      description = "The workload file. Default: workloads/peak.toml.")
+  private @Nullable Path workloadFile;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      defaultValue = "20000",
+      description = "Operations per second, or the first rate of --find-max. Default: 20000.")
+  private double rate;
+
+  @Option(names = "--records", paramLabel = "N", description = "Overrides record_count.")
+  private @Nullable Integer recordCount;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides duration_seconds.")
+  private @Nullable Integer durationSeconds;
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides warmup_seconds.")
+  private @Nullable Integer warmupSeconds;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Overrides seed.")
+  private @Nullable Long seed;
+
+  @Option(names = "--find-max", description = "Searches for the highest rate that passes.")
+  private boolean findMax;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "Uses N clients that each have one request in flight, instead of pipelining.")
+  private int connectionCount;
+
+  @Option(names = "--json", description = "Prints the report as JSON.")
+  private boolean json;
+
+  private record JsonReport(@JsonUnwrapped Report report, List<RateSearch.Trial> trials) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (directory != null && configFile != null) {
+      throw new ParameterException(
+          spec.commandLine(), "--directory and --config cannot be used together");
+    }
+    if (!(rate >= 1 && rate <= MAX_RATE)) {
+      throw createRangeError("--rate", rate, 1, MAX_RATE);
+    }
+    checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
+    Workload workload = readWorkload();
+    if (configFile != null) {
+      return runBenchmark(LinealDriver.forConfig(ClusterConfig.read(configFile)), workload);
+    }
+    if (directory != null) {
+      return runBenchmark(LinealDriver.forLocalCluster(directory), workload);
+    }
+    printProgress("Starting a temporary cluster");
+    ClusterOptions options =
+        ClusterOptions.forTemporaryDirectory().withSiteCount(workload.getSiteCount());
+    try (LocalCluster cluster = LocalCluster.start(options)) {
+      return runBenchmark(LinealDriver.forLocalCluster(cluster.getDirectory()), workload);
+    }
+  }
+
+  private Workload readWorkload() throws IOException {
+    Workload workload =
+        workloadFile == null ? WorkloadFile.readPeak() : WorkloadFile.read(workloadFile);
+    if (recordCount != null) {
+      checkRange("--records", recordCount, 1, Workload.MAX_RECORD_COUNT);
+      workload = workload.withRecordCount(recordCount);
+    }
+    if (durationSeconds != null) {
+      checkRange("--duration", durationSeconds, 1, Workload.MAX_SECONDS);
+      workload = workload.withDurationSeconds(durationSeconds);
+    }
+    if (warmupSeconds != null) {
+      checkRange("--warmup", warmupSeconds, 0, Workload.MAX_SECONDS);
+      workload = workload.withWarmupSeconds(warmupSeconds);
+    }
+    return seed == null ? workload : workload.withSeed(seed);
+  }
+
+  private int runBenchmark(Driver driver, Workload workload)
+      throws IOException, InterruptedException {
+    try (driver) {
+      PrintWriter progress = spec.commandLine().getErr();
+      RateSearch.Runner runner =
+          (runRate, seconds) ->
+              new Benchmark(
+                      driver, workload.withDurationSeconds(seconds), connectionCount, progress)
+                  .run(runRate);
+      RateSearch search = new RateSearch(workload.durationSeconds(), runner, this::printTrial);
+      Report report =
+          findMax ? search.findMaxRate(rate) : runner.runWorkload(rate, workload.durationSeconds());
+      PrintWriter output = spec.commandLine().getOut();
+      if (json) {
+        Json.print(output, new JsonReport(report, search.getTrials()));
+      } else {
+        output.print(TextReport.format(report));
+        output.flush();
+      }
+      return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private void printTrial(RateSearch.Trial trial) {
+    printProgress(
+        "%,.0f operations/s for %d s: %s"
+            .formatted(
+                trial.rate(),
+                trial.durationSeconds(),
+                trial.passed() ? "passed" : "failed " + trial.failedLimits()));
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
+  }
+
+  private void checkRange(String option, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw createRangeError(option, value, min, max);
+    }
+  }
+
+  private ParameterException createRangeError(String option, Number value, int min, int max) {
+    return new ParameterException(
+        spec.commandLine(), "%s is %s; expected %d to %d".formatted(option, value, min, max));
+  }
+}
