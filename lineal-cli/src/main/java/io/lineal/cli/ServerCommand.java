@@ -1,0 +1,88 @@
+package io.lineal.cli;
+
+import io.lineal.cluster.JvmOptions;
+import io.lineal.cluster.Machine;
+import io.lineal.cluster.Ports;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.queue.QueueNode;
+import io.lineal.queue.QueueNodeSettings;
+import io.lineal.server.QueueAddresses;
+import io.lineal.server.StorageNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(name = "server", description = "Runs one storage node or queue node in the foreground.")
+final class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The TOML file that all nodes share.")
+  private Path configFile;
+
+  @Option(names = "--node", required = true, paramLabel = "NAME", description = "The node to run.")
+  private String nodeName;
+
+  @Option(
+      names = "--insecure",
+      description = "Allows hosts other than loopback, without TLS or authentication.")
+  private boolean insecure;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting.")
+  private Map<String, String> overrides = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = readConfig();
+    NodeConfig node = config.getNode(nodeName);
+    Ports.checkAvailable(node.name(), node.getAddresses());
+    switch (node) {
+      case StorageNodeConfig _ -> runStorageNode(config, node.name());
+      case QueueNodeConfig queueNode -> runQueueNode(config.sites().get(node.site()), queueNode);
+    }
+    return ExitCode.OK;
+  }
+
+  List<String> getJvmOptions() {
+    ClusterConfig config = readConfig();
+    return JvmOptions.forNode(config, config.getNode(nodeName), Machine.detect());
+  }
+
+  private ClusterConfig readConfig() {
+    return ClusterConfig.read(configFile, insecure).withOverrides(overrides);
+  }
+
+  private static void runStorageNode(ClusterConfig config, String name)
+      throws IOException, InterruptedException {
+    StorageNode node = StorageNode.start(config, name);
+    closeAtExit(node::close);
+    node.awaitTermination();
+  }
+
+  private static void runQueueNode(SiteConfig site, QueueNodeConfig self)
+      throws IOException, InterruptedException {
+    QueueNode node =
+        QueueNode.start(
+            new QueueNodeSettings(
+                QueueAddresses.listForSite(site),
+                site.queueNodes().indexOf(self),
+                self.dataDirectory()));
+    closeAtExit(node::close);
+    node.awaitTermination();
+  }
+
+  private static void closeAtExit(Runnable closeAction) {
+    Runtime.getRuntime().addShutdownHook(new Thread(closeAction, "shutdown"));
+  }
+}
