@@ -25,5 +25,9 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-server</artifactId>
+    </dependency>
   </dependencies>
 </project>

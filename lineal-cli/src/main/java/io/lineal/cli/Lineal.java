@@ -22,7 +22,7 @@ import picocli.CommandLine.TypeConversionException;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     versionProvider = Lineal.VersionProvider.class,
-    subcommands = {
+    subcommands = {ClusterCommand.class, ServerCommand.class,
       GetCommand.class,
       SetCommand.class,
       DeleteCommand.class,

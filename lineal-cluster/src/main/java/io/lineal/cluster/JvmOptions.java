@@ -14,7 +14,8 @@ public final class JvmOptions {
   static final String MALLOC_ARENA_COUNT = "4";
 
   private static final long MIN_STORAGE_HEAP_BYTES = 384 * Units.MIB;
-  private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
+  private static final long MIN_STORAGE_DIRECT_BYTES = Units.GIB;
+private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
 
   private static final List<String> COMMON =
       List.of(
@@ -56,7 +57,7 @@ public final class JvmOptions {
     List<String> memory =
         List.of(
             "-Xmx" + heapBytes / Units.MIB + "m",
-            "-XX:MaxDirectMemorySize=" + (config.settings().cacheBytes() + 2 * heapBytes));
+            "-XX:MaxDirectMemorySize=" + Math.max(2 * heapBytes, MIN_STORAGE_DIRECT_BYTES));
     return concatenate(COMMON, logging, runtime, memory, minimal ? List.of() : getZgcOptions(2));
   }
 
@@ -93,9 +94,9 @@ public final class JvmOptions {
   /** A queue node keeps little on the heap, so a small young generation pauses only briefly. */
   private static List<String> getQueueMemoryOptions(boolean minimal) {
     return minimal
-        ? List.of("-Xmx160m", "-XX:MaxDirectMemorySize=384m")
+        ? List.of("-Xmx128m", "-XX:MaxDirectMemorySize=256m")
         : List.of(
-            "-XX:+UseSerialGC", "-Xms256m", "-Xmx256m", "-Xmn48m", "-XX:MaxDirectMemorySize=768m");
+            "-XX:+UseSerialGC",  "-Xmx256m", "-Xmn16m", "-XX:MaxDirectMemorySize=512m");
   }
 
   private static List<String> getZgcOptions(int threadCount) {

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.lineal.config.Address;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.queue.QueueNode;
+import io.lineal.server.QueueAddresses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -48,22 +51,16 @@ final class NodeProbe {
     }
   }
 
-  /** Returns true if the ZooKeeper peer is in a quorum and the bookie accepts connections. */
-  static boolean isReady(QueueNodeConfig node) {
-    try (Socket _ = connect(node.getBookieAddress());
-        Socket zookeeper = connect(node.getZookeeperAddress())) {
-      zookeeper.getOutputStream().write("srvr".getBytes(US_ASCII));
-      byte[] reply = zookeeper.getInputStream().readNBytes(MAX_REPLY_BYTES);
-      return new String(reply, US_ASCII).contains("Mode: ");
+  static boolean isReady(SiteConfig site, QueueNodeConfig node) {
+    return QueueNode.isReady(QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)));
+  }
+
+  static boolean isListening(Address address) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(address.toSocketAddress(), TIMEOUT_MILLIS);
+      return true;
     } catch (IOException unavailable) {
       return false;
     }
-  }
-
-  private static Socket connect(Address address) throws IOException {
-    Socket socket = new Socket(Proxy.NO_PROXY);
-    socket.setSoTimeout(TIMEOUT_MILLIS);
-    socket.connect(address.toSocketAddress(), TIMEOUT_MILLIS); // Closes the socket if it fails.
-    return socket;
   }
 }
