@@ -1,0 +1,38 @@
+package io.lineal.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.stream.Stream;
+
+/** The outcome of one {@code lineal} command, run in this process. */
+record CommandResult(int exitCode, String output, String errors) {
+  static CommandResult runCommand(Object... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Lineal.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+    return new CommandResult(exitCode, output.toString(), errors.toString());
+  }
+
+  CommandResult assertSuccess() {
+    assertThat(exitCode).as(errors).isZero();
+    return this;
+  }
+
+  void assertFailure(int expectedExitCode, String expectedCause) {
+    assertThat(errors).contains(expectedCause).doesNotContain("\tat ");
+    assertThat(exitCode).isEqualTo(expectedExitCode);
+  }
+
+  JsonNode parseJson() throws IOException {
+    return new ObjectMapper().readTree(assertSuccess().output);
+  }
+}
