@@ -52,7 +52,8 @@ final class ClusterCommand {
   @Command(name = "cut", description = "Silently cuts all WAN links of a site, or one link.")
   void cutLinks(
       @Mixin ClusterDirectoryOption directory,
-      @Parameters(index = "0", paramLabel = "SITE", description = "The site to cut off.") String site,
+      @Parameters(index = "0", paramLabel = "SITE", description = "The site to cut off.")
+          String site,
       @Parameters(
               index = "1",
               arity = "0..1",

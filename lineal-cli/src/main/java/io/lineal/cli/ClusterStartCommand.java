@@ -16,7 +16,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "start",
-    description = "Starts a cluster, or restarts the one in DIRECTORY, and waits until it is ready.")
+    description =
+        "Starts a cluster, or restarts the one in DIRECTORY, and waits until it is ready.")
 final class ClusterStartCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterDirectoryOption directory;
@@ -28,7 +29,10 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(names = "--storage-nodes", paramLabel = "N", description = "Per site. Default: 2.")
   private @Nullable Integer storageNodeCount;
 
-  @Option(names = "--queue-nodes", paramLabel = "N", description = "Per site: 1, 3 or 5. Default: 3.")
+  @Option(
+      names = "--queue-nodes",
+      paramLabel = "N",
+      description = "Per site: 1, 3 or 5. Default: 3.")
   private @Nullable Integer queueNodeCount;
 
   @Option(

@@ -24,13 +24,15 @@ final class ClusterStatusPrinter {
       Json.print(output, status);
       return;
     }
-    output.println(ROW_FORMAT.formatted("NODE", "STATE", "PID", "NATIVE", "HTTP", "REDIS", "LEADS"));
+    output.println(
+        ROW_FORMAT.formatted("NODE", "STATE", "PID", "NATIVE", "HTTP", "REDIS", "LEADS"));
     for (ClusterStatus.Site site : status.sites()) {
       site.nodes().forEach(node -> output.println(formatNode(node, site.partitions())));
     }
     output.println();
     output.println(
-        "Lag: " + status.sites().stream().map(ClusterStatusPrinter::formatLag).collect(joining(", ")));
+        "Lag: "
+            + status.sites().stream().map(ClusterStatusPrinter::formatLag).collect(joining(", ")));
     for (LinkStatus link : status.links()) {
       if (link.cut()) {
         output.printf(
@@ -40,7 +42,9 @@ final class ClusterStatusPrinter {
     }
     output.println(
         status.ready() ? "Ready" : "Not ready; problem count: " + status.problems().size());
-    status.problems().stream().limit(MAX_PROBLEM_COUNT).forEach(text -> output.println("  " + text));
+    status.problems().stream()
+        .limit(MAX_PROBLEM_COUNT)
+        .forEach(text -> output.println("  " + text));
   }
 
   private static String formatNode(
@@ -66,7 +70,8 @@ final class ClusterStatusPrinter {
     if (partitions.stream().anyMatch(partition -> partition.leader() == null)) {
       return site.name() + " unknown";
     }
-    long lagMillis = partitions.stream().mapToLong(ClusterStatus.Partition::lagMillis).max().orElse(0);
+    long lagMillis =
+        partitions.stream().mapToLong(ClusterStatus.Partition::lagMillis).max().orElse(0);
     return "%s %d ms".formatted(site.name(), lagMillis);
   }
 }

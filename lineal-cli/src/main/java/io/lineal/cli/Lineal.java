@@ -22,7 +22,9 @@ import picocli.CommandLine.TypeConversionException;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     versionProvider = Lineal.VersionProvider.class,
-    subcommands = {ClusterCommand.class, ServerCommand.class,
+    subcommands = {
+      ClusterCommand.class,
+      ServerCommand.class,
       GetCommand.class,
       SetCommand.class,
       DeleteCommand.class,

@@ -13,7 +13,8 @@ final class SiteClients {
 
   static LinealClient connectClient(SiteConfig site) {
     return LinealClient.builder()
-        .seeds(site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList())
+        .seeds(
+            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList())
         .timeout(TIMEOUT)
         .connectTimeout(TIMEOUT)
         .connect();

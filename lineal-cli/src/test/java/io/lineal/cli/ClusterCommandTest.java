@@ -79,14 +79,16 @@ class ClusterCommandTest {
   void aCutHoldsReplicationUntilItIsHealed() {
     try (LinealClient west = connectClient(WEST);
         LinealClient east = connectClient(EAST)) {
-      long version = west.write("cut", Write.update(Map.of("a", "1")).withMasterSite(WEST)).version();
+      long version =
+          west.write("cut", Write.update(Map.of("a", "1")).withMasterSite(WEST)).version();
       east.get("cut", ReadOptions.ANY.withMinVersion(version));
       west.get("cut", ReadOptions.LATEST);
 
       runClusterCommand("cut", "us-east").assertSuccess();
       west.update("cut", Map.of("a", "2"));
 
-      assertThatThrownBy(() -> east.get("cut", ReadOptions.LATEST.withTimeout(Duration.ofSeconds(1))))
+      assertThatThrownBy(
+              () -> east.get("cut", ReadOptions.LATEST.withTimeout(Duration.ofSeconds(1))))
           .isInstanceOf(LinealException.class);
       assertThat(east.get("cut").getString("a")).isEqualTo("1");
       assertThat(runClusterCommand("status").output()).contains("Cut: us-east -> us-west");
@@ -100,11 +102,14 @@ class ClusterCommandTest {
     runClusterCommand("link", "us-west", "us-east", "--one-way", "--cut", "--bandwidth", "99MB/s")
         .assertSuccess();
     cluster.killNode(LocalCluster.PROXY_NAME);
-    runClusterCommand("heal").assertFailure(1, "wan-proxy in " + cluster.getDirectory() + " is down");
+    runClusterCommand("heal")
+        .assertFailure(1, "wan-proxy in " + cluster.getDirectory() + " is down");
     runClusterCommand("start-node", "--wait", LocalCluster.PROXY_NAME).assertSuccess();
 
     assertThat(cluster.getWan().getLinks()).map(LinkStatus::cut).containsExactly(true, false);
-    assertThat(cluster.getWan().getLinks()).map(LinkStatus::bytesPerSecond).containsExactly(99L << 20, 0L);
+    assertThat(cluster.getWan().getLinks())
+        .map(LinkStatus::bytesPerSecond)
+        .containsExactly(99L << 20, 0L);
   }
 
   @Test
@@ -128,7 +133,8 @@ class ClusterCommandTest {
       west.update("durable", Map.of("a", "1"));
     }
     Stream<String> nodeNames = cluster.getConfig().getNodes().stream().map(NodeConfig::name);
-    cluster.killNode(Stream.concat(nodeNames, Stream.of(LocalCluster.PROXY_NAME)).toArray(String[]::new));
+    cluster.killNode(
+        Stream.concat(nodeNames, Stream.of(LocalCluster.PROXY_NAME)).toArray(String[]::new));
 
     runClusterCommand("start").assertSuccess();
 

@@ -54,7 +54,8 @@ class CommandErrorsTest {
 
   @Test
   void serverNamesTheLineOfAWrongSetting() throws IOException {
-    Path file = Files.writeString(directory.resolve("lineal.toml"), "name = \"a\"\npartitons = 4\n");
+    Path file =
+        Files.writeString(directory.resolve("lineal.toml"), "name = \"a\"\npartitons = 4\n");
     String[] arguments = {"server", "--config", file.toString(), "--node", "a"};
 
     assertThat(JvmOptionsPrinter.selectOptions(arguments)).isNotEmpty();

@@ -62,7 +62,9 @@ class FiveSitesTest {
 
     var reads =
         clients.stream()
-            .map(client -> client.restoreSession(token).getAsync(Key.of("traveller"), ReadOptions.ANY))
+            .map(
+                client ->
+                    client.restoreSession(token).getAsync(Key.of("traveller"), ReadOptions.ANY))
             .toList();
 
     assertThat(reads)

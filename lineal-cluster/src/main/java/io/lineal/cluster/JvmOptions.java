@@ -15,7 +15,7 @@ public final class JvmOptions {
 
   private static final long MIN_STORAGE_HEAP_BYTES = 384 * Units.MIB;
   private static final long MIN_STORAGE_DIRECT_BYTES = Units.GIB;
-private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
+  private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
 
   private static final List<String> COMMON =
       List.of(
@@ -95,8 +95,7 @@ private static final long MAX_STORAGE_HEAP_BYTES = 2 * Units.GIB;
   private static List<String> getQueueMemoryOptions(boolean minimal) {
     return minimal
         ? List.of("-Xmx128m", "-XX:MaxDirectMemorySize=256m")
-        : List.of(
-            "-XX:+UseSerialGC",  "-Xmx256m", "-Xmn16m", "-XX:MaxDirectMemorySize=512m");
+        : List.of("-XX:+UseSerialGC", "-Xmx256m", "-Xmn16m", "-XX:MaxDirectMemorySize=512m");
   }
 
   private static List<String> getZgcOptions(int threadCount) {

@@ -121,7 +121,13 @@ public final class LocalCluster implements AutoCloseable {
   /** Waits until a node accepts connections, which does not depend on any other node. */
   public void waitUntilNodeListens(String name, Duration timeout) throws IOException {
     ProcessSpec spec = getSpec(name);
-    launcher.waitForNoProblems(List.of(spec), timeout, _ -> spec.addresses().stream().anyMatch(NodeProbe::isListening) ? List.of() : List.of(spec.name() + " does not listen"));
+    launcher.waitForNoProblems(
+        List.of(spec),
+        timeout,
+        _ ->
+            spec.addresses().stream().anyMatch(NodeProbe::isListening)
+                ? List.of()
+                : List.of(spec.name() + " does not listen"));
   }
 
   /** Waits until one node is ready, whatever the state of the others. */

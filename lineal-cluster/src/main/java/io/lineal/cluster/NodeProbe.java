@@ -1,11 +1,9 @@
 package io.lineal.cluster;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.lineal.config.Address;
 import io.lineal.config.QueueNodeConfig;
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.queue.QueueNode;
 import io.lineal.server.QueueAddresses;
 import java.io.IOException;

@@ -87,7 +87,8 @@ final class StatusCollector {
   private void probeNode(NodeConfig node) {
     boolean ready =
         switch (node) {
-          case QueueNodeConfig queueNode -> NodeProbe.isReady(config.sites().get(node.site()), queueNode);
+          case QueueNodeConfig queueNode ->
+              NodeProbe.isReady(config.sites().get(node.site()), queueNode);
           case StorageNodeConfig storageNode -> {
             Optional<StorageReport> report = NodeProbe.fetchReport(storageNode);
             report.ifPresent(value -> reports.put(node.name(), value));

@@ -69,7 +69,8 @@ class ClusterPlannerTest {
         .hasMessageContaining("--partitions 4, which cannot change to 8");
   }
 
-  private static ClusterConfig createConfig(ClusterOptions options, Machine machine, long diskBytes) {
+  private static ClusterConfig createConfig(
+      ClusterOptions options, Machine machine, long diskBytes) {
     return new ClusterPlanner(options, DIRECTORY).createConfig(machine, diskBytes);
   }
 }

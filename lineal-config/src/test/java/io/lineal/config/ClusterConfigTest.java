@@ -172,7 +172,8 @@ class ClusterConfigTest {
 
   private static String formatSite(String name, int port, String roundTrips) {
     StringBuilder text =
-        new StringBuilder("[[sites]]\nname = \"%s\"\nround_trips = {%s}\n".formatted(name, roundTrips));
+        new StringBuilder(
+            "[[sites]]\nname = \"%s\"\nround_trips = {%s}\n".formatted(name, roundTrips));
     for (int index = 0; index < 2; index++) {
       int first = port + 10 * index;
       text.append(

@@ -43,7 +43,8 @@ class UnitsTest {
 
   @Property(seed = "1")
   void anyTextIsASizeOrARefusal(
-      @ForAll @Chars({'0', '9', '.', '-', '_', ' ', 't', 'B'}) @StringLength(max = 24) String text) {
+      @ForAll @Chars({'0', '9', '.', '-', '_', ' ', 't', 'B'}) @StringLength(max = 24)
+          String text) {
     try {
       assertThat(Units.parseSize(text)).isNotNegative();
     } catch (ConfigException e) {

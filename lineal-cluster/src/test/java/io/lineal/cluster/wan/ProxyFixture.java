@@ -99,8 +99,20 @@ final class ProxyFixture implements AutoCloseable {
     return new SiteConfig(
         id,
         name,
-        List.of(new StorageNodeConfig(id, id, name, PROXY.host(), port, port + 1, port + 2, Path.of(name))),
-        List.of(new QueueNodeConfig(id, queue, PROXY.host(), port + 3, port + 4, port + 5, port + 6, port + 7, Path.of(queue))),
+        List.of(
+            new StorageNodeConfig(
+                id, id, name, PROXY.host(), port, port + 1, port + 2, Path.of(name))),
+        List.of(
+            new QueueNodeConfig(
+                id,
+                queue,
+                PROXY.host(),
+                port + 3,
+                port + 4,
+                port + 5,
+                port + 6,
+                port + 7,
+                Path.of(queue))),
         id == EAST ? Map.of("west", ROUND_TRIP) : Map.of());
   }
 }

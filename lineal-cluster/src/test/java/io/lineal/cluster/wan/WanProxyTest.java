@@ -179,14 +179,16 @@ class WanProxyTest {
     }
   }
 
-  private static void assertDelivered(Socket sender, Socket receiver, int value) throws IOException {
+  private static void assertDelivered(Socket sender, Socket receiver, int value)
+      throws IOException {
     sender.getOutputStream().write(value);
     assertThat(receiver.getInputStream().read()).isEqualTo(value);
   }
 
   private static void assertSilent(Socket socket) throws IOException {
     socket.setSoTimeout(SILENCE_MILLIS);
-    assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+    assertThatThrownBy(() -> socket.getInputStream().read())
+        .isInstanceOf(SocketTimeoutException.class);
     socket.setSoTimeout(ProxyFixture.TIMEOUT_MILLIS);
   }
 
