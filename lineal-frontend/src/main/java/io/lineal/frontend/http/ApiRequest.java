@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.Session;
 import io.lineal.protocol.Key;
+import java.util.concurrent.Executor;
 
 /**
  * A routed request.
  *
  * @param keyText the percent-decoded key of the path, one character for each byte
+ * @param eventLoop the thread of the connection, on which records are formatted
  */
-record ApiRequest(Message message, String keyText, Parameters parameters, Session session) {
+record ApiRequest(
+    Message message, String keyText, Parameters parameters, Session session, Executor eventLoop) {
   Key getKey() {
     return Key.wrap(keyText.getBytes(ISO_8859_1));
   }

@@ -45,11 +45,14 @@ record BatchEndpoints(NodeContext node, RecordService records) {
       results.add(
           records
               .read(key, options, request.session())
-              .thenApply(record -> formatRecord(record, json, resultBytes))
+              .thenApply(record -> admitRecord(record, resultBytes))
+              .thenApplyAsync(
+                  record -> Json.writeObject(generator -> json.writeRecord(generator, record)),
+                  request.eventLoop())
               .exceptionally(failure -> formatFailure(key, failure)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
+        .thenApplyAsync(
             _ ->
                 Response.ofJson(
                     generator -> {
@@ -58,7 +61,8 @@ record BatchEndpoints(NodeContext node, RecordService records) {
                         generator.writeRawValue(new String(result.join(), UTF_8).strip());
                       }
                       generator.writeEndArray();
-                    }));
+                    }),
+            request.eventLoop());
   }
 
   private static List<Key> readKeys(byte[] body, TextEncoding encoding) {
@@ -83,18 +87,15 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     return keys;
   }
 
-  /** Formats a record on arrival, so that those beyond the limit are not retained. */
-  private static byte[] formatRecord(
-      VersionedRecord record, RecordJson json, AtomicLong resultBytes) {
-    if (resultBytes.get() > MAX_RESULT_BYTES) {
+  /** Counts a record on arrival, so that those beyond the limit are not retained. */
+  private static VersionedRecord admitRecord(VersionedRecord record, AtomicLong resultBytes) {
+    if (resultBytes.addAndGet(record.getEncoding().length) > MAX_RESULT_BYTES) {
       throw new Problem(
           SERVICE_UNAVAILABLE,
           "response_too_large",
-          "the response exceeds " + MAX_RESULT_BYTES + " bytes; request this key again");
+          "the records exceed " + MAX_RESULT_BYTES + " bytes; request this key again");
     }
-    byte[] result = Json.writeObject(generator -> json.writeRecord(generator, record));
-    resultBytes.addAndGet(result.length);
-    return result;
+    return record;
   }
 
   private static byte[] formatFailure(Key key, Throwable failure) {
@@ -114,7 +115,9 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     long limit = parameters.getNumber("limit", DEFAULT_SCAN_LIMIT, 1, Limits.MAX_MULTI_READ_KEYS);
     return records
         .scan(cursor == null ? ScanPosition.atSlot(0) : ScanCursor.parse(cursor), (int) limit)
-        .thenApply(page -> Response.ofJson(generator -> writePage(generator, page, json)));
+        .thenApplyAsync(
+            page -> Response.ofJson(generator -> writePage(generator, page, json)),
+            request.eventLoop());
   }
 
   private static void writePage(JsonGenerator generator, RecordPage page, RecordJson json)

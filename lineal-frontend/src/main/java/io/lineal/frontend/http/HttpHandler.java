@@ -17,19 +17,22 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
 final class HttpHandler extends PipeliningHandler<Message, Response> {
   private final Router router;
+  private final Executor eventLoop;
 
-  HttpHandler(ConnectionGuard guard, Router router) {
+  HttpHandler(ConnectionGuard guard, Router router, Executor eventLoop) {
     super(guard, /* windowSize= */ 1);
     this.router = router;
+    this.eventLoop = eventLoop;
   }
 
   @Override
   protected CompletableFuture<Response> execute(Message message, long sequence) {
-    return router.dispatch(message);
+    return router.dispatch(message, eventLoop);
   }
 
   @Override

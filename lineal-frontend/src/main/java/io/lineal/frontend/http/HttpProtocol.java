@@ -36,6 +36,6 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpRequestDecoder(decoding),
         new HttpResponseEncoder(),
         new RequestAssembler(),
-        new HttpHandler(guard, router));
+        new HttpHandler(guard, router, pipeline.channel().eventLoop()));
   }
 }

@@ -53,8 +53,9 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     Conditions conditions = Conditions.parse(request.message().head().headers());
     return records
         .read(request.getKey(), request.parameters().getReadOptions(), request.session())
-        .thenApply(
-            record -> describeRead(record, conditions, json).setVersion(record.getVersion()));
+        .thenApplyAsync(
+            record -> describeRead(record, conditions, json).setVersion(record.getVersion()),
+            request.eventLoop());
   }
 
   private static Response describeRead(

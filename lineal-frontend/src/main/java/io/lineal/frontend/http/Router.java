@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Checks a request, restores its session and passes it to its endpoint. */
 final class Router {
@@ -53,7 +54,7 @@ final class Router {
     }
   }
 
-  CompletableFuture<Response> dispatch(Message message) {
+  CompletableFuture<Response> dispatch(Message message, Executor eventLoop) {
     String token = message.head().headers().get(SESSION_HEADER, "");
     Session session;
     try {
@@ -63,12 +64,13 @@ final class Router {
       return completedFuture(Problem.from(exception).toResponse());
     }
     return completedFuture(message)
-        .thenCompose(_ -> callEndpoint(message, session))
+        .thenCompose(_ -> callEndpoint(message, session, eventLoop))
         .exceptionally(failure -> Problem.from(failure).toResponse())
         .thenApply(response -> response.setHeader(SESSION_HEADER, session.getToken().encode()));
   }
 
-  private CompletableFuture<Response> callEndpoint(Message message, Session session) {
+  private CompletableFuture<Response> callEndpoint(
+      Message message, Session session, Executor eventLoop) {
     if (message.failure() != null) {
       throw message.failure();
     }
@@ -99,6 +101,6 @@ final class Router {
     parameters.checkNames(route.parameterNames());
     return route
         .endpoint()
-        .handle(new ApiRequest(message, path.substring(keyIndex), parameters, session));
+        .handle(new ApiRequest(message, path.substring(keyIndex), parameters, session, eventLoop));
   }
 }

@@ -24,10 +24,11 @@ public final class RecordService {
     this.timers = timers;
   }
 
+  /** Reads a record. The result may complete on a replica's thread, so callbacks must be short. */
   public CompletableFuture<VersionedRecord> read(
       Key key, ReadOptions options, @Nullable Session session) {
-    return timers.measure(
-        Operation.READ, System.nanoTime(), node.client().getAsync(key, options, session));
+    long now = System.nanoTime();
+    return timers.measure(Operation.READ, now, LocalRead.start(node, key, options, session, now));
   }
 
   /**

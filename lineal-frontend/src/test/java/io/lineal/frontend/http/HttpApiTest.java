@@ -220,7 +220,7 @@ final class HttpApiTest {
     node.getSite().update("a", Map.of("f", "x".repeat(1_000_000)));
     String keys = "{'keys':[" + String.join(",", Collections.nCopies(100, "'a'")) + "]}";
     String body = send("POST", "/v1/multi-get", keys).body();
-    assertThat(body.length()).isBetween(16 << 20, 20 << 20);
+    assertThat(body.length()).isBetween(16_000_000, 17_000_000);
     assertThat(MAPPER.readTree(body).at("/records/99/error/code").asText())
         .isEqualTo("response_too_large");
   }
