@@ -13,6 +13,21 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-core</artifactId>
     </dependency>
+    <!-- The contract tests of PartitionLog and RecordStore. -->
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-queue</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-store</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.google.errorprone</groupId>
       <artifactId>error_prone_annotations</artifactId>

@@ -27,7 +27,9 @@ final class FaultInjector {
     ONE_WAY_CUT,
     NODE_CUT,
     LOCAL_SPLIT,
-    PLACEMENT_CHANGE
+    PLACEMENT_CHANGE,
+    REPEATED_TAKEOVER,
+    RESTARTS_WHILE_CUT
   }
 
   private final Cluster cluster;
@@ -83,6 +85,8 @@ final class FaultInjector {
       case NODE_CUT -> cutBothWays(fault, (from, _) -> from == node);
       case LOCAL_SPLIT -> splitSite(node);
       case PLACEMENT_CHANGE -> changePlacement(node);
+      case REPEATED_TAKEOVER -> takeOverRepeatedly(node);
+      case RESTARTS_WHILE_CUT -> restartWhileCut(site);
     }
   }
 
@@ -200,6 +204,38 @@ final class FaultInjector {
         Fault.PLACEMENT_CHANGE, () -> node.setLocalPlacement(cluster.getNodeIds(node.site)));
   }
 
+  /**
+   * F3: {@code node} is replaced at once, and its successor hands over before the lease expires.
+   */
+  private void takeOverRepeatedly(Node node) {
+    cutBothWays(Fault.NODE_CUT, (from, _) -> from == node);
+    sendDisconnectHints(node);
+    scheduleFault(
+        environment.drawDuration(10 * MILLISECOND, 200 * MILLISECOND),
+        () ->
+            cluster.getNodes(node.site).stream()
+                .filter(peer -> peer != node && peer.isLeader())
+                .forEach(this::stop));
+  }
+
+  /** B8: a site loses its imports, checkpoints while it cannot fetch them, and restarts again. */
+  private void restartWhileCut(int site) {
+    scheduleRepair(Fault.SITE_CUT, 35 * SECOND, cluster.network.isolateSite(site));
+    Runnable crashSite = () -> cluster.getNodes(site).forEach(this::crash);
+    scheduleFault(environment.random.nextLong(SECOND), crashSite);
+    scheduleFault(environment.random.nextLong(15 * SECOND, 30 * SECOND), crashSite);
+  }
+
+  private void scheduleFault(long delayNanos, Runnable fault) {
+    environment.loop.schedule(
+        delayNanos,
+        () -> {
+          if (!ended) {
+            fault.run();
+          }
+        });
+  }
+
   private void cutBothWays(Fault fault, BiPredicate<Node, Node> links) {
     cut(fault, (from, to) -> links.test(from, to) || links.test(to, from));
   }
@@ -210,13 +246,17 @@ final class FaultInjector {
 
   /** The long faults outlast a checkpoint, so the log is trimmed meanwhile. */
   private void scheduleRepair(Fault fault, Runnable repair) {
-    long duration =
+    long durationNanos =
         environment.drawBoolean(0.2)
             ? environment.random.nextLong(5 * SECOND, 35 * SECOND)
             : environment.drawDuration(10 * MILLISECOND, 3 * SECOND);
+    scheduleRepair(fault, durationNanos, repair);
+  }
+
+  private void scheduleRepair(Fault fault, long durationNanos, Runnable repair) {
     pendingRepairs.add(repair);
     environment.loop.schedule(
-        ended ? 0 : duration,
+        ended ? 0 : durationNanos,
         () -> {
           if (pendingRepairs.remove(repair)) {
             environment.trace("end of %s", fault);

@@ -16,7 +16,16 @@ final class Prober {
 
   /** F4, B5: compares what a replica serves after a change of role with what it served before. */
   void readAllKeys(Node node) {
-    cluster.timelines.getKeys().forEach(key -> submitRead(node, key, ReadLevel.ANY));
+    cluster
+        .timelines
+        .getKeys()
+        .forEach(
+            key -> {
+              submitRead(node, key, ReadLevel.ANY);
+              if (node.isLeader()) {
+                submitRead(node, key, ReadLevel.MONOTONIC);
+              }
+            });
   }
 
   /** F3, R4: after {@code node} has answered for {@code key}, asks its site's other leaders. */
