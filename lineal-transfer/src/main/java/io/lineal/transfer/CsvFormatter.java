@@ -22,7 +22,7 @@ public final class CsvFormatter implements RowFormatter {
 
   public CsvFormatter(List<String> fieldNames, char delimiter) {
     for (String name : fieldNames) {
-      if (RESERVED_COLUMNS.stream().anyMatch(name::equalsIgnoreCase)
+      if (RESERVED_COLUMNS.stream().anyMatch(column -> Row.isSameColumn(column, name))
           || name.isEmpty()
           || !name.equals(name.strip())) {
         throw new IllegalArgumentException(

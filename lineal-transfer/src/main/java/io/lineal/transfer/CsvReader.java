@@ -40,6 +40,14 @@ public final class CsvReader implements RowReader {
     List<String> cells = readNonBlankCells();
     this.header = cells == null ? List.of() : cells.stream().map(String::strip).toList();
     checkHeader(delimiter);
+    if (cells != null
+        && cells.size() > 1
+        && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "))) {
+      throw new IOException(
+          "line "
+              + lineNumber
+              + ": a space follows each delimiter, and would become part of each value");
+    }
   }
 
   @Override
@@ -71,7 +79,7 @@ public final class CsvReader implements RowReader {
   }
 
   private void checkHeader(char delimiter) throws IOException {
-    if (header.stream().noneMatch(keyColumn::equalsIgnoreCase)) {
+    if (header.stream().noneMatch(column -> Row.isSameColumn(column, keyColumn))) {
       throw new IOException(
           "line %d: expected a header with a column '%s', delimited by '%c'; see --key-column and --delimiter"
               .formatted(Math.max(lineNumber, 1), keyColumn, delimiter));

@@ -61,6 +61,12 @@ public record Row(
     return json;
   }
 
+  /** Compares column names, so that "Master Site" is {@code master_site}. */
+  static boolean isSameColumn(String first, String second) {
+    return first.length() == second.length()
+        && first.replace(' ', '_').equalsIgnoreCase(second.replace(' ', '_'));
+  }
+
   Key decodeKey() {
     return Key.wrap(encoding.decode(key, "the key"));
   }
@@ -76,7 +82,8 @@ public record Row(
   }
 
   private static @Nullable String removeColumn(Map<String, String> columns, String name) {
-    List<String> matches = columns.keySet().stream().filter(name::equalsIgnoreCase).toList();
+    List<String> matches =
+        columns.keySet().stream().filter(column -> isSameColumn(column, name)).toList();
     if (matches.size() > 1) {
       throw new IllegalArgumentException("'" + name + "' occurs more than once: " + matches);
     }

@@ -28,7 +28,7 @@ final class ImporterTest implements Importer.Listener {
   @ValueSource(
       strings = {
         "key,master_site,name,age\nu1,east,Zoë,1.50\n",
-        "\uFEFFKEY, Master_Site ,name,age\r\n\r\n,,,\r\n\"u1\",EAST,\"Zoë\",1.50",
+        "\uFEFFKEY, Master Site ,name,age\r\n\r\n,,,\r\n\"u1\",EAST,\"Zoë\",1.50",
         "key,master_site,name,age,\nu1,east,Zoë,1.50,\n",
         "{\"key\":\"u1\",\"master_site\":\"east\",\"name\":\"Zoë\",\"age\":1.50,\"note\":null}\n",
         "\uFEFF\r\n{\"Key\":\"u1\",\"version\":9,\"master_site\":\"east\",\"fields\":{\"name\":\"Zo\\u00eb\",\"age\":\"1.50\"}}\r\n\r\n"
@@ -79,6 +79,8 @@ final class ImporterTest implements Importer.Listener {
 
   @Test
   void unreadableCsvStopsImport() {
+    assertThatThrownBy(() -> importText("key, name\na, b\n", 1))
+        .hasMessageContainingAll("line 1", "space");
     assertThatThrownBy(() -> importText("key;name\na;b\n", 1))
         .hasMessageContainingAll("line 1", "--delimiter");
     assertThatThrownBy(() -> importText("key,name\na,b\nc,\"open\n", 1))
