@@ -23,6 +23,7 @@ import picocli.CommandLine.TypeConversionException;
     scope = ScopeType.INHERIT,
     versionProvider = Lineal.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
       GetCommand.class,

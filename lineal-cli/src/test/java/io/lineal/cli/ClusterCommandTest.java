@@ -153,12 +153,14 @@ class ClusterCommandTest {
     Path movedDirectory = Files.move(dataDirectory, directory.resolve("moved"));
     Files.createFile(dataDirectory);
 
-    runClusterCommand("start").assertFailure(1, "us-east-queue-2 exited");
-
-    assertNoProcessRuns();
-    Files.delete(dataDirectory);
-    Files.move(movedDirectory, dataDirectory);
-    runClusterCommand("start").assertSuccess();
+    try {
+      runClusterCommand("start").assertFailure(1, "us-east-queue-2 exited");
+      assertNoProcessRuns();
+    } finally {
+      Files.delete(dataDirectory);
+      Files.move(movedDirectory, dataDirectory);
+      runClusterCommand("start").assertSuccess();
+    }
   }
 
   private void assertNoProcessRuns() {

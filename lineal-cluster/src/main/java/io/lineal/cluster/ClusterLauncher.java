@@ -1,11 +1,8 @@
 package io.lineal.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +15,6 @@ import java.util.function.Function;
 /** Starts the processes of a cluster that are down, and waits for them. */
 final class ClusterLauncher {
   private static final int MAX_REPORTED_PROBLEM_COUNT = 5;
-  private static final int LOG_TAIL_BYTES = 2000;
 
   private final ClusterConfig config;
   private final ClusterDirectory directory;
@@ -87,7 +83,7 @@ final class ClusterLauncher {
         processes.startProcess(spec);
       }
     }
-    waitForNoProblems(specs, timeout, collector -> collector.collectStatus().problems());
+    waitForNoProblems(specs, timeout, StatusCollector::collectStartupProblems);
   }
 
   void startProcess(ProcessSpec spec) throws IOException {
@@ -134,15 +130,9 @@ final class ClusterLauncher {
       if (!running.contains(spec.name())) {
         Path logFile = directory.getLogFile(spec.name());
         throw new IOException(
-            "%s exited; %s ends with:%n%s".formatted(spec.name(), logFile, readTail(logFile)));
+            "%s exited; %s ends with:%n%s"
+                .formatted(spec.name(), logFile, processes.readLogTail(spec.name())));
       }
-    }
-  }
-
-  private static String readTail(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      input.skipNBytes(Math.max(0, Files.size(file) - LOG_TAIL_BYTES));
-      return new String(input.readNBytes(LOG_TAIL_BYTES), UTF_8).strip();
     }
   }
 }

@@ -1,7 +1,10 @@
 package io.lineal.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +28,12 @@ final class ProcessTable {
   private static final String NAME_OPTION = "-Dlineal.process=";
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int LOG_TAIL_BYTES = 2000;
+
   private final ClusterDirectory directory;
   private final String directoryOption;
   private final Map<String, Process> children = new ConcurrentHashMap<>();
+  private final Map<String, Long> logStartOffsets = new ConcurrentHashMap<>();
   private boolean closed;
 
   ProcessTable(ClusterDirectory directory) {
@@ -46,11 +52,13 @@ final class ProcessTable {
     List<String> options = new ArrayList<>(List.of(NAME_OPTION + spec.name(), directoryOption));
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
     options.addAll(spec.jvmOptions());
+    File logFile = directory.getLogFile(spec.name()).toFile();
+    logStartOffsets.put(spec.name(), logFile.length());
     Process process =
         JavaCommand.createBuilder(options, spec.arguments())
             .directory(directory.getLogDirectory().toFile())
             .redirectInput(new File("/dev/null"))
-            .redirectOutput(Redirect.appendTo(directory.getLogFile(spec.name()).toFile()))
+            .redirectOutput(Redirect.appendTo(logFile))
             .start();
     children.put(spec.name(), process);
   }
@@ -76,6 +84,16 @@ final class ProcessTable {
     return child != null && child.isAlive()
         ? Optional.of(child.toHandle())
         : Optional.ofNullable(findProcesses().get(name));
+  }
+
+  /** Returns the end of a process's log, without the runs before the one that was started here. */
+  String readLogTail(String name) throws IOException {
+    Path file = directory.getLogFile(name);
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(
+          Math.max(logStartOffsets.getOrDefault(name, 0L), Files.size(file) - LOG_TAIL_BYTES));
+      return new String(input.readNBytes(LOG_TAIL_BYTES), UTF_8).strip();
+    }
   }
 
   /** Sends a signal, such as STOP, for which {@link ProcessHandle} has no method. */

@@ -54,8 +54,22 @@ final class StatusCollector {
   }
 
   Optional<String> collectLeader(int site, int partition) {
-    probeNodes(config.getReplicas(site, partition));
+    probeNodes(config.sites().get(site).storageNodes());
     return findLeader(site, partition).map(Leader::node);
+  }
+
+  /** Adds pending handovers to the problems, so that leaders stay put once a start has returned. */
+  List<String> collectStartupProblems() {
+    List<ClusterStatus.Site> sites = collectStatus().sites();
+    for (int site = 0; site < sites.size(); site++) {
+      for (ClusterStatus.Partition partition : sites.get(site).partitions()) {
+        String preferred = config.getReplicas(site, partition.partition()).getFirst().name();
+        if (!preferred.equals(partition.leader())) {
+          problems.add("%s does not lead partition %d".formatted(preferred, partition.partition()));
+        }
+      }
+    }
+    return problems;
   }
 
   /** Returns the problems of the queue nodes alone. */
@@ -180,7 +194,7 @@ final class StatusCollector {
 
   /** A fenced leader may not know it yet, so the highest epoch wins. */
   private Optional<Leader> findLeader(int site, int partition) {
-    return config.getReplicas(site, partition).stream()
+    return config.sites().get(site).storageNodes().stream()
         .flatMap(node -> streamReplicas(node.name()).map(item -> new Leader(node.name(), item)))
         .filter(leader -> leader.replica().leader() && leader.replica().partition() == partition)
         .max(Comparator.comparingLong(leader -> leader.replica().epoch()));
