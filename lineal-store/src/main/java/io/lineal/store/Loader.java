@@ -18,7 +18,10 @@ import java.util.Queue;
  * the read, whose result would then bring back the old value.
  */
 final class Loader {
-  private static final int MAX_READS_IN_FLIGHT = 32;
+  /**
+   * More than the read threads, so that under load a thread takes its next key without sleeping.
+   */
+  private static final int MAX_READS_IN_FLIGHT = 64;
 
   private final RecordCache cache;
   private final RangeDatabase database;

@@ -10,7 +10,9 @@ import org.rocksdb.RocksDBException;
  * The owner thread fills it, and then a background thread drains it.
  */
 final class RecordBatch {
-  private static final int FULL_BYTES = 512 << 10;
+  /** Copying this much occupies the owner thread for about 200 microseconds. */
+  private static final int FULL_BYTES = 384 << 10;
+
   private static final int MAX_ENTRY_BYTES =
       2 * Integer.BYTES + StoredKeys.PREFIX_BYTES + Limits.MAX_KEY_BYTES + RecordFormat.MAX_BYTES;
 

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBack {
   /** While nothing is evicted, writing early would only add disk traffic. */
-  private static final double PRESSURE_FRACTION_BEFORE_EVICTION = 0.875;
+  private static final double PRESSURE_FRACTION = 0.875;
 
-  private static final double PRESSURE_FRACTION = 0.5;
+  private static final double EVICTING_PRESSURE_FRACTION = 0.5;
 
   private final RecordCache cache;
   private final RangeDatabase database;
@@ -84,8 +84,8 @@ final class WriteBack {
   }
 
   private boolean isUnderPressure() {
-    double fraction =
-        cache.getEvictionCount() == 0 ? PRESSURE_FRACTION_BEFORE_EVICTION : PRESSURE_FRACTION;
+    boolean evicting = cache.getEvictionCount() > 0 && !cache.isFullyCached();
+    double fraction = evicting ? EVICTING_PRESSURE_FRACTION : PRESSURE_FRACTION;
     return cache.getDirtyBytes() > 0
         && (cache.getUnevictableBytes() > fraction * cache.getCapacityBytes() || cache.isAbove(1));
   }
