@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.io.IOException;
@@ -183,6 +184,7 @@ final class StoreBenchmark {
   }
 
   private int chooseLength() {
-    return (int) (MEDIAN_RECORD_BYTES * Math.exp(0.3 * random.nextGaussian()));
+    long length = Math.round(MEDIAN_RECORD_BYTES * Math.exp(0.3 * random.nextGaussian()));
+    return Math.clamp(length, RecordFormat.HEADER_BYTES, buffer.length);
   }
 }

@@ -2,16 +2,20 @@ package io.lineal.store;
 
 import static io.lineal.store.TestRecords.createKey;
 import static io.lineal.store.TestRecords.createRecord;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,31 @@ final class StoreEngineTest {
       assertThat(fixture.getStatistics().diskBytes()).isBetween(diskBytes / 2, diskBytes * 21 / 20);
       assertThat(fixture.getStatistics().dirtyBytes()).isZero();
     }
+  }
+
+  @Test
+  void evictionDuringRewriteLosesNoCleanRecord() throws IOException {
+    BlockingStore store = fixture.open();
+    List<Key> keys =
+        IntStream.range(0, RECORD_COUNT).mapToObj(TestRecords::createTaggedKey).toList();
+    keys.forEach(key -> store.put(key, createRecord(key, 1, RECORD_BYTES)));
+    store.flush();
+    keys.subList(0, RECORD_COUNT / 3)
+        .forEach(key -> store.put(key, createRecord(key, 1, RECORD_BYTES)));
+    long dirtyBytes = fixture.getStatistics().dirtyBytes();
+
+    store.await(
+        onDurable -> {
+          store.store().flush(Duration.ofMinutes(1).toNanos(), onDurable);
+          fixture.runUntil(() -> fixture.getStatistics().dirtyBytes() < dirtyBytes);
+          putRecords(store, RECORD_COUNT / 2, RECORD_BYTES);
+          store.store().expediteFlush();
+        });
+
+    assertThat(fixture.getStatistics().fullyCached()).isFalse();
+    List<ScanPage.Entry> stored = fixture.open().scanAll(1 << 20, (_, _) -> true);
+    assertThat(stored.stream().map(ScanPage.Entry::key).collect(toSet()).containsAll(keys))
+        .isTrue();
   }
 
   @Test
