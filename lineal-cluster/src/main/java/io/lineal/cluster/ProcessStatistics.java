@@ -16,22 +16,17 @@ public final class ProcessStatistics {
    */
   static boolean hasExited(ProcessHandle process) {
     return !process.isAlive()
-        || (readField(process, "status", "State").orElse("Z").startsWith("Z")
-            && readField(process, "status", "Threads").orElse("1").equals("1"));
+        || (readField(process, "State").orElse("Z").startsWith("Z")
+            && readField(process, "Threads").orElse("1").equals("1"));
   }
 
   public static long getResidentBytes(ProcessHandle process) {
-    return readField(process, "status", "VmRSS").map(Units::parseSize).orElse(0L);
+    return readField(process, "VmRSS").map(Units::parseSize).orElse(0L);
   }
 
-  /** Returns the bytes that the process has caused to be written to disk, or 0 if it has exited. */
-  public static long getWrittenBytes(ProcessHandle process) {
-    return readField(process, "io", "write_bytes").map(Long::parseLong).orElse(0L);
-  }
-
-  private static Optional<String> readField(ProcessHandle process, String file, String field) {
+  private static Optional<String> readField(ProcessHandle process, String field) {
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), file)).stream()
+      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()
           .filter(line -> line.startsWith(field + ":"))
           .map(line -> line.substring(field.length() + 1).strip())
           .findFirst();

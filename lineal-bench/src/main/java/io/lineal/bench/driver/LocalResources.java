@@ -4,12 +4,17 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.ProcessStatistics;
 import io.lineal.cluster.Role;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Samples the resource use of a local cluster's processes. */
 final class LocalResources {
+  private static final int WRITTEN_SECTORS_COLUMN = 6;
+  private static final int SECTOR_BYTES = 512;
+
   private final LocalCluster cluster;
   private final ProcessGroup storage;
   private final ProcessGroup queue;
@@ -23,9 +28,9 @@ final class LocalResources {
   }
 
   ResourceSample sampleResources() throws IOException {
-    storage.updateTotals();
-    queue.updateTotals();
-    proxy.updateTotals();
+    storage.updateCpuTimes();
+    queue.updateCpuTimes();
+    proxy.updateCpuTimes();
     return new ResourceSample(
         storage.getCpuSeconds(),
         queue.getCpuSeconds(),
@@ -34,47 +39,55 @@ final class LocalResources {
         queue.getResidentBytes(),
         cluster.getDiskBytes(Role.STORAGE),
         cluster.getDiskBytes(Role.QUEUE),
-        storage.getWrittenBytes() + queue.getWrittenBytes(),
+        readDeviceWrittenBytes(),
         cluster.getWan().getForwardedBytes());
   }
 
-  /** The processes of one role. One that has exited keeps its last totals. */
+  /**
+   * Returns the bytes written to the cluster's block device by all processes, or 0 if its file
+   * system has none. The kernel's counter per process charges a whole folio for each small write
+   * (journal/benchmark-method.md).
+   */
+  private long readDeviceWrittenBytes() throws IOException {
+    long device = (long) Files.getAttribute(cluster.getDirectory(), "unix:dev");
+    long major = device >>> 8 & 0xfff;
+    long minor = (device & 0xff) | (device >>> 12 & 0xffffff00L);
+    Path statistics = Path.of("/sys/dev/block", major + ":" + minor, "stat");
+    if (!Files.exists(statistics)) {
+      return 0;
+    }
+    String[] columns = Files.readString(statistics).strip().split("\\s+", -1);
+    return Long.parseLong(columns[WRITTEN_SECTORS_COLUMN]) * SECTOR_BYTES;
+  }
+
+  /** The processes of one role. One that has exited keeps its last CPU time. */
   private final class ProcessGroup {
     private final Role role;
     private final int expectedCount;
-    private final Map<ProcessHandle, Totals> totals = new HashMap<>();
-
-    private record Totals(long cpuNanos, long writtenBytes) {}
+    private final Map<ProcessHandle, Long> cpuNanos = new HashMap<>();
 
     ProcessGroup(Role role, int expectedCount) {
       this.role = role;
       this.expectedCount = expectedCount;
     }
 
-    void updateTotals() {
+    void updateCpuTimes() {
       // Listing the machine's processes is slow, so it is done only while one is missing.
-      if (totals.keySet().stream().filter(ProcessHandle::isAlive).count() < expectedCount) {
+      if (cpuNanos.keySet().stream().filter(ProcessHandle::isAlive).count() < expectedCount) {
         cluster.getPids(role).stream()
             .flatMap(pid -> ProcessHandle.of(pid).stream())
-            .forEach(process -> totals.putIfAbsent(process, new Totals(0, 0)));
+            .forEach(process -> cpuNanos.putIfAbsent(process, 0L));
       }
-      totals.replaceAll(
-          (process, last) ->
-              new Totals(
-                  process.info().totalCpuDuration().map(Duration::toNanos).orElse(last.cpuNanos()),
-                  Math.max(last.writtenBytes(), ProcessStatistics.getWrittenBytes(process))));
+      cpuNanos.replaceAll(
+          (process, last) -> process.info().totalCpuDuration().map(Duration::toNanos).orElse(last));
     }
 
     double getCpuSeconds() {
-      return totals.values().stream().mapToLong(Totals::cpuNanos).sum() / 1e9;
-    }
-
-    long getWrittenBytes() {
-      return totals.values().stream().mapToLong(Totals::writtenBytes).sum();
+      return cpuNanos.values().stream().mapToLong(Long::longValue).sum() / 1e9;
     }
 
     long getResidentBytes() {
-      return totals.keySet().stream().mapToLong(ProcessStatistics::getResidentBytes).sum();
+      return cpuNanos.keySet().stream().mapToLong(ProcessStatistics::getResidentBytes).sum();
     }
   }
 }

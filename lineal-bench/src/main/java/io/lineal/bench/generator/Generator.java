@@ -2,6 +2,7 @@ package io.lineal.bench.generator;
 
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.verify.ExpectedState;
+import io.lineal.bench.verify.KeyTable;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
@@ -20,6 +21,7 @@ final class Generator {
 
   private final Worker worker;
   private final RequestStream stream;
+  private final KeyTable table;
   private final ReadSender reads;
   private final WriteSender writes;
   private final long endNanos;
@@ -32,7 +34,8 @@ final class Generator {
       ExpectedState state) {
     this.worker = worker;
     this.stream = stream;
-    MasterTracker masters = new MasterTracker(driver, state.getTable(), worker.getSite());
+    table = state.getTable();
+    MasterTracker masters = new MasterTracker(driver, table, worker.getSite());
     reads = new ReadSender(worker, masters, state);
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);
@@ -43,32 +46,48 @@ final class Generator {
   /** Sends the requests that are due, and schedules itself again until the schedule ends. */
   void runTick() {
     long nowNanos = worker.getElapsedNanos();
+    long dueNanos = Math.min(nowNanos, endNanos);
     int sentCount = 0;
-    while (sentCount < MAX_REQUESTS_PER_TICK && stream.advance(Math.min(nowNanos, endNanos))) {
-      long scheduledNanos = stream.getScheduledNanos();
+    while (sentCount < MAX_REQUESTS_PER_TICK && stream.hasBacklog(dueNanos)) {
+      sentCount += sendBatch(stream.drawBatch(dueNanos), nowNanos);
+    }
+    if (stream.hasBacklog(dueNanos)) {
+      worker.scheduleTask(this::runTick, 0);
+    } else if (nowNanos < endNanos) {
+      worker.scheduleTask(this::runTick, TICK_NANOS);
+    }
+  }
+
+  /** Returns the number of requests that were sent rather than skipped. */
+  private int sendBatch(int requestCount, long nowNanos) {
+    for (int index = 0; index < requestCount; index++) {
+      table.prefetchRow(stream.getUser(index));
+    }
+    int sentCount = 0;
+    for (int index = 0; index < requestCount; index++) {
+      long scheduledNanos = stream.getScheduledNanos(index);
       Tally tally = worker.getTally(scheduledNanos);
       if (nowNanos - scheduledNanos > MAX_SEND_DELAY_NANOS) {
         tally.recordError(LatencyClass.SEND_DELAY, "not_sent");
         tally.addCount(Counter.UNSENT_REQUESTS, 1);
       } else {
         tally.recordLatency(LatencyClass.SEND_DELAY, nowNanos - scheduledNanos);
-        sendRequest(scheduledNanos, nowNanos);
+        sendRequest(index, scheduledNanos, nowNanos);
         sentCount++;
       }
     }
-    if (sentCount == MAX_REQUESTS_PER_TICK || nowNanos < endNanos) {
-      worker.scheduleTask(this::runTick, TICK_NANOS);
-    }
+    return sentCount;
   }
 
-  private void sendRequest(long scheduledNanos, long nowNanos) {
-    OperationType type = writes.isReinsertDue(nowNanos) ? OperationType.INSERT : stream.getType();
+  private void sendRequest(int index, long scheduledNanos, long nowNanos) {
+    OperationType type =
+        writes.isReinsertDue(nowNanos) ? OperationType.INSERT : stream.getType(index);
     if (type.isWrite()) {
-      writes.sendWrite(type, stream.getUser(), scheduledNanos, nowNanos);
+      writes.sendWrite(type, stream.getUser(index), scheduledNanos, nowNanos);
     } else if (type == OperationType.MULTI_READ) {
-      reads.sendMultiRead(stream);
+      reads.sendMultiRead(position -> stream.drawReadKeyId(index, position), scheduledNanos);
     } else {
-      reads.sendRead(type, stream.drawReadKeyId(0), scheduledNanos, nowNanos);
+      reads.sendRead(type, stream.drawReadKeyId(index, 0), scheduledNanos, nowNanos);
     }
   }
 }

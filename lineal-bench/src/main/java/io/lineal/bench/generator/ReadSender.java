@@ -7,7 +7,6 @@ import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.ReadChecker;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.OperationType;
-import io.lineal.bench.workload.RequestStream;
 import io.lineal.client.ReadResult;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
@@ -15,6 +14,7 @@ import io.lineal.protocol.ReadLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one worker's reads, and checks and times their answers. */
@@ -44,13 +44,12 @@ final class ReadSender {
         new PendingRead(type, keyId, minVersion, route, scheduledNanos));
   }
 
-  void sendMultiRead(RequestStream stream) {
-    long scheduledNanos = stream.getScheduledNanos();
+  void sendMultiRead(IntToLongFunction keyIdSource, long scheduledNanos) {
     long[] keyIds = new long[multiReadKeyCount];
     int[] minVersions = new int[multiReadKeyCount];
     List<Key> keys = new ArrayList<>(multiReadKeyCount);
     for (int index = 0; index < multiReadKeyCount; index++) {
-      keyIds[index] = stream.drawReadKeyId(index);
+      keyIds[index] = keyIdSource.applyAsLong(index);
       keys.add(keySpace.createKey(keyIds[index]));
     }
     // A loop of its own, so that the cache misses overlap.

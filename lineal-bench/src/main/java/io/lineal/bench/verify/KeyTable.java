@@ -57,6 +57,11 @@ public final class KeyTable {
     return FIRST_SITE_VERSION + site * Integer.BYTES;
   }
 
+  /** Loads the row's cache line. The JIT compiler keeps a volatile read whose value is unused. */
+  public void prefetchRow(int row) {
+    var _ = getInt(row, FLAGS);
+  }
+
   public int getInt(int row, int column) {
     return (int) INT.getVolatile(rows, row * rowBytes + column);
   }

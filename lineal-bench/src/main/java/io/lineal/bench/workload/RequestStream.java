@@ -8,10 +8,12 @@ import java.util.Arrays;
  * <p>Request {@code n} of the whole run is due at {@code n / rate}, and its type and user are a
  * hash of {@code n}. A thread evaluates every {@code stride}-th request and keeps those that are
  * sent at its site. The sites' loads thus follow the hot keys and the relocations exactly, with no
- * hand-off between threads.
+ * hand-off between threads. It works in batches without unpredictable branches, so that the cache
+ * misses on the users' homes overlap (journal/benchmark-method.md).
  */
 public final class RequestStream {
   private static final OperationType[] TYPES = OperationType.values();
+  private static final int BATCH_SIZE = 256;
   private static final long UNSIGNED_INT_MASK = 0xffffffffL;
 
   private final Workload workload;
@@ -27,12 +29,18 @@ public final class RequestStream {
   private final ZipfSampler[] samplersByType = new ZipfSampler[TYPES.length];
   private final long[] remoteThresholdsByType = new long[TYPES.length];
 
+  private final long[] numbers = new long[BATCH_SIZE];
+  private final long[] randoms = new long[BATCH_SIZE];
+  private final int[] typeIndexes = new int[BATCH_SIZE];
+  private final int[] users = new int[BATCH_SIZE];
+  private final int[] homeSites = new int[BATCH_SIZE];
+
+  /** The batch slots of the requests that this site sends. */
+  private final int[] ownSlots = new int[BATCH_SIZE];
+
   private Ranking ranking;
   private long nextShiftNumber;
-  private long number;
-  private long random;
-  private int typeIndex;
-  private int user;
+  private long nextNumber;
 
   /** Creates stream {@code index} of the {@code stride} streams of {@code site}. */
   public RequestStream(
@@ -57,7 +65,7 @@ public final class RequestStream {
     Arrays.setAll(remoteThresholdsByType, type -> toThreshold(getRemoteFraction(TYPES[type])));
     ranking = new Ranking(workload, 0);
     nextShiftNumber = requestsPerShift;
-    number = (long) index - stride;
+    nextNumber = index;
   }
 
   /** Returns the share of all requests that {@code site} sends if the hottest user lives there. */
@@ -68,61 +76,82 @@ public final class RequestStream {
     return topShare + (1 - topShare) * weight;
   }
 
-  /** Advances to the next request that is due before {@code elapsedNanos}, if there is one. */
-  public boolean advance(long elapsedNanos) {
-    long endNumber = (long) Math.ceil(elapsedNanos / nanosPerRequest);
-    while (number + stride < endNumber) {
-      number += stride;
-      if (number >= nextShiftNumber) {
-        long shiftCount = number / requestsPerShift;
-        ranking = new Ranking(workload, shiftCount);
-        nextShiftNumber = (shiftCount + 1) * requestsPerShift;
-      }
-      random = Hashes.computeHash(seed, number);
-      typeIndex = types.drawIndex(random);
-      user = drawUser(0);
-      if (drawSite() == site) {
-        return true;
-      }
+  /** Returns true if part of the schedule before {@code elapsedNanos} has not been evaluated. */
+  public boolean hasBacklog(long elapsedNanos) {
+    return nextNumber < getEndNumber(elapsedNanos);
+  }
+
+  /**
+   * Evaluates the next batch of requests that are due before {@code elapsedNanos}.
+   *
+   * @return how many of them this site sends: the bound of {@code index} in the other methods
+   */
+  public int drawBatch(long elapsedNanos) {
+    if (nextNumber >= nextShiftNumber) {
+      long shiftCount = nextNumber / requestsPerShift;
+      ranking = new Ranking(workload, shiftCount);
+      nextShiftNumber = (shiftCount + 1) * requestsPerShift;
     }
-    return false;
-  }
-
-  /** Returns when the current request is due, in nanoseconds since the start of the warm-up. */
-  public long getScheduledNanos() {
-    return (long) (number * nanosPerRequest);
-  }
-
-  public OperationType getType() {
-    return TYPES[typeIndex];
-  }
-
-  public int getUser() {
-    return user;
-  }
-
-  /** Returns the {@link KeySpace} ID of key {@code position} of the current read. */
-  public long drawReadKeyId(int position) {
-    long missingRandom = Hashes.computeHash(~random, position);
-    if (missingRandom >>> 32 < missingThreshold) {
-      return KeySpace.FIRST_MISSING_ID + (missingRandom & UNSIGNED_INT_MASK);
+    long endNumber = Math.min(getEndNumber(elapsedNanos), nextShiftNumber);
+    int slotCount = Math.clamp(Math.ceilDiv(endNumber - nextNumber, stride), 0, BATCH_SIZE);
+    for (int slot = 0; slot < slotCount; slot++) {
+      numbers[slot] = nextNumber;
+      randoms[slot] = Hashes.computeHash(seed, nextNumber);
+      typeIndexes[slot] = types.drawIndex(randoms[slot]);
+      users[slot] = drawUser(slot, 0);
+      nextNumber += stride;
     }
-    return position == 0 ? user : drawUser(position);
-  }
-
-  private int drawUser(int position) {
-    return ranking.getUser(
-        samplersByType[typeIndex].drawRank(Hashes.computeHash(random, position)));
-  }
-
-  private int drawSite() {
-    int home = homes.getHome(user);
-    if ((random & UNSIGNED_INT_MASK) >= remoteThresholdsByType[typeIndex]) {
-      return home;
+    for (int slot = 0; slot < slotCount; slot++) {
+      homeSites[slot] = homes.getHome(users[slot]);
     }
+    int ownCount = 0;
+    for (int slot = 0; slot < slotCount; slot++) {
+      ownSlots[ownCount] = slot;
+      ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
+    }
+    return ownCount;
+  }
+
+  /** Returns when a request is due, in nanoseconds since the start of the warm-up. */
+  public long getScheduledNanos(int index) {
+    return (long) (numbers[ownSlots[index]] * nanosPerRequest);
+  }
+
+  public OperationType getType(int index) {
+    return TYPES[typeIndexes[ownSlots[index]]];
+  }
+
+  public int getUser(int index) {
+    return users[ownSlots[index]];
+  }
+
+  /** Returns the {@link KeySpace} ID of key {@code position} of a read. */
+  public long drawReadKeyId(int index, int position) {
+    int slot = ownSlots[index];
+    long random = Hashes.computeHash(~randoms[slot], position);
+    if (random >>> 32 < missingThreshold) {
+      return KeySpace.FIRST_MISSING_ID + (random & UNSIGNED_INT_MASK);
+    }
+    return position == 0 ? users[slot] : drawUser(slot, position);
+  }
+
+  private long getEndNumber(long elapsedNanos) {
+    return (long) Math.ceil(elapsedNanos / nanosPerRequest);
+  }
+
+  private int drawUser(int slot, int position) {
+    long random = Hashes.computeHash(randoms[slot], position);
+    return ranking.getUser(samplersByType[typeIndexes[slot]].drawRank(random));
+  }
+
+  private int drawSite(int slot) {
+    int home = homeSites[slot];
+    long random = randoms[slot] & UNSIGNED_INT_MASK;
+    int remoteMask = (int) ((random - remoteThresholdsByType[typeIndexes[slot]]) >> 63);
     // The lowest 16 bits are nearly independent of the comparison above.
-    int otherSite = Hashes.scaleToBound(random << 16, siteCount - 1);
-    return otherSite + ((home - 1 - otherSite) >>> 31);
+    int otherIndex = Hashes.scaleToBound(random << 16, siteCount - 1);
+    int otherSite = otherIndex + ((home - 1 - otherIndex) >>> 31);
+    return home ^ ((home ^ otherSite) & remoteMask);
   }
 
   private double getRemoteFraction(OperationType type) {

@@ -53,11 +53,14 @@ class DistributionTest {
     for (int thread = 0; thread < 10; thread++) {
       int site = thread / 2;
       RequestStream stream = new RequestStream(workload, DRAW_COUNT, homes, site, thread % 2, 2);
-      while (stream.advance(1_000_000_000)) {
-        int kind = stream.getType().isWrite() ? 1 : 0;
-        counts[kind]++;
-        remoteCounts[kind] += homes.getHome(stream.getUser()) == site ? 0 : 1;
-        missingCount += KeySpace.isMissing(stream.drawReadKeyId(0)) ? 1 : 0;
+      while (stream.hasBacklog(1_000_000_000)) {
+        int requestCount = stream.drawBatch(1_000_000_000);
+        for (int index = 0; index < requestCount; index++) {
+          int kind = stream.getType(index).isWrite() ? 1 : 0;
+          counts[kind]++;
+          remoteCounts[kind] += homes.getHome(stream.getUser(index)) == site ? 0 : 1;
+          missingCount += KeySpace.isMissing(stream.drawReadKeyId(index, 0)) ? 1 : 0;
+        }
       }
     }
 
