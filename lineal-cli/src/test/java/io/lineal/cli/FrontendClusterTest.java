@@ -1,0 +1,181 @@
+package io.lineal.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lettuce.core.RedisFuture;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.ScanArgs;
+import io.lettuce.core.ScanIterator;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
+import io.lettuce.core.cluster.RedisClusterClient;
+import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
+import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
+import io.lineal.cluster.ClusterOptions;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.commands.ProtocolCommand;
+
+/** Runs unmodified Redis clients and the HTTP API against real processes at two sites. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class FrontendClusterTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final ProtocolCommand RECORD_SET = () -> "RECORD.SET".getBytes(US_ASCII);
+
+  @AutoClose
+  private final LocalCluster cluster =
+      LocalCluster.start(ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1));
+
+  @AutoClose
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  FrontendClusterTest() throws IOException {}
+
+  @BeforeEach
+  void restartKilledNodes() throws IOException {
+    for (StorageNodeConfig node : cluster.getConfig().getStorageNodes()) {
+      if (!cluster.isRunning(node.name())) {
+        cluster.startNode(node.name());
+      }
+    }
+    cluster.waitUntilReady(TIMEOUT);
+  }
+
+  @Test
+  void jedisWorksThroughAMoveAndAFailover() throws Exception {
+    try (redis.clients.jedis.RedisClusterClient jedis = connectJedis(0, "profile")) {
+      assertThat(jedis.hset("jedis", Map.of("a", "1", "b", "2"))).isEqualTo(2);
+      long version = moveRecord("jedis", 1);
+      assertThat(jedis.hincrBy("jedis", "a", 4)).isEqualTo(5);
+      assertThatThrownBy(() -> jedis.sendCommand("jedis", RECORD_SET, "jedis", "IFVERSION", "1", "FIELDS", "a", "0"))
+          .hasMessage("MISMATCH " + (version + 1));
+
+      killLeader("jedis");
+      assertThat(jedis.hset("jedis", "c", "3")).isEqualTo(1);
+      assertThat(jedis.hgetAll("jedis")).isEqualTo(Map.of("a", "5", "b", "2", "c", "3"));
+    }
+  }
+
+  @Test
+  void lettuceKeepsPipelinedWritesInOrderThroughAMoveAndAFailover() throws Exception {
+    try (RedisClusterClient client = createLettuce();
+        StatefulRedisClusterConnection<String, String> connection = client.connect()) {
+      RedisAdvancedClusterCommands<String, String> commands = connection.sync();
+      commands.hset("lettuce", "n", "0");
+      moveRecord("lettuce", 1);
+      // The writes go to the other site until the third one moves the record back (M5).
+      List<RedisFuture<String>> reads = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        var _ = connection.async().hset("lettuce", "n", Integer.toString(index));
+        reads.add(connection.async().hget("lettuce", "n"));
+      }
+      for (int index = 0; index < reads.size(); index++) {
+        assertThat(reads.get(index).get()).isEqualTo(Integer.toString(index));
+      }
+
+      killLeader("lettuce");
+      assertThat(commands.hset("lettuce", "after", "1")).isTrue();
+      assertThat(commands.hgetall("lettuce")).isEqualTo(Map.of("n", "19", "after", "1"));
+    }
+  }
+
+  @Test
+  void lettuceScansAllNodes() {
+    try (RedisClusterClient client = createLettuce();
+        StatefulRedisClusterConnection<String, String> connection = client.connect()) {
+      List<String> keys = IntStream.range(0, 20).mapToObj(index -> "scan:" + index).toList();
+      keys.forEach(key -> connection.sync().hset(key, "a", "1"));
+      // A scan reads at level ANY, and leadership may still be returning to a restarted node.
+      await().atMost(TIMEOUT).untilAsserted(() ->
+          assertThat(ScanIterator.scan(connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3)).stream())
+              .containsExactlyInAnyOrderElementsOf(keys));
+    }
+  }
+
+  @Test
+  void latestConnectionsFollowATravellingUser() {
+    try (redis.clients.jedis.RedisClusterClient home = connectJedis(0, "login:latest");
+        redis.clients.jedis.RedisClusterClient abroad = connectJedis(1, "login:latest")) {
+      for (int index = 0; index < 5; index++) {
+        home.hset("traveller", "password", "hash" + index);
+        assertThat(abroad.hget("traveller", "password")).isEqualTo("hash" + index);
+      }
+    }
+  }
+
+  @Test
+  void locateAndClusterStatusCoverAllSites() throws Exception {
+    long version = sendHttp("PUT", "/v1/records/a%2Fb?sites=2").path("version").asLong();
+    await().atMost(TIMEOUT).untilAsserted(() ->
+        assertThat(sendHttp("GET", "/v1/locate/a%2Fb").path("replicas"))
+            .hasSize(4).allMatch(replica -> replica.path("version").asLong() == version));
+    assertThat(sendHttp("GET", "/v1/cluster").path("nodes")).hasSize(4).allMatch(node -> node.has("replicas"));
+  }
+
+  private List<StorageNodeConfig> getNodes(int site) {
+    return cluster.getConfig().sites().get(site).storageNodes();
+  }
+
+  private redis.clients.jedis.RedisClusterClient connectJedis(int site, String clientName) {
+    StorageNodeConfig seed = getNodes(site).getFirst();
+    return redis.clients.jedis.RedisClusterClient.builder()
+        .nodes(Set.of(new HostAndPort(seed.host(), seed.respPort())))
+        .clientConfig(DefaultJedisClientConfig.builder().clientName(clientName).socketTimeoutMillis(7000).build())
+        .build();
+  }
+
+  private RedisClusterClient createLettuce() {
+    RedisClusterClient client =
+        RedisClusterClient.create(getNodes(0).stream().map(node -> RedisURI.create(node.host(), node.respPort())).toList());
+    client.setOptions(
+        ClusterClientOptions.builder()
+            .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder().enablePeriodicRefresh(Duration.ofSeconds(1)).build())
+            .build());
+    return client;
+  }
+
+  private void killLeader(String key) throws IOException {
+    int partition = Slots.getPartition(Key.of(key).getSlot(), cluster.getConfig().partitionCount());
+    cluster.killNode(cluster.findLeader(0, partition).orElseThrow());
+  }
+
+  private long moveRecord(String key, int site) throws Exception {
+    String siteName = cluster.getConfig().sites().get(site).name();
+    JsonNode result = sendHttp("POST", "/v1/move/" + key + "?site=" + siteName);
+    assertThat(result.path("master_site").asText()).isEqualTo(siteName);
+    return result.path("version").asLong();
+  }
+
+  private JsonNode sendHttp(String method, String path) throws Exception {
+    URI uri = URI.create("http://" + getNodes(0).getFirst().getHttpAddress() + path);
+    HttpResponse<String> response =
+        http.send(HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString("{}")).build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return new ObjectMapper().readTree(response.body());
+  }
+}
