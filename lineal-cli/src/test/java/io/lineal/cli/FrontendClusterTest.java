@@ -48,10 +48,12 @@ final class FrontendClusterTest {
 
   @AutoClose
   private final LocalCluster cluster =
-      LocalCluster.start(ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1));
+      LocalCluster.start(
+          ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1));
 
   @AutoClose
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   FrontendClusterTest() throws IOException {}
 
@@ -71,7 +73,10 @@ final class FrontendClusterTest {
       assertThat(jedis.hset("jedis", Map.of("a", "1", "b", "2"))).isEqualTo(2);
       long version = moveRecord("jedis", 1);
       assertThat(jedis.hincrBy("jedis", "a", 4)).isEqualTo(5);
-      assertThatThrownBy(() -> jedis.sendCommand("jedis", RECORD_SET, "jedis", "IFVERSION", "1", "FIELDS", "a", "0"))
+      assertThatThrownBy(
+              () ->
+                  jedis.sendCommand(
+                      "jedis", RECORD_SET, "jedis", "IFVERSION", "1", "FIELDS", "a", "0"))
           .hasMessage("MISMATCH " + (version + 1));
 
       killLeader("jedis");
@@ -110,9 +115,15 @@ final class FrontendClusterTest {
       List<String> keys = IntStream.range(0, 20).mapToObj(index -> "scan:" + index).toList();
       keys.forEach(key -> connection.sync().hset(key, "a", "1"));
       // A scan reads at level ANY, and leadership may still be returning to a restarted node.
-      await().atMost(TIMEOUT).untilAsserted(() ->
-          assertThat(ScanIterator.scan(connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3)).stream())
-              .containsExactlyInAnyOrderElementsOf(keys));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          ScanIterator.scan(
+                              connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3))
+                              .stream())
+                      .containsExactlyInAnyOrderElementsOf(keys));
     }
   }
 
@@ -130,10 +141,16 @@ final class FrontendClusterTest {
   @Test
   void locateAndClusterStatusCoverAllSites() throws Exception {
     long version = sendHttp("PUT", "/v1/records/a%2Fb?sites=2").path("version").asLong();
-    await().atMost(TIMEOUT).untilAsserted(() ->
-        assertThat(sendHttp("GET", "/v1/locate/a%2Fb").path("replicas"))
-            .hasSize(4).allMatch(replica -> replica.path("version").asLong() == version));
-    assertThat(sendHttp("GET", "/v1/cluster").path("nodes")).hasSize(4).allMatch(node -> node.has("replicas"));
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(sendHttp("GET", "/v1/locate/a%2Fb").path("replicas"))
+                    .hasSize(4)
+                    .allMatch(replica -> replica.path("version").asLong() == version));
+    assertThat(sendHttp("GET", "/v1/cluster").path("nodes"))
+        .hasSize(4)
+        .allMatch(node -> node.has("replicas"));
   }
 
   private List<StorageNodeConfig> getNodes(int site) {
@@ -144,16 +161,26 @@ final class FrontendClusterTest {
     StorageNodeConfig seed = getNodes(site).getFirst();
     return redis.clients.jedis.RedisClusterClient.builder()
         .nodes(Set.of(new HostAndPort(seed.host(), seed.respPort())))
-        .clientConfig(DefaultJedisClientConfig.builder().clientName(clientName).socketTimeoutMillis(7000).build())
+        .clientConfig(
+            DefaultJedisClientConfig.builder()
+                .clientName(clientName)
+                .socketTimeoutMillis(7000)
+                .build())
         .build();
   }
 
   private RedisClusterClient createLettuce() {
     RedisClusterClient client =
-        RedisClusterClient.create(getNodes(0).stream().map(node -> RedisURI.create(node.host(), node.respPort())).toList());
+        RedisClusterClient.create(
+            getNodes(0).stream()
+                .map(node -> RedisURI.create(node.host(), node.respPort()))
+                .toList());
     client.setOptions(
         ClusterClientOptions.builder()
-            .topologyRefreshOptions(ClusterTopologyRefreshOptions.builder().enablePeriodicRefresh(Duration.ofSeconds(1)).build())
+            .topologyRefreshOptions(
+                ClusterTopologyRefreshOptions.builder()
+                    .enablePeriodicRefresh(Duration.ofSeconds(1))
+                    .build())
             .build());
     return client;
   }
@@ -173,7 +200,10 @@ final class FrontendClusterTest {
   private JsonNode sendHttp(String method, String path) throws Exception {
     URI uri = URI.create("http://" + getNodes(0).getFirst().getHttpAddress() + path);
     HttpResponse<String> response =
-        http.send(HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.ofString("{}")).build(),
+        http.send(
+            HttpRequest.newBuilder(uri)
+                .method(method, HttpRequest.BodyPublishers.ofString("{}"))
+                .build(),
             HttpResponse.BodyHandlers.ofString());
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return new ObjectMapper().readTree(response.body());

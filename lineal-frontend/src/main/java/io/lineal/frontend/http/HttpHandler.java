@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.protocol.Bytes;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -36,7 +35,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   }
 
   @Override
-  protected Encoded encode(Message message, Response response, ByteBufAllocator allocator) {
+  protected Encoded encode(Message message, Response response) {
     HttpHeaders headers = response.headers();
     headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
     if (!response.status().equals(NOT_MODIFIED)) {

@@ -3,12 +3,13 @@ package io.lineal.frontend.monitor;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.net.Listener;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The Prometheus metrics of one storage node. docs/monitoring.md lists them. */
@@ -20,7 +21,10 @@ public final class NodeMetrics {
     this.node = node;
     this.registry = createRegistry();
     new JvmMemoryMetrics().bindTo(registry);
-    new ProcessorMetrics().bindTo(registry);
+    FunctionCounter.builder(
+            "process.cpu.seconds", ProcessHandle.current(), NodeMetrics::readCpuSeconds)
+        .description("CPU time of the process")
+        .register(registry);
     new UptimeMetrics().bindTo(registry);
   }
 
@@ -51,6 +55,10 @@ public final class NodeMetrics {
     String text = snapshot.scrape() + registry.scrape();
     snapshot.close();
     return text;
+  }
+
+  private static double readCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
   }
 
   private PrometheusMeterRegistry createRegistry() {

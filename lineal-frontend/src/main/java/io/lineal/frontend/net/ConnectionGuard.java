@@ -61,8 +61,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     } else {
       input.release();
       context.fireUserEventTriggered(
-          new Overload(
-              "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes())));
+          new Overload(describeBudget()));
     }
   }
 
@@ -90,7 +89,11 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return excessChange == 0 || sharedUsage.addAndGet(excessChange) <= limits.sharedBytes();
   }
 
-  void release(long bytes) {
+  String describeBudget() {
+return "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes());
+}
+
+void release(long bytes) {
     charge(-bytes);
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.frontend.net;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,13 +24,16 @@ import org.slf4j.LoggerFactory;
 public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
 
+  /** The objects of one request, which for a short one far exceed its encoding. */
+  private static final int EXCHANGE_BYTES = 256;
+
   /** A message for the next outbound handler, and the memory that it holds. */
   public record Encoded(Object message, int byteCount) {}
 
   private final class Exchange {
     final Q request;
     final long sequence = ++receivedCount;
-    long chargedBytes = guard.claimInput();
+    long chargedBytes = guard.claimInput() + EXCHANGE_BYTES;
     @Nullable Object reply;
 
     Exchange(Q request) {
@@ -55,7 +57,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
   protected abstract CompletableFuture<R> execute(Q request, long sequence);
 
-  protected abstract Encoded encode(Q request, R reply, ByteBufAllocator allocator);
+  protected abstract Encoded encode(Q request, R reply);
 
   /** Returns true if the connection ends after the reply to {@code request}. */
   protected abstract boolean isLast(Q request);
@@ -67,9 +69,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   protected void handleReplySent(long sequence, long lastReceivedSequence) {}
 
   @Override
-  protected final void channelRead0(ChannelHandlerContext context, Q request) {
-    if (!finishing) {
-      waiting.add(new Exchange(request));
+  protected final void channelRead0(ChannelHandlerContext context, Q received) {
+if (!finishing) {
+Q request = guard.charge(EXCHANGE_BYTES) ? received : createOverloadRequest(guard.describeBudget());
+waiting.add(new Exchange(request));
       if (isLast(request)) {
         finishing = true;
         guard.discardInput();
@@ -162,7 +165,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     if (!context.executor().inEventLoop()) {
       context.executor().execute(() -> deliver(context, exchange, reply));
     } else if (context.channel().isActive()) {
-      Encoded encoded = encode(exchange.request, reply, context.alloc());
+      Encoded encoded = encode(exchange.request, reply);
       exchange.reply = encoded.message();
       exchange.chargedBytes += encoded.byteCount();
       if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {

@@ -8,7 +8,6 @@ import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -101,9 +100,10 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   @Override
-  protected Encoded encode(RedisRequest request, Result result, ByteBufAllocator allocator) {
-    ByteBuf output = allocator.ioBuffer();
-    result.reply().writeTo(new RespWriter(output, result.resp3()));
+  protected Encoded encode(RedisRequest request, Result result) {
+    RespWriter writer = new RespWriter(result.resp3());
+    result.reply().writeTo(writer);
+    ByteBuf output = writer.toBuffer();
     return new Encoded(output, output.readableBytes());
   }
 

@@ -24,6 +24,7 @@ final class RespDecoder extends ByteToMessageDecoder {
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final int MAX_HEADER_BYTES = 1 + MAX_LENGTH_DIGITS + 2;
   private static final int INCOMPLETE = -1;
+  private static final short CRLF = '\r' << 8 | '\n';
 
   private List<byte[]> words = new ArrayList<>();
   private int remainingWordCount;
@@ -97,7 +98,7 @@ final class RespDecoder extends ByteToMessageDecoder {
     if (!oversized) {
       words.add(ByteBufUtil.getBytes(input, input.readerIndex(), wordLength));
     }
-    if (input.skipBytes(wordLength).readShort() != RespWriter.CRLF) {
+    if (input.skipBytes(wordLength).readShort() != CRLF) {
       throw new CorruptedFrameException("expected CRLF after a bulk string");
     }
     wordLength = INCOMPLETE;
@@ -118,7 +119,7 @@ final class RespDecoder extends ByteToMessageDecoder {
       valid = digit >= 0 && digit <= 9;
       length = length * 10 + digit;
     }
-    if (!valid || input.readShort() != RespWriter.CRLF) {
+    if (!valid || input.readShort() != CRLF) {
       throw new CorruptedFrameException("expected '" + type + "', a non-negative length and CRLF");
     }
     return length;

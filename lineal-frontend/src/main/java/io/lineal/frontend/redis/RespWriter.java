@@ -1,68 +1,95 @@
 package io.lineal.frontend.redis;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 
-/** Encodes replies as RESP2 or RESP3. */
+/**
+ * Encodes one reply as RESP2 or RESP3. It fills an array, because a hash consists of many short
+ * pieces and a {@link ByteBuf} checks its state for each (journal/frontend-read-path.md).
+ */
 final class RespWriter {
-  static final short CRLF = '\r' << 8 | '\n';
+  private static final int INITIAL_BYTES = 32;
 
-  private final ByteBuf output;
   private final boolean resp3;
+  private byte[] output = new byte[INITIAL_BYTES];
+  private int length;
 
-  RespWriter(ByteBuf output, boolean resp3) {
-    this.output = output;
+  RespWriter(boolean resp3) {
     this.resp3 = resp3;
   }
 
-  /** Makes room for {@code byteCount} more bytes at once, which avoids repeated growth. */
+  ByteBuf toBuffer() {
+    return Unpooled.wrappedBuffer(output, 0, length);
+  }
+
+  /** Ensures capacity for {@code byteCount} more bytes. Callers use it to avoid repeated growth. */
   void reserve(int byteCount) {
-    output.ensureWritable(byteCount);
+    if (byteCount > output.length - length) {
+      output = Arrays.copyOf(output, Math.max(length + byteCount, 2 * output.length));
+    }
   }
 
   void writeStatus(String text) {
-    writeLine('+', text);
+    writeText("+" + text);
   }
 
   /** Writes an error. It may quote a client's input, so line breaks are replaced. */
   void writeError(String text) {
-    writeLine('-', text.replace('\r', ' ').replace('\n', ' '));
+    writeText("-" + text.replace('\r', ' ').replace('\n', ' '));
   }
 
   void writeInteger(long value) {
-    writeNumber(':', value);
+    writeText(":" + value);
   }
 
-  void writeBulk(byte[] bytes, int offset, int length) {
-    writeNumber('$', length);
-    output.writeBytes(bytes, offset, length).writeShort(CRLF);
+  void writeBulk(byte[] bytes, int offset, int byteCount) {
+    writeHeader('$', byteCount);
+    writeLine(bytes, offset, byteCount);
   }
 
   void writeNull() {
-    if (resp3) {
-      output.writeByte('_').writeShort(CRLF);
-    } else {
-      writeNumber('$', -1);
-    }
+    writeText(resp3 ? "_" : "$-1");
   }
 
   void writeArrayHeader(int elementCount) {
-    writeNumber('*', elementCount);
+    writeHeader('*', elementCount);
   }
 
   void writeMapHeader(int entryCount) {
-    writeNumber(resp3 ? '%' : '*', resp3 ? entryCount : 2L * entryCount);
+    writeHeader(resp3 ? '%' : '*', resp3 ? entryCount : 2 * entryCount);
   }
 
-  private void writeLine(char type, String text) {
-    output.writeByte(type).writeCharSequence(text, UTF_8);
-    output.writeShort(CRLF);
+  private void writeText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    writeLine(bytes, 0, bytes.length);
   }
 
-  private void writeNumber(char type, long value) {
-    output.writeByte(type).writeCharSequence(Long.toString(value), US_ASCII);
-    output.writeShort(CRLF);
+  private void writeLine(byte[] bytes, int offset, int byteCount) {
+    reserve(byteCount + 2);
+    System.arraycopy(bytes, offset, output, length, byteCount);
+    length += byteCount;
+    endLine();
+  }
+
+  private void writeHeader(char type, int count) {
+    int digitCount = 1;
+    for (int rest = count; rest >= 10; rest /= 10) {
+      digitCount++;
+    }
+    reserve(1 + digitCount + 2);
+    output[length] = (byte) type;
+    for (int index = digitCount, rest = count; index > 0; index--, rest /= 10) {
+      output[length + index] = (byte) ('0' + rest % 10);
+    }
+    length += 1 + digitCount;
+    endLine();
+  }
+
+  private void endLine() {
+    output[length++] = '\r';
+    output[length++] = '\n';
   }
 }

@@ -86,6 +86,15 @@ final class ConnectionLimitsTest {
   }
 
   @Test
+  void chargesShortRequestsForTheirObjects() throws IOException {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send("PING\n".repeat(1000));
+      assertThat(socket.readToEnd()).containsSubsequence("+PONG", "-TRYAGAIN connection buffers");
+    }
+  }
+
+  @Test
   void pausesAClientThatDoesNotReadAndLosesNoReply() throws IOException {
     String value = "x".repeat(50_000);
     int commandCount = 4000;

@@ -1,0 +1,49 @@
+# Redis Cluster semantics on per-record masters
+
+The problem: stock clients assume one master for each slot, commands that finish in microseconds, and
+retries that are harmless. Here a write may cross the WAN, and a retry can undo a password change.
+These choices were made by reasoning from the clients' behaviour; the alternatives were not built
+unless a number is given.
+
+## Order under pipelining
+
+| Option | Result |
+| --- | --- |
+| One command at a time for each connection | Correct, but one forwarded write (60 to 150 ms) stalls every user of a multiplexing client such as Lettuce. HTTP does this, because its clients do not multiplex |
+| Rely on the Java client's T4 queue | Orders writes only, so `HSET` followed by `HGET` could miss the write. Without a session it also serializes all connections of the node on a hot key |
+| A queue for each key and connection, replies in order | Chosen. Other keys proceed, up to 128 commands |
+
+That still leaves the client's own retry. If the first of two pipelined writes gets `TRYAGAIN` and the
+second succeeds, ioredis sends the first again and it wins. So a refusal is repeated for later writes
+to the key. For how long? "Until the connection is idle" never ends on a multiplexed connection.
+"For what had arrived when the refusal was decided" is too short, because the reply can wait 2 s
+behind another command in the same outage. The rule is "for what arrived before the refusal was
+sent". A write that is on the wire at that instant is indistinguishable from the retry, so that race
+remains, and only `IFVERSION` closes it.
+
+## MOVED
+
+Any node can serve any key, so `MOVED` is only an optimization. It is sent only for a leader that this
+node can reach; otherwise the node lists itself in `CLUSTER SLOTS` and holds the command through the
+failover. With ioredis, eight writers, a move of their keys and a `SIGKILL` of a leader: 7,592
+write-then-read pairs, no error, no wrong value, slowest pair 441 ms (one run, on a busy machine).
+
+Standbys are not listed as replicas. Each node leads some partitions and follows others, and
+`CLUSTER NODES` has one role for each node.
+
+## SCAN cursors
+
+A position contains a key, and clients parse the cursor as a number. Returning whole slots needs no
+state, but a slot has 24,000 records at 400 million, and hash tags make it unbounded. A table of
+positions alone fails after a restart. The cursor is therefore both: a random ID into a bounded
+table, and the slot, from whose start the scan resumes if the ID is unknown.
+
+## Own decoder and HTTP assembler
+
+An oversized command is skipped and answered instead of closing the connection, since a disconnect
+makes clients send their pending writes again. That needs a decoder with a discarding state. Netty's
+HTTP aggregator writes its 413 at once, ahead of the responses to earlier pipelined requests, so the
+front end assembles requests itself.
+
+The first memory budget counted only bytes received. Review showed that 64 KiB of two-byte commands
+become 32,000 queued objects, so each request is now charged 256 bytes as well.
