@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.commands.ProtocolCommand;
@@ -75,8 +76,10 @@ final class FrontendClusterTest {
       assertThat(jedis.hincrBy("jedis", "a", 4)).isEqualTo(5);
       assertThatThrownBy(
               () ->
-                  jedis.sendCommand(
-                      "jedis", RECORD_SET, "jedis", "IFVERSION", "1", "FIELDS", "a", "0"))
+                  jedis.executeCommand(
+                      new CommandArguments(RECORD_SET)
+                          .key("jedis")
+                          .addObjects("IFVERSION", "1", "FIELDS", "a", "0")))
           .hasMessage("MISMATCH " + (version + 1));
 
       killLeader("jedis");

@@ -1,6 +1,5 @@
 package io.lineal.frontend;
 
-import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.http.HttpProtocol;
@@ -11,9 +10,6 @@ import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.redis.RedisProtocol;
 import io.lineal.frontend.service.RecordService;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 
 /** The HTTP and Redis ports of one storage node. */
@@ -27,30 +23,9 @@ public final class Frontend implements AutoCloseable {
   }
 
   /**
-   * Listens on the HTTP and Redis addresses of {@code self}.
-   *
-   * @param client a client of the node's own site, which the caller closes after this front end
-   * @param group serves the connections
+   * Listens on the node's HTTP and Redis addresses. The caller keeps the client and the threads.
    */
-  public static Frontend start(
-      ClusterConfig config,
-      StorageNodeConfig self,
-      LinealClient client,
-      NodeView view,
-      EventLoopGroup group,
-      Class<? extends SocketChannel> channelClass,
-      Class<? extends ServerChannel> serverChannelClass)
-      throws IOException {
-    NodeContext node = new NodeContext(config, self, client, view);
-    return start(node, ConnectionLimits.DEFAULT, group, channelClass, serverChannelClass);
-  }
-
-  static Frontend start(
-      NodeContext node,
-      ConnectionLimits limits,
-      EventLoopGroup group,
-      Class<? extends SocketChannel> channelClass,
-      Class<? extends ServerChannel> serverChannelClass)
+  public static Frontend start(NodeContext node, EventLoops loops, ConnectionLimits limits)
       throws IOException {
     Frontend frontend = new Frontend(limits);
     ClusterConfig config = node.config();
@@ -63,7 +38,8 @@ public final class Frontend implements AutoCloseable {
             node,
             new RecordService(node, metrics.createRequestTimers("http")),
             metrics,
-            new ClusterMonitor(config, new PeerClient(config, self, group, channelClass)));
+            new ClusterMonitor(
+                config, new PeerClient(config, self, loops.http(), loops.channelClass())));
     RedisProtocol redisProtocol =
         new RedisProtocol(
             node,
@@ -71,9 +47,15 @@ public final class Frontend implements AutoCloseable {
             frontend.redis::getConnectionCount);
     try {
       frontend.http.bind(
-          self.getHttpAddress().toSocketAddress(), group, serverChannelClass, httpProtocol);
+          self.getHttpAddress().toSocketAddress(),
+          loops.http(),
+          loops.serverChannelClass(),
+          httpProtocol);
       frontend.redis.bind(
-          self.getRespAddress().toSocketAddress(), group, serverChannelClass, redisProtocol);
+          self.getRespAddress().toSocketAddress(),
+          loops.redis(),
+          loops.serverChannelClass(),
+          redisProtocol);
     } catch (IOException exception) {
       frontend.close();
       throw exception;

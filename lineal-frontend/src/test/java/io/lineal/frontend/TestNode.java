@@ -66,7 +66,9 @@ public final class TestNode implements NodeView, AutoCloseable {
     try {
       NodeContext node = new NodeContext(cluster, cluster.getStorageNodes().getFirst(), site, this);
       return Frontend.start(
-          node, limits, group, NioSocketChannel.class, NioServerSocketChannel.class);
+          node,
+          new EventLoops(group, group, NioSocketChannel.class, NioServerSocketChannel.class),
+          limits);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -7,12 +7,17 @@ import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.frontend.EventLoops;
 import io.lineal.frontend.Frontend;
+import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeView;
+import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.queue.ClusterIdentity;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMismatchException;
 import io.lineal.server.net.Listener;
+import io.lineal.server.net.Shard;
+import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.ReplicaManager;
@@ -99,7 +104,7 @@ public final class StorageNode implements AutoCloseable {
     NodeServices services = new NodeServices(config, self, threads, directory, stores, queue);
     resources.add(Listener.bind(self.getNativeAddress(), threads.controlShard(), services));
     services.getMonitor().start();
-    startFrontend(services);
+    startFrontend(services, threads.shards());
     resources.add(() -> services.getReplicas().stop(STOP_TIMEOUT));
     Thread starter =
         Thread.ofPlatform()
@@ -114,27 +119,23 @@ public final class StorageNode implements AutoCloseable {
     LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
   }
 
-  /**
-   * The front ends have their own threads, so that rendering JSON or metrics never delays a
-   * heartbeat.
-   */
-  private void startFrontend(NodeView view) throws IOException {
+  private void startFrontend(NodeView view, List<Shard> shards) throws IOException {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             config.settings().storageThreads(),
-            new DefaultThreadFactory("frontend"),
+            new DefaultThreadFactory("http"),
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
     LinealClient client = resources.add(LinealClient.connect(self.getNativeAddress().toString()));
+    EventLoops loops =
+        new EventLoops(
+            group,
+            new ShardGroup(shards),
+            Sockets.getChannelClass(),
+            Sockets.getServerChannelClass());
     resources.add(
         Frontend.start(
-            config,
-            self,
-            client,
-            view,
-            group,
-            Sockets.getChannelClass(),
-            Sockets.getServerChannelClass()));
+            new NodeContext(config, self, client, view), loops, ConnectionLimits.DEFAULT));
   }
 
   private void startReplicas(QueueClient queue, DataDirectory directory, ReplicaManager replicas) {

@@ -60,8 +60,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
       context.fireChannelRead(input);
     } else {
       input.release();
-      context.fireUserEventTriggered(
-          new Overload(describeBudget()));
+      context.fireUserEventTriggered(new Overload(describeBudget()));
     }
   }
 
@@ -90,10 +89,10 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   }
 
   String describeBudget() {
-return "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes());
-}
+    return "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes());
+  }
 
-void release(long bytes) {
+  void release(long bytes) {
     charge(-bytes);
   }
 

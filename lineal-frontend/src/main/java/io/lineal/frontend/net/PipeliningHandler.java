@@ -70,9 +70,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Q received) {
-if (!finishing) {
-Q request = guard.charge(EXCHANGE_BYTES) ? received : createOverloadRequest(guard.describeBudget());
-waiting.add(new Exchange(request));
+    if (!finishing) {
+      Q request =
+          guard.charge(EXCHANGE_BYTES) ? received : createOverloadRequest(guard.describeBudget());
+      waiting.add(new Exchange(request));
       if (isLast(request)) {
         finishing = true;
         guard.discardInput();
