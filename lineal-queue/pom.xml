@@ -67,6 +67,11 @@
       <artifactId>guava</artifactId>
       <version>32.0.1-jre</version>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

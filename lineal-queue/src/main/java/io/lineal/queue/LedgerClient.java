@@ -59,10 +59,11 @@ final class LedgerClient implements AutoCloseable {
     configuration.setReadEntryTimeout(REQUEST_TIMEOUT_SECONDS);
     configuration.setTimeoutMonitorIntervalSec(1);
     configuration.setClientConnectTimeoutMillis(1000);
-    // Recovery reads all possibly uncommitted entries at once, so a frozen bookie delays it once.
-    configuration.setRecoveryReadBatchSize(12);
-    configuration.setFirstSpeculativeReadTimeout(20);
-    configuration.setMaxSpeculativeReadTimeout(40);
+    // With a larger batch, a bookie that returns one entry suppresses the speculative reads of the
+    // others, and recovery then waits for a frozen bookie.
+    configuration.setRecoveryReadBatchSize(1);
+    configuration.setFirstSpeculativeReadTimeout(15);
+    configuration.setMaxSpeculativeReadTimeout(15);
     return configuration;
   }
 

@@ -75,14 +75,13 @@ final class ZooKeeperFiles {
         new ZKDatabase(new FileTxnSnapLog(scratchDirectory.toFile(), scratchDirectory.toFile()));
     try {
       long lastZxid = database.loadDataBase();
-      if (ZxidUtils.getEpochFromZxid(lastZxid) > image.getAcceptedEpoch()) {
-        throw new IOException("the ZooKeeper history is newer than its epoch files");
-      }
+      // ZooKeeper does not flush the renaming of its epoch files, so they may lag behind its log.
+      long currentEpoch = Math.max(image.getCurrentEpoch(), ZxidUtils.getEpochFromZxid(lastZxid));
       return new History(
           image,
-          Math.max(image.getCurrentEpoch(), ZxidUtils.getEpochFromZxid(lastZxid)),
+          currentEpoch,
           lastZxid,
-          image.getAcceptedEpoch(),
+          Math.max(image.getAcceptedEpoch(), currentEpoch),
           EmbeddedZooKeeper.findSite(database.getDataTree()));
     } catch (RuntimeException e) {
       throw new IOException("the ZooKeeper files are corrupt: " + e, e);

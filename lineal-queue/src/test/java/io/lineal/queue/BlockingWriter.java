@@ -38,6 +38,10 @@ public final class BlockingWriter implements PartitionLog.Listener {
     return writer;
   }
 
+  public long getAppendedPosition() {
+    return appendedPosition;
+  }
+
   public long getCommittedPosition() {
     return committedPosition;
   }

@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -9,26 +10,32 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** The queue nodes of one site, embedded in the test's process, and their clients. */
 class TestSite implements AutoCloseable {
   static final ClusterIdentity IDENTITY = new ClusterIdentity("test", List.of("a", "b"), "a", 4);
+  static final String HOST = "127.0.0.1";
+  static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
 
   private static final int FIRST_PORT = 10_000;
   private static final int PORT_COUNT = 900;
-  private static final String HOST = "127.0.0.1";
+
+  private static final AtomicInteger PORT_INDEX =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
 
   private final Path directory;
   private final List<QueueNodeAddress> addresses = new ArrayList<>();
   private final Map<Integer, QueueNode> nodes = new HashMap<>();
   private final List<QueueClient> clients = new ArrayList<>();
   private final TaskQueue owner = new TaskQueue();
-  private int portIndex = ThreadLocalRandom.current().nextInt(PORT_COUNT);
 
   TestSite(Path directory, int nodeCount) {
     this.directory = directory;
@@ -39,10 +46,10 @@ class TestSite implements AutoCloseable {
   }
 
   /** Stays below the ephemeral range, where a client's socket could take a stopped node's port. */
-  private int findPort() {
+  private static int findPort() {
     for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
-      int port = FIRST_PORT + portIndex++ % PORT_COUNT;
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.ofLiteral(HOST))) {
+      int port = FIRST_PORT + PORT_INDEX.getAndIncrement() % PORT_COUNT;
+      try (ServerSocket socket = new ServerSocket(port, 1, LOOPBACK)) {
         return socket.getLocalPort();
       } catch (IOException inUse) {
         // The next port is tried.
@@ -107,6 +114,21 @@ class TestSite implements AutoCloseable {
 
   NodeStatus fetchStatus(int index) throws IOException {
     return new RepairClient(addresses.get(index)).fetchStatus();
+  }
+
+  /** Waits until every node stores the same entries. */
+  void awaitRepair() {
+    await()
+        .pollInterval(Duration.ofMillis(50))
+        .atMost(TaskQueue.TIMEOUT)
+        .until(
+            () -> {
+              Set<List<EntryRange>> distinctEntries = new HashSet<>();
+              for (int index = 0; index < addresses.size(); index++) {
+                distinctEntries.add(fetchStatus(index).inventory().entries());
+              }
+              return distinctEntries.size() == 1;
+            });
   }
 
   QueueClient createClient() throws IOException {

@@ -131,11 +131,14 @@ final class SegmentPool implements Closeable {
     Path temporary = directory.resolve("spare.tmp");
     try (FileChannel channel =
         FileChannel.open(temporary, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      // Each chunk is flushed by itself, so that an append never queues behind a large flush.
       for (long offset = 0; offset < SEGMENT_BYTES; ) {
         zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
         offset += channel.write(zeros, offset);
-        channel.force(false);
+        // Small flushes keep the latency of appends low. With no spare left, throughput matters
+        // more.
+        if (!spares.isEmpty()) {
+          channel.force(false);
+        }
       }
       channel.write(SegmentFormat.encodeHeader(Header.SPARE), 0);
     }

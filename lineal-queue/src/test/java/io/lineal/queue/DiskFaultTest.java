@@ -1,0 +1,224 @@
+package io.lineal.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** F5 and F8 on three embedded queue nodes whose directories are lost, old, corrupt or full. */
+final class DiskFaultTest {
+  private static final NumberedEntries ENTRIES = new NumberedEntries(15_000);
+  private static final String SEGMENTS = ".*\\.segment";
+
+  @TempDir Path directory;
+  private TestSite site;
+  private QueueClient client;
+
+  private interface Fault {
+    void apply(Path dataDirectory) throws IOException;
+  }
+
+  @BeforeEach
+  void startSite() throws Exception {
+    site = new TestSite(directory, 3);
+    site.startAll();
+    client = site.joinClient();
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  private void assertNeverServes(int index) {
+    await()
+        .ignoreExceptions()
+        .atMost(TaskQueue.TIMEOUT)
+        .until(() -> site.fetchStatus(index).diskState() != null);
+    await()
+        .during(Duration.ofMillis(700))
+        .until(() -> site.fetchStatus(index).diskState() != DiskState.CURRENT);
+  }
+
+  /**
+   * Nodes 0 and 1 alone store an epoch and 100 entries, and then node 0 suffers {@code fault}. It
+   * must not form a quorum with node 2 until it has copied from node 1, which may then fail.
+   */
+  private void verifyCatchUp(Fault fault) throws IOException {
+    site.stopNode(2);
+    site.awaitReady(0, 1);
+    ENTRIES.commit(site.open(client, 0), 100);
+    site.stopAll();
+    fault.apply(site.getDirectory(0));
+
+    site.startNode(0);
+    site.startNode(2);
+    assertNeverServes(0);
+    site.start(1);
+    site.awaitReady(0, 2);
+    site.stopNode(1);
+    site.awaitReady(0, 2);
+
+    BlockingWriter writer = site.open(client, 0);
+    assertThat(writer.getWriter().getEpoch()).isEqualTo(2);
+    ENTRIES.verify(writer, 100);
+  }
+
+  @Test
+  void catchesUpAnEmptyDisk() throws IOException {
+    verifyCatchUp(TestFiles::delete);
+  }
+
+  @Test
+  void catchesUpAnOldCopyOfTheDirectory() throws IOException {
+    Path backup = directory.resolve("backup");
+    site.stopNode(0);
+    TestFiles.copy(site.getDirectory(0), backup);
+    site.start(0);
+
+    verifyCatchUp(
+        dataDirectory -> {
+          TestFiles.delete(dataDirectory);
+          Files.move(backup, dataDirectory);
+        });
+  }
+
+  @Test
+  void catchesUpACorruptJournal() throws IOException {
+    verifyCatchUp(DiskFaultTest::corruptSegments);
+  }
+
+  private static void corruptSegments(Path dataDirectory) throws IOException {
+    for (Path segment : TestFiles.findFiles(dataDirectory, SEGMENTS)) {
+      for (int offset = 500_000; offset < 600_000; offset += 2000) {
+        TestFiles.invertByte(segment, offset);
+      }
+    }
+  }
+
+  @Test
+  void catchesUpCorruptZooKeeperFiles() throws IOException {
+    verifyCatchUp(
+        dataDirectory -> {
+          for (Path file : TestFiles.findFiles(dataDirectory, "(log|snapshot)\\..*")) {
+            TestFiles.invertByte(file, 40);
+          }
+        });
+  }
+
+  @Test
+  void learnsOfARollbackInPlaceFromAPeer() throws IOException {
+    Path backup = directory.resolve("backup");
+    site.stopNode(0);
+    TestFiles.copy(site.getDirectory(0), backup);
+    site.start(0);
+    ENTRIES.commit(site.open(client, 0), 100);
+    site.awaitRepair();
+    await()
+        .until(
+            () -> site.fetchStatus(2).observedProgress().get(0) == site.fetchStatus(0).progress());
+    site.stopNode(0);
+    site.stopNode(1);
+    for (Path segment : TestFiles.findFiles(backup, SEGMENTS)) {
+      Path target = site.getDirectory(0).resolve(backup.relativize(segment));
+      Files.copy(segment, target, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    site.startNode(0);
+
+    assertNeverServes(0);
+    site.start(1);
+    site.awaitReady(0);
+  }
+
+  @Test
+  void servesAfterARestartOfAnUndamagedMajority() throws IOException {
+    ENTRIES.commit(site.open(client, 0), 100);
+    site.stopAll();
+
+    site.start(1, 2);
+
+    ENTRIES.verify(site.open(client, 0), 100);
+  }
+
+  @Test
+  void repairsEntriesThatAreCorruptedWhileItRuns() throws IOException {
+    ENTRIES.commit(site.open(client, 0), 100);
+    site.awaitRepair();
+    corruptSegments(site.getDirectory(0));
+
+    // Consecutive entries are requested from different bookies, so some reach the corrupt one.
+    BlockingWriter writer = site.open(client, 0);
+    long progress = site.fetchStatus(0).progress();
+    for (int position = 1; position <= 100; position++) {
+      assertThat(writer.read(position, position, 1)).containsExactly(ENTRIES.create(position));
+    }
+
+    await().until(() -> site.fetchStatus(0).progress() > progress + 15_000);
+    site.awaitRepair();
+  }
+
+  @Test
+  void commitsWhileOneDiskIsFullAndRepairsItAfterwards() throws IOException {
+    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
+    await().until(() -> TestFiles.findFiles(site.getDirectory(0), SEGMENTS).size() == 3);
+    // No segment can be created while a directory has the name of the temporary file.
+    Path obstacle = Files.createDirectory(site.getDirectory(0).resolve("journal/spare.tmp"));
+
+    largeEntries.commit(site.open(client, 0), 110);
+    largeEntries.commit(site.open(client, 0), 5);
+
+    assertThat(site.fetchStatus(0).inventory()).isNotEqualTo(site.fetchStatus(1).inventory());
+    assertThat(TestFiles.findFiles(site.getDirectory(0), SEGMENTS)).hasSize(3);
+    Files.delete(obstacle);
+    site.awaitRepair();
+    largeEntries.verify(site.open(client, 0), 115);
+  }
+
+  @Test
+  void refusesToServeWhenAMajorityOfDisksIsLost() throws IOException {
+    ENTRIES.commit(site.open(client, 0), 1);
+    site.stopNode(0);
+    site.stopNode(1);
+    TestFiles.delete(site.getDirectory(0));
+    TestFiles.delete(site.getDirectory(1));
+
+    site.startNode(0);
+    site.startNode(1);
+
+    assertNeverServes(0);
+    assertNeverServes(1);
+  }
+
+  @Test
+  void refusesClientsOfALostQueue() throws Exception {
+    UUID incarnation = client.joinCluster(TestSite.IDENTITY, null);
+    BlockingWriter writer = site.open(client, 0);
+    ENTRIES.commit(writer, 1);
+    site.stopAll();
+    for (int index = 0; index < 3; index++) {
+      TestFiles.delete(site.getDirectory(index));
+    }
+    site.startAll();
+
+    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, incarnation))
+        .isInstanceOf(QueueMismatchException.class)
+        .hasMessageContaining("has lost its data (it is empty");
+    site.joinClient();
+    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, incarnation))
+        .hasMessageContaining("has lost its data (its incarnation is");
+    ENTRIES.send(writer, 1);
+    assertThat(writer.awaitOutcome()).isFalse();
+    assertThatThrownBy(() -> site.open(client, 0)).hasMessageContaining("has lost its data");
+  }
+}

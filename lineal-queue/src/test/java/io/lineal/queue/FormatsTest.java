@@ -1,0 +1,73 @@
+package io.lineal.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.LedgerIds;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.ByteRange;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+final class FormatsTest {
+  @Property(seed = "1", tries = 200)
+  void restoresEntries(@ForAll byte[] prefix, @ForAll @IntRange(max = 5000) int zeroCount)
+      throws IOException {
+    byte[] entry = Arrays.copyOf(prefix, prefix.length + zeroCount);
+
+    byte[] stored = ByteBufUtil.getBytes(EntryCodec.encode(entry));
+
+    assertThat(EntryCodec.decode(stored)).isEqualTo(entry);
+    assertThat(stored.length).isLessThanOrEqualTo(prefix.length + 60);
+    assertThatThrownBy(() -> EntryCodec.decode(Arrays.copyOf(stored, stored.length - 1)))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Property(seed = "2", tries = 200)
+  void mapsEveryRetainedPositionToItsEntry(
+      @ForAll @Size(min = 1, max = 10) List<@IntRange(max = 3) Integer> entryCounts,
+      @ForAll @IntRange(max = 30) int trimmedCount)
+      throws IOException {
+    LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 7);
+    List<EntryAddress> expected = new ArrayList<>();
+    for (int entryCount : entryCounts) {
+      for (int entryId = 0; entryId < entryCount; entryId++) {
+        expected.add(new EntryAddress(LedgerIds.of(5, chain.getEpoch()), entryId));
+      }
+      chain = chain.withNextEpoch(entryCount, 7);
+    }
+    int firstPosition = 1 + Math.min(trimmedCount, expected.size());
+
+    chain = LedgerChain.decode(chain.withFirstPosition(firstPosition).encode());
+
+    assertThat(chain.getEpoch()).isEqualTo(entryCounts.size() + 1);
+    assertThat(chain.ledgers().getLast().startPosition()).isEqualTo(expected.size() + 1);
+    for (int position = firstPosition; position <= expected.size(); position++) {
+      assertThat(chain.getAddress(5, position)).isEqualTo(expected.get(position - 1));
+    }
+  }
+
+  @Property(seed = "3", tries = 100)
+  void restoresSiteRecordsOfItsOwnVersionOnly(
+      @ForAll String name,
+      @ForAll List<String> sites,
+      @ForAll long number,
+      @ForAll @ByteRange(min = 2) byte otherVersion)
+      throws IOException {
+    SiteRecord record =
+        new SiteRecord(new ClusterIdentity(name, sites, "a", 4), new UUID(number, ~number));
+    byte[] stored = record.encode();
+
+    assertThat(SiteRecord.decode(stored)).isEqualTo(record);
+    stored[0] = otherVersion;
+    assertThatThrownBy(() -> SiteRecord.decode(stored)).hasMessageContaining("format version");
+  }
+}

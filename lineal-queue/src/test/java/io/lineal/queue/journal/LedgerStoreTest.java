@@ -1,0 +1,164 @@
+package io.lineal.queue.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.queue.TestFiles;
+import io.lineal.queue.journal.Inventory.EntryRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LedgerStoreTest {
+  private static final long LEDGER = LedgerIds.of(0, 1);
+  private static final int SMALL = 100;
+  private static final int LARGE = 4 << 20;
+
+  @TempDir Path directory;
+  private final List<String> damage = new ArrayList<>();
+  private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private LedgerStore store;
+
+  @BeforeEach
+  void openStore() throws IOException {
+    store = new LedgerStore(directory, damage::add, failures::add);
+  }
+
+  @AfterEach
+  void closeStore() throws IOException {
+    store.close();
+    assertThat(failures).isEmpty();
+  }
+
+  private static ByteBuffer createPayload(long entryId, int size) {
+    byte[] payload = new byte[size];
+    new SplittableRandom(entryId).nextBytes(payload);
+    return ByteBuffer.wrap(payload);
+  }
+
+  private void add(long ledgerId, long entryId, int size) throws IOException {
+    store.addCopy(new EntryAddress(ledgerId, entryId), createPayload(entryId, size)).join();
+  }
+
+  /** Entry n gets block n + 1 of the first segment. */
+  private void addThreeSmallEntries() throws IOException {
+    for (int entryId = 0; entryId < 3; entryId++) {
+      add(LEDGER, entryId, SMALL);
+    }
+  }
+
+  private void corruptSmallEntry(int entryId) throws IOException {
+    TestFiles.invertByte(directory.resolve("0.segment"), (entryId + 1) * 4096L + 50);
+  }
+
+  private int countSegments() throws IOException {
+    return TestFiles.findFiles(directory, ".*\\.segment").size();
+  }
+
+  @Test
+  void dropsATornLastBatchAndContinuesInItsPlace() throws IOException {
+    addThreeSmallEntries();
+    closeStore();
+    corruptSmallEntry(2);
+
+    openStore();
+    add(LEDGER, 3, SMALL);
+    closeStore();
+    openStore();
+
+    assertThat(damage).isEmpty();
+    assertThat(store.getInventory().entries())
+        .containsExactly(new EntryRange(LEDGER, 0, 2), new EntryRange(LEDGER, 3, 4));
+  }
+
+  @Test
+  void reportsCorruptionBeforeTheLastBatchAsDamage() throws IOException {
+    addThreeSmallEntries();
+    closeStore();
+    corruptSmallEntry(1);
+
+    openStore();
+
+    assertThat(damage).singleElement().asString().contains("0.segment has a corrupt batch");
+    assertThat(store.findMissing(new EntryRange(LEDGER, 0, 3)))
+        .containsExactly(new EntryRange(LEDGER, 1, 2));
+  }
+
+  @Test
+  void reportsATruncatedSegmentAsDamage() throws IOException {
+    addThreeSmallEntries();
+    closeStore();
+    TestFiles.truncate(directory.resolve("0.segment"), 8192);
+
+    openStore();
+
+    assertThat(damage).singleElement().asString().contains("0.segment is truncated");
+  }
+
+  @Test
+  void neverServesACorruptEntryNorReportsItAsAbsent() throws IOException {
+    addThreeSmallEntries();
+    corruptSmallEntry(1);
+    EntryAddress address = new EntryAddress(LEDGER, 1);
+
+    assertThatThrownBy(() -> store.read(address)).hasMessageContaining("corrupt");
+    assertThatThrownBy(() -> store.read(address)).hasMessageContaining("corrupt");
+
+    add(LEDGER, 1, SMALL);
+    assertThat(store.read(address)).isEqualTo(createPayload(1, SMALL));
+    assertThat(store.read(new EntryAddress(LEDGER, 3))).isNull();
+  }
+
+  @Test
+  void freesTrimmedSpaceButKeepsFencesAndTheEntriesOfIdlePartitions() throws Exception {
+    long idleLedger = LedgerIds.of(1, 1);
+    long nextLedger = LedgerIds.of(0, 2);
+    store.fence(LEDGER);
+    for (int entryId = 0; entryId < 50; entryId++) {
+      add(nextLedger, entryId, LARGE);
+      add(idleLedger, entryId, SMALL);
+    }
+    assertThat(countSegments()).isGreaterThanOrEqualTo(8);
+
+    store.trim(new EntryAddress(nextLedger, 49));
+
+    // The active segment, two spares, and two that are not worth rewriting.
+    await().atMost(Duration.ofSeconds(60)).until(() -> countSegments() <= 5);
+    assertThatThrownBy(() -> store.read(new EntryAddress(nextLedger, 0)))
+        .hasMessageContaining("trimmed");
+    closeStore();
+    openStore();
+    assertThat(damage).isEmpty();
+    assertThat(store.addUnlessFenced(new EntryAddress(LEDGER, 0), createPayload(0, SMALL)))
+        .isNull();
+    assertThat(store.read(new EntryAddress(nextLedger, 49))).isEqualTo(createPayload(49, LARGE));
+    for (int entryId = 0; entryId < 50; entryId++) {
+      assertThat(store.read(new EntryAddress(idleLedger, entryId)))
+          .isEqualTo(createPayload(entryId, SMALL));
+    }
+  }
+
+  @Test
+  void reusesSegmentsUnderASteadyLoad() throws IOException {
+    for (int entryId = 0; entryId < 100; entryId++) {
+      add(LEDGER, entryId, LARGE);
+      store.trim(new EntryAddress(LEDGER, entryId));
+    }
+    closeStore();
+    openStore();
+
+    assertThat(countSegments()).isLessThan(10);
+    assertThat(damage).isEmpty();
+    assertThat(store.getLastEntryId(LEDGER)).isEqualTo(99);
+  }
+}
