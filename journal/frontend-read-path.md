@@ -26,14 +26,15 @@ Microseconds per read, lowest to highest of three rounds. Each row adds one chan
 | Ask the node's replica directly (`LocalRead`) | 29-30 | 63-69 | 123-140 | 7.5-10.5 | 12.8-14.5 |
 | Encode replies in an array, not a `ByteBuf` | 27-41 | 57-60 | 115-127 | 8.1-9.0 | 10.9-11.7 |
 | Connections on the replicas' threads | 28-30 | 39-43 | 98-108 | 8.0-9.3 | 8.2-9.2 |
+| As committed: only Redis on those threads (two sites, two rounds) | 30-32 | 41-43 | 135-139 | 9.4-10.0 | 8.4-8.9 |
 
 - The direct path was expected to be enough. It was not: without pipelining, waking the replica's
   thread and then the connection's thread costs as much as the whole native read.
 - On the replicas' threads, half of the reads need no hand-off at all with two threads. `HGETALL` then
   costs 1.3 to 1.5 times a native read. With more threads that share falls, and the cost should
-  approach the previous row's.
+  approach the third row's.
 - The direct path made no measurable difference to HTTP in this setup.
-- The last row had HTTP on the replicas' threads too, which saved about 15%. That was not kept: a
+- The fourth row had HTTP on the replicas' threads too, which saved about 15%. That was not kept: a
   multi-get can render 16 MiB of JSON, which would delay heartbeats. HTTP stays at about four times a
   native read.
 - The native driver used one I/O thread and reached only 40,000 to 55,000 reads/s at depth 32,

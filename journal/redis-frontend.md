@@ -26,7 +26,9 @@ remains, and only `IFVERSION` closes it.
 Any node can serve any key, so `MOVED` is only an optimization. It is sent only for a leader that this
 node can reach; otherwise the node lists itself in `CLUSTER SLOTS` and holds the command through the
 failover. With ioredis, eight writers, a move of their keys and a `SIGKILL` of a leader: 7,592
-write-then-read pairs, no error, no wrong value, slowest pair 441 ms (one run, on a busy machine).
+and 14,984 write-then-read pairs in two runs, no error, no wrong value, slowest pair 460 ms (on a busy
+machine). `valkey-benchmark` does not survive a node's return: it learns nodes only at its start, when
+the returning node had no slots, and exits at the handover.
 
 Standbys are not listed as replicas. Each node leads some partitions and follows others, and
 `CLUSTER NODES` has one role for each node.
