@@ -34,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
   private static final int RATE_PER_CORE = 3_000;
 
   /** A small machine runs without the optimizing compiler, and idle nodes take much of its CPU. */
-  private static final int RATE_PER_CORE_IF_SMALL = 500;
+  private static final int RATE_PER_CORE_IF_SMALL = 250;
 
   private static final int MIN_RECORD_COUNT = 5_000;
   private static final int MAX_RECORD_COUNT = 100_000;
@@ -68,6 +68,11 @@ final class DemoCommand implements Callable<Integer> {
       Json.print(output, report);
     } else {
       output.println(TextReport.format(report));
+    }
+    if (!report.passed() && report.violationCount() == 0) {
+      narration.println(
+          "Every answer was correct. The limits are set for five data centers; here all sites share %d cores."
+              .formatted(Machine.detect().coreCount()));
     }
     narration.println("All processes are stopped and their data is deleted.");
     return report.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;

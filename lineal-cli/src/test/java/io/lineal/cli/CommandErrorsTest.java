@@ -45,7 +45,7 @@ class CommandErrorsTest {
   void namesAPortInUseAndStartsNothing() throws IOException {
     int port = BASE_PORT + 101;
     try (var _ = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
-      runCommand("cluster", "start", "-d", directory, "--base-port", BASE_PORT)
+      runCommand("cluster", "start", "-d", directory, "--sites", 2, "--base-port", BASE_PORT)
           .assertFailure(1, "us-east-storage-1 cannot listen on port " + port);
     }
     assertThat(directory.resolve("logs")).doesNotExist();

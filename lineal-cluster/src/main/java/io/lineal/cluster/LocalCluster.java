@@ -10,8 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -248,11 +246,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private List<ProcessHandle> findProcesses(Role role) {
-    Map<String, ProcessHandle> running = processes.findProcesses();
-    return specs.stream()
-        .filter(spec -> spec.role() == role)
-        .map(spec -> running.get(spec.name()))
-        .filter(Objects::nonNull)
-        .toList();
+    return processes.findProcesses(
+        specs.stream().filter(spec -> spec.role() == role).map(ProcessSpec::name).toList());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -34,6 +35,7 @@ final class ProcessTable {
   private final String directoryOption;
   private final Map<String, Process> children = new ConcurrentHashMap<>();
   private final Map<String, Long> logStartOffsets = new ConcurrentHashMap<>();
+  private volatile Map<String, ProcessHandle> lastFound = Map.of();
   private boolean closed;
 
   ProcessTable(ClusterDirectory directory) {
@@ -76,14 +78,23 @@ final class ProcessTable {
             processes.put(name, child.toHandle());
           }
         });
+    lastFound = Map.copyOf(processes);
     return processes;
   }
 
+  /** Searches all processes of the machine only if one of {@code names} is not where it was. */
+  List<ProcessHandle> findProcesses(List<String> names) {
+    Map<String, ProcessHandle> known = lastFound;
+    boolean unchanged =
+        names.stream()
+            .map(known::get)
+            .allMatch(process -> process != null && readName(process).isPresent());
+    Map<String, ProcessHandle> running = unchanged ? known : findProcesses();
+    return names.stream().map(running::get).filter(Objects::nonNull).toList();
+  }
+
   Optional<ProcessHandle> findProcess(String name) {
-    Process child = children.get(name);
-    return child != null && child.isAlive()
-        ? Optional.of(child.toHandle())
-        : Optional.ofNullable(findProcesses().get(name));
+    return findProcesses(List.of(name)).stream().findFirst();
   }
 
   /** Returns the end of a process's log, without the runs before the one that was started here. */

@@ -54,7 +54,8 @@ final class Generator {
     if (stream.hasBacklog(dueNanos)) {
       worker.scheduleTask(this::runTick, 0);
     } else if (nowNanos < endNanos) {
-      worker.scheduleTask(this::runTick, TICK_NANOS);
+      // At a low rate, ticks with nothing to send would take a third of a two-core machine.
+      worker.scheduleTask(this::runTick, Math.max(TICK_NANOS, stream.getNextDueNanos() - nowNanos));
     }
   }
 

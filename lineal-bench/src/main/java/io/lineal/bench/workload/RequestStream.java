@@ -81,6 +81,11 @@ public final class RequestStream {
     return nextNumber < getEndNumber(elapsedNanos);
   }
 
+  /** Returns when the first request that has not been evaluated is due. */
+  public long getNextDueNanos() {
+    return (long) (nextNumber * nanosPerRequest);
+  }
+
   /**
    * Evaluates the next batch of requests that are due before {@code elapsedNanos}.
    *
