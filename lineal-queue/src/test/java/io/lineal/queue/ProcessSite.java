@@ -32,16 +32,16 @@ final class ProcessSite extends TestSite {
   }
 
   /** Runs a node until its parent exits. Arguments: directory, index, five ports for each node. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     List<QueueNodeAddress> nodes = new ArrayList<>();
     for (String node : List.of(arguments).subList(2, arguments.length)) {
       int[] ports = Pattern.compile(",").splitAsStream(node).mapToInt(Integer::parseInt).toArray();
       nodes.add(new QueueNodeAddress(HOST, ports[0], ports[1], ports[2], ports[3], ports[4]));
     }
-    QueueNode.start(
-        new QueueNodeSettings(nodes, Integer.parseInt(arguments[1]), Path.of(arguments[0])));
-    System.in.readAllBytes();
-    System.exit(0);
+    QueueNodeSettings settings =
+        new QueueNodeSettings(nodes, Integer.parseInt(arguments[1]), Path.of(arguments[0]));
+    var _ = ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(0));
+    QueueNode.start(settings).awaitTermination();
   }
 
   @Override

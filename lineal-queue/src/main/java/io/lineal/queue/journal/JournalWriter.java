@@ -31,7 +31,7 @@ final class JournalWriter {
   private final Consumer<Segment> onSealed;
   private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
-  private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_BATCH_BYTES);
+  private final ByteBuffer buffer = DirectIo.allocateBuffer(MAX_BATCH_BYTES);
   private final SecureRandom random = new SecureRandom();
   private @Nullable Segment active;
   private int offset;

@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,15 @@ final class Segment implements Closeable {
 
   private final int number;
   private final Path path;
-  private final FileChannel channel;
+  private final FileChannel readChannel;
+  private final FileChannel writeChannel;
   private volatile Header header = Header.SPARE;
 
   Segment(int number, Path path) throws IOException {
     this.number = number;
     this.path = path;
-    channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    readChannel = FileChannel.open(path);
+    writeChannel = DirectIo.openForWriting(path);
   }
 
   int getNumber() {
@@ -55,7 +56,9 @@ final class Segment implements Closeable {
   /** Returns false if the file has the wrong size or a corrupt header. */
   boolean loadHeader() throws IOException {
     Header loaded =
-        channel.size() == SEGMENT_BYTES ? SegmentFormat.decodeHeader(read(0, BLOCK_BYTES)) : null;
+        readChannel.size() == SEGMENT_BYTES
+            ? SegmentFormat.decodeHeader(read(0, BLOCK_BYTES))
+            : null;
     if (loaded != null) {
       header = loaded;
     }
@@ -70,9 +73,9 @@ final class Segment implements Closeable {
   /** Writes {@code blocks} at {@code offset}, and returns once the whole file is durable. */
   void write(ByteBuffer blocks, int offset) throws IOException {
     while (blocks.hasRemaining()) {
-      channel.write(blocks, (long) offset + blocks.position());
+      writeChannel.write(blocks, (long) offset + blocks.position());
     }
-    channel.force(false);
+    writeChannel.force(false);
   }
 
   /** Returns null if the bytes at {@code location} are not a valid record. */
@@ -84,7 +87,7 @@ final class Segment implements Closeable {
   private ByteBuffer read(int offset, int size) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(size);
     while (bytes.hasRemaining()) {
-      if (channel.read(bytes, (long) offset + bytes.position()) < 0) {
+      if (readChannel.read(bytes, (long) offset + bytes.position()) < 0) {
         throw new EOFException(path + " ends before offset " + (offset + size));
       }
     }
@@ -94,8 +97,9 @@ final class Segment implements Closeable {
   /** Visits the records of every batch that is wholly valid, in the order of writing. */
   Scan scan(RecordVisitor visitor) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      long size = channel.size() / BLOCK_BYTES * BLOCK_BYTES;
-      ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena).asByteBuffer();
+      long size = readChannel.size() / BLOCK_BYTES * BLOCK_BYTES;
+      ByteBuffer bytes =
+          readChannel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena).asByteBuffer();
       int endOffset = BLOCK_BYTES;
       boolean hasGap = false;
       for (int offset = BLOCK_BYTES; offset < size; ) {
@@ -145,13 +149,14 @@ final class Segment implements Closeable {
   }
 
   void delete() throws IOException {
-    channel.close();
+    close();
     Files.delete(path);
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    readChannel.close();
+    writeChannel.close();
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +41,7 @@ final class SegmentPool implements Closeable {
   private final Path directory;
   private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
   private final BlockingQueue<Segment> spares = new LinkedBlockingQueue<>();
-  private final ByteBuffer zeros = ByteBuffer.allocateDirect(FILL_CHUNK_BYTES);
+  private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean diskFull;
 
@@ -129,16 +128,10 @@ final class SegmentPool implements Closeable {
 
   private Segment createSpare() throws IOException {
     Path temporary = directory.resolve("spare.tmp");
-    try (FileChannel channel =
-        FileChannel.open(temporary, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel channel = DirectIo.openForWriting(temporary)) {
       for (long offset = 0; offset < SEGMENT_BYTES; ) {
         zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
         offset += channel.write(zeros, offset);
-        // Small flushes keep the latency of appends low. With no spare left, throughput matters
-        // more.
-        if (!spares.isEmpty()) {
-          channel.force(false);
-        }
       }
       channel.write(SegmentFormat.encodeHeader(Header.SPARE), 0);
     }
