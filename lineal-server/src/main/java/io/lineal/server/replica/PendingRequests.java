@@ -2,7 +2,6 @@ package io.lineal.server.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.core.Replica;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadLevel;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * The requests that one replica has not answered yet. Their memory is limited, separately for
@@ -42,8 +42,8 @@ public final class PendingRequests {
         + (request instanceof WriteRequest write ? write.fields().length : 0);
   }
 
-  /** Passes {@code request} to {@code replica}, or refuses it with {@code OVERLOADED}. */
-  void submit(Replica replica, Request request, Responder responder) {
+  /** Passes {@code request} to {@code handler}, or refuses it with {@code OVERLOADED}. */
+  void submit(BiConsumer<Request, Responder> handler, Request request, Responder responder) {
     Budget budget =
         request instanceof ReadRequest read
             ? requireNonNull(readBudgets.get(read.level()))
@@ -54,7 +54,7 @@ public final class PendingRequests {
     }
     Entry entry = new Entry(request, responder, budget);
     try {
-      replica.handleRequest(request, entry);
+      handler.accept(request, entry);
     } finally {
       // Most reads are answered inside the call and never touch the set.
       if (!entry.answered) {

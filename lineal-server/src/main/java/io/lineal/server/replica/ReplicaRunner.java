@@ -100,7 +100,7 @@ public final class ReplicaRunner {
       return;
     }
     try {
-      pendingRequests.submit(replica, request, responder);
+      pendingRequests.submit(replica::handleRequest, request, responder);
     } catch (Throwable failure) {
       terminate(failure);
     }

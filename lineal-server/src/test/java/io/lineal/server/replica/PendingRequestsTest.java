@@ -1,0 +1,57 @@
+package io.lineal.server.replica;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.client.Write;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PendingRequestsTest {
+  private static final Key KEY = Key.of("key");
+  private static final Write LARGE_WRITE = Write.replace(Map.of("value", "x".repeat(1_000_000)));
+
+  private final PendingRequests pending = new PendingRequests();
+  private final Map<Long, Responder> admitted = new HashMap<>();
+  private final Map<Long, Status> replies = new HashMap<>();
+
+  @Test
+  void waitingWritesAreLimitedAndDoNotBlockReads() {
+    for (long id = 0; id < 40; id++) {
+      submit(LARGE_WRITE.toRequest(id, KEY, 0, id));
+    }
+    assertThat(admitted).hasSize(34);
+    assertThat(replies.values()).hasSize(6).containsOnly(Status.OVERLOADED);
+
+    submit(new ReadRequest(100, KEY, 0, ReadLevel.ANY, 0));
+    requireNonNull(admitted.get(0L)).respond(0, Status.OK, 0, Bytes.EMPTY, 0);
+    submit(LARGE_WRITE.toRequest(101, KEY, 0, 101));
+    assertThat(admitted).containsKeys(100L, 101L);
+  }
+
+  @Test
+  void stoppedReplicaLeavesTheOutcomeOfItsWritesUnknown() {
+    submit(LARGE_WRITE.toRequest(1, KEY, 0, 1));
+    submit(LARGE_WRITE.toRequest(2, KEY, 0, 2));
+    submit(new ReadRequest(3, KEY, 0, ReadLevel.LATEST, 0));
+    requireNonNull(admitted.get(1L)).respond(1, Status.OK, 0, Bytes.EMPTY, 0);
+    pending.abortAll();
+    assertThat(replies).isEqualTo(Map.of(1L, Status.OK, 2L, Status.UNKNOWN, 3L, Status.NOT_LEADER));
+  }
+
+  private void submit(Request request) {
+    pending.submit(
+        (_, responder) -> admitted.put(request.requestId(), responder),
+        request,
+        (requestId, status, _, _, _) ->
+            assertThat(replies.put(requestId, status)).as("earlier reply").isNull());
+  }
+}
