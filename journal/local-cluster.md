@@ -43,3 +43,15 @@ is the case that matters, would be slower.
 
 The plan was Jackson's TOML module. It parses into a tree before binding, so only syntax errors have
 a line. tomlj keeps the position of every key, and `TomlSection` adds it to every error.
+
+## Two cores
+
+`demo` under `taskset` with two cores takes about 145 s, 80 s of them to start, and 4 GiB. Its answers
+are right, but the cores are saturated: a local read takes about 80 ms at p50. Other jobs kept the
+machine's load average near 65, so these figures are indicative.
+
+The generator took 0.64 cores at 1,000 operations/s. I blamed the search for processes, wrongly: it was
+the generator's 0.3 ms tick, which now sleeps until a request is due (0.15 cores at 500 operations/s).
+Latency did not improve, because an idle cluster took 1.2 cores on that machine: shard threads 0.49
+(2,100 wake-ups/s), the proxy 0.17, queue nodes most of the rest. Longer heartbeat and ZooKeeper tick
+intervals on small machines are the next thing to try.
