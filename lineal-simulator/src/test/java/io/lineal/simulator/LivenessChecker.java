@@ -69,7 +69,8 @@ final class LivenessChecker {
         () ->
             hasLeaders()
                 && areReplicasReadable()
-                && areReplicasIdentical()
+                && cluster.nodes.stream().allMatch(this::hasAppliedWholeLog)
+ && areReplicasIdentical()
                 && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1));
   }
 
@@ -185,6 +186,10 @@ final class LivenessChecker {
 
   private boolean areReplicasReadable() {
     return cluster.nodes.stream().allMatch(node -> node.getStatus().readable());
+  }
+
+  private boolean hasAppliedWholeLog(Node node) {
+    return node.getStatus().position() == cluster.getLog(node.site).getLastPosition();
   }
 
   private boolean areReplicasIdentical() {
