@@ -70,7 +70,7 @@ final class LivenessChecker {
             hasLeaders()
                 && areReplicasReadable()
                 && cluster.nodes.stream().allMatch(this::hasAppliedWholeLog)
- && areReplicasIdentical()
+                && areReplicasIdentical()
                 && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1));
   }
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScenarioTest {
   private static final Key KEY = Key.of("user");
   private static final Key OTHER_KEY = Key.of("other");
-  private static final long TIMEOUT = 5 * SECOND;
+  private static final long TIMEOUT = 9 * SECOND;
 
   private final Environment environment = new Environment(1);
   private final Cluster cluster;
@@ -135,12 +135,44 @@ class ScenarioTest {
     assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(lastVersion);
   }
 
+  /** B8: site 1 has the moved record on its disk, but has lost the write ID with its memory. */
+  @Test
+  void retryIsAppliedOnceIfItsRecordIsCopiedFromRestartedSite() {
+    Runnable healReceiver = cluster.network.isolateSite(2);
+    Write move = createWrite(KEY, Operation.UPDATE, encodeField("moved"), /* masterSite= */ 2);
+    assertThat(awaitVersion(client.write(0, move))).isEqualTo(2);
+    // Site 1's write follows a mutation that site 2 cannot get, which makes site 2 take a copy.
+    awaitVersion(write(0, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
+    awaitVersion(update(1, OTHER_KEY, "blocked"));
+    Runnable healOrigin = cluster.network.isolateSite(0);
+    cluster.getNodes(1).forEach(ScenarioTest::restartWithAllRecords);
+    healReceiver.run();
+    environment.loop.runFor(6 * SECOND);
+
+    waitUntil(client.write(2, move)::isDone);
+
+    healOrigin.run();
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(2);
+  }
+
+  private static void restartWithAllRecords(Node node) {
+    SimulatedDisk disk = node.getDisk();
+    node.crash();
+    node.replaceDisk(disk);
+    node.start();
+  }
+
   private Client.Call update(int site, Key key, String fieldName) {
     return write(
         site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);
   }
 
   private Client.Call write(int site, Key key, Operation operation, byte[] fields, int masterSite) {
+    return client.write(site, createWrite(key, operation, fields, masterSite));
+  }
+
+  private Write createWrite(Key key, Operation operation, byte[] fields, int masterSite) {
     WriteRequest request =
         new WriteRequest(
             0,
@@ -152,7 +184,7 @@ class ScenarioTest {
             WriteRequest.UNCONDITIONAL,
             /* siteCount= */ 1,
             masterSite);
-    return client.write(site, cluster.timelines.registerWrite(request));
+    return cluster.timelines.registerWrite(request);
   }
 
   private Client.Call readAny(int site, Key key) {

@@ -1,5 +1,7 @@
 package io.lineal.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -70,10 +72,7 @@ public final class SeedRunner {
         (cause, seeds) -> {
           List<Long> listed = seeds.subList(0, Math.min(seeds.size(), MAX_LISTED_SEEDS));
           System.out.printf("FAILED %s: %d seeds, first %s%n", cause, seeds.size(), listed);
-          failures
-              .subMap(seeds.getFirst(), seeds.getFirst() + 1)
-              .values()
-              .forEach(failure -> failure.printStackTrace(System.out));
+          requireNonNull(failures.get(seeds.getFirst())).printStackTrace(System.out);
         });
   }
 }
