@@ -19,12 +19,17 @@ final class Generator {
   /** A request that is later than this is skipped and counted as an error. */
   private static final long MAX_SEND_DELAY_NANOS = 1_000_000_000;
 
+  /** The rate rises over this part of the warm-up, so that cold code builds no backlog. */
+  private static final double RAMP_FRACTION = 0.75;
+
   private final Worker worker;
   private final RequestStream stream;
   private final KeyTable table;
   private final ReadSender reads;
   private final WriteSender writes;
+  private final long rampNanos;
   private final long endNanos;
+  private double rampCredit;
 
   Generator(
       Worker worker,
@@ -40,6 +45,7 @@ final class Generator {
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);
     Workload workload = state.getWorkload();
+    rampNanos = (long) (workload.warmupSeconds() * 1e9 * RAMP_FRACTION);
     endNanos = (workload.warmupSeconds() + workload.durationSeconds()) * 1_000_000_000L;
   }
 
@@ -67,6 +73,9 @@ final class Generator {
     int sentCount = 0;
     for (int index = 0; index < requestCount; index++) {
       long scheduledNanos = stream.getScheduledNanos(index);
+      if (scheduledNanos < rampNanos && !isAdmittedByRamp(scheduledNanos)) {
+        continue;
+      }
       Tally tally = worker.getTally(scheduledNanos);
       if (nowNanos - scheduledNanos > MAX_SEND_DELAY_NANOS) {
         tally.recordError(LatencyClass.SEND_DELAY, "not_sent");
@@ -78,6 +87,15 @@ final class Generator {
       }
     }
     return sentCount;
+  }
+
+  private boolean isAdmittedByRamp(long scheduledNanos) {
+    rampCredit += Math.pow((double) scheduledNanos / rampNanos, 2);
+    if (rampCredit < 1) {
+      return false;
+    }
+    rampCredit--;
+    return true;
   }
 
   private void sendRequest(int index, long scheduledNanos, long nowNanos) {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** The generator threads of all sites for one run. One thread controls it. */
 public final class Traffic implements AutoCloseable {
   /** The operations per second for which a site gets one thread. */
-  private static final double RATE_PER_THREAD = 450_000;
+  private static final double RATE_PER_THREAD = 200_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
   private static final long QUERY_TIMEOUT_SECONDS = 30;
