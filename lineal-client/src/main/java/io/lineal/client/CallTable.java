@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import io.lineal.protocol.Limits;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +27,15 @@ final class CallTable {
   private int indexCount;
   private long serial;
 
+  /** No call is due before this time, so most ticks need no scan. */
+  private long earliestDueNanos = System.nanoTime();
+
   /** Adds {@code call}, due at its deadline. */
   void add(Call<?> call) {
     int index = freeCount > 0 ? freeIndexes[--freeCount] : allocateIndex();
     call.requestId = (++serial << SERIAL_SHIFT) | index;
     calls[index] = call;
-    dueNanos[index] = call.deadlineNanos;
+    storeDueTime(index, call.deadlineNanos);
   }
 
   void remove(Call<?> call) {
@@ -44,13 +48,20 @@ final class CallTable {
   void advanceAttempt(Call<?> call) {
     long id = call.requestId;
     call.requestId = (id & ~ATTEMPT_MASK) | ((id + MAX_CAPACITY) & ATTEMPT_MASK);
-    dueNanos[getIndex(id)] = call.deadlineNanos;
+    storeDueTime(getIndex(id), call.deadlineNanos);
   }
 
   /** Makes {@code call} due at {@code nanos}, or at its deadline if that is earlier. */
   void setDueTime(Call<?> call, long nanos) {
-    dueNanos[getIndex(call.requestId)] =
-        nanos - call.deadlineNanos < 0 ? nanos : call.deadlineNanos;
+    storeDueTime(
+        getIndex(call.requestId), nanos - call.deadlineNanos < 0 ? nanos : call.deadlineNanos);
+  }
+
+  private void storeDueTime(int index, long nanos) {
+    dueNanos[index] = nanos;
+    if (nanos - earliestDueNanos < 0) {
+      earliestDueNanos = nanos;
+    }
   }
 
   /** Returns the unfinished call of which some attempt had {@code requestId}, if there is one. */
@@ -74,10 +85,17 @@ final class CallTable {
   }
 
   void forEachDue(long nowNanos, Consumer<Call<?>> action) {
+    if (nowNanos - earliestDueNanos < 0) {
+      return;
+    }
+    earliestDueNanos = nowNanos + Limits.MAX_TIMEOUT.toNanos();
     for (int index = 0; index < indexCount; index++) {
       Call<?> call = calls[index];
       if (call != null && nowNanos - dueNanos[index] >= 0) {
         action.accept(call);
+      }
+      if (calls[index] != null) {
+        storeDueTime(index, dueNanos[index]);
       }
     }
   }
