@@ -2,10 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,100 +11,73 @@ import org.jspecify.annotations.Nullable;
  * other sites by origin and sequence (X1, X4), so a healthy cluster never reads its queue.
  */
 public final class History {
-  // Bounds the memory of the index when entries are small.
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
-
-  private final long maxBytes;
-  private final TreeMap<Long, byte[]> entriesByPosition = new TreeMap<>();
-  private final List<TreeMap<Long, Run>> runsByOrigin;
-  private final List<Run> openRuns = new ArrayList<>();
-  private long retainedBytes;
-
-  /** Mutations of one origin with consecutive sequences, adjacent in one entry. */
-  private static final class Run {
-    private final Change first;
-    private int endOffset;
-    private long lastSequence;
-    private long position;
-
-    private Run(Change first) {
-      this.first = first;
-    }
-  }
+  private final ByteRing bytes;
+  private final SpanIndex entries = new SpanIndex();
+  private final List<SpanIndex> runsByOrigin;
 
   History(int siteCount, long maxBytes) {
-    this.maxBytes = maxBytes;
-    this.runsByOrigin = Stream.generate(TreeMap<Long, Run>::new).limit(siteCount).toList();
+    this.bytes = new ByteRing(maxBytes);
+    this.runsByOrigin = Stream.generate(SpanIndex::new).limit(siteCount).toList();
   }
 
-  /** Records a mutation of the entry being applied, which has advanced the cursor. */
+  /** Indexes a mutation of the entry that {@link #addEntry} receives next. */
   void addMutation(Change mutation) {
-    Run run = openRuns.isEmpty() ? null : openRuns.getLast();
-    if (run == null
-        || run.endOffset != mutation.offset()
-        || run.first.getOrigin() != mutation.getOrigin()) {
-      run = new Run(mutation);
-      openRuns.add(run);
-    }
-    run.endOffset = mutation.getEndOffset();
-    run.lastSequence = mutation.getSequence();
+    long entryOffset = bytes.getEndOffset();
+    runsByOrigin
+        .get(mutation.getOrigin())
+        .addOrExtend(
+            mutation.getSequence(),
+            entryOffset + mutation.offset(),
+            entryOffset + mutation.getEndOffset());
   }
 
   void addEntry(long position, byte[] entry) {
-    for (Run run : openRuns) {
-      run.position = position;
-      runsByOrigin.get(run.first.getOrigin()).put(run.first.getSequence(), run);
-    }
-    openRuns.clear();
-    entriesByPosition.put(position, entry);
-    retainedBytes += entry.length + ENTRY_OVERHEAD_BYTES;
-    while (retainedBytes > maxBytes && entriesByPosition.size() > 1) {
-      evictOldestEntry();
-    }
+    entries.add(position, bytes.getEndOffset(), bytes.getEndOffset() + entry.length);
+    bytes.append(entry);
+    removeBefore(bytes.getStartOffset());
   }
 
   void clear() {
-    while (!entriesByPosition.isEmpty()) {
-      evictOldestEntry();
-    }
+    removeBefore(bytes.getEndOffset());
   }
 
-  private void evictOldestEntry() {
-    Map.Entry<Long, byte[]> oldest = entriesByPosition.pollFirstEntry();
-    retainedBytes -= oldest.getValue().length + ENTRY_OVERHEAD_BYTES;
-    for (TreeMap<Long, Run> runs : runsByOrigin) {
-      while (!runs.isEmpty() && runs.firstEntry().getValue().position <= oldest.getKey()) {
-        runs.pollFirstEntry();
-      }
+  private void removeBefore(long offset) {
+    entries.removeBefore(offset);
+    for (SpanIndex runs : runsByOrigin) {
+      runs.removeBefore(offset);
     }
   }
 
   public byte @Nullable [] findEntry(long position) {
-    return entriesByPosition.get(position);
+    long span = entries.find(position);
+    if (span == SpanIndex.NOT_FOUND) {
+      return null;
+    }
+    ByteSink entry =
+        new ByteSink((int) (entries.getEndOffset(span) - entries.getStartOffset(span)));
+    bytes.copyTo(entries.getStartOffset(span), entries.getEndOffset(span), entry);
+    return entry.finish();
   }
 
   public int getEntryCount() {
-    return entriesByPosition.size();
+    return entries.size();
   }
 
   /**
-   * Writes consecutive mutations of {@code origin} from {@code firstSequence}, until {@code output}
-   * has {@code maxBytes}. Returns the first sequence not written.
+   * Writes consecutive mutations of {@code origin} that include {@code firstSequence}, and may
+   * start earlier, until {@code output} has {@code maxBytes}. Returns the first sequence not
+   * written.
    */
   public long writeMutations(int origin, long firstSequence, int maxBytes, ByteSink output) {
+    SpanIndex runs = runsByOrigin.get(origin);
     long nextSequence = firstSequence;
-    while (output.size() < maxBytes) {
-      Map.Entry<Long, Run> floor = runsByOrigin.get(origin).floorEntry(nextSequence);
-      if (floor == null || floor.getValue().lastSequence < nextSequence) {
-        break;
-      }
-      Run run = floor.getValue();
-      Change mutation = run.first;
-      while (mutation.getSequence() < nextSequence) {
-        mutation = new Change(mutation.bytes(), mutation.getEndOffset());
-      }
-      output.put(mutation.bytes(), mutation.offset(), run.endOffset - mutation.offset());
-      nextSequence = run.lastSequence + 1;
+    for (long run = runs.find(firstSequence);
+        runs.holds(run, nextSequence)
+            && runs.getEndOffset(run) <= bytes.getEndOffset()
+            && output.size() < maxBytes;
+        run++) {
+      bytes.copyTo(runs.getStartOffset(run), runs.getEndOffset(run), output);
+      nextSequence = runs.getLastNumber(run) + 1;
     }
     return nextSequence;
   }
