@@ -63,6 +63,12 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public void prefetch(List<Key> keys) {
+    checkOpen();
+    cache.prefetch(keys);
+  }
+
+  @Override
   public int getLength(long handle) {
     return cache.getHeap().getValueLength(handle);
   }

@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import static io.lineal.store.NativeMemory.ALL;
 import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
@@ -40,6 +41,9 @@ final class CellHeap {
   private static final int SLOT = 14;
   private static final int REFERENCED = 16;
   private static final int HEADER_BYTES = 17;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PREFETCH_BYTES = 4 * CACHE_LINE_BYTES;
 
   private final PagedBuffer[] buffers = new PagedBuffer[SizeClasses.COUNT];
   private final int[] cellCounts = new int[SizeClasses.COUNT];
@@ -131,6 +135,18 @@ final class CellHeap {
       ALL.set(JAVA_BOOLEAN, address, referenced);
     }
     return previous;
+  }
+
+  /** Reads one byte of each cache line that holds a typical key, record header and directory. */
+  int loadCellStart(long cell) {
+    PagedBuffer buffer = getBuffer(cell);
+    long start = getOffset(cell);
+    int length = Math.min(getCellBytes(cell), PREFETCH_BYTES);
+    int sum = 0;
+    for (int offset = 0; offset < length; offset += CACHE_LINE_BYTES) {
+      sum += ALL.get(JAVA_BYTE, buffer.getAddress(start + offset));
+    }
+    return sum;
   }
 
   boolean hasKey(long cell, byte[] key) {

@@ -4,6 +4,7 @@ import static io.lineal.store.CellHeap.CELL_BITS;
 
 import io.lineal.protocol.Key;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Maps keys to cells by extendible hashing (Fagin et al., 1979): a directory of small
@@ -28,6 +29,7 @@ final class HashIndex {
 
   private final PagedBuffer buckets;
   private final long[] splitScratch = new long[BUCKET_COUNT];
+  private final long[] prefetchedEntries = new long[32];
   private int[] directory = {0};
   private int[] tableSizes = {0};
   private int[] tableDepths = {0};
@@ -55,6 +57,31 @@ final class HashIndex {
       if (getHash(entry) == hash && heap.hasKey(entry & CELL_MASK, key.getBytes())) {
         return entry & CELL_MASK;
       }
+    }
+  }
+
+  /**
+   * Loads the buckets of {@code keys}, then the starts of their cells. Java has no prefetch
+   * instruction, but the CPU overlaps the independent loads of a short loop.
+   */
+  void prefetch(List<Key> keys, CellHeap heap) {
+    int count = Math.min(keys.size(), prefetchedEntries.length);
+    for (int index = 0; index < count; index++) {
+      int hash = computeHash(keys.get(index));
+      prefetchedEntries[index] = getBucket(getTable(hash), hash);
+    }
+    for (int index = 0; index < count; index++) {
+      int hash = computeHash(keys.get(index));
+      long entry = prefetchedEntries[index];
+      for (int probe = hash + 1; entry != 0 && getHash(entry) != hash; probe++) {
+        entry = getBucket(getTable(hash), probe);
+      }
+      prefetchedEntries[index] = entry;
+    }
+    for (int index = 0; index < count; index++) {
+      long entry = prefetchedEntries[index];
+      // The result is stored only so that the compiler keeps the loads.
+      prefetchedEntries[index] = entry == 0 ? 0 : heap.loadCellStart(entry & CELL_MASK);
     }
   }
 

@@ -5,6 +5,7 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -52,6 +53,10 @@ final class RecordCache {
     }
     heap.setReferenced(cell, true);
     return isNegative(cell) ? RecordStore.ABSENT : cell;
+  }
+
+  void prefetch(List<Key> keys) {
+    index.prefetch(keys, heap);
   }
 
   void patch(long cell, int offset, byte[] source, int sourceOffset, int length) {

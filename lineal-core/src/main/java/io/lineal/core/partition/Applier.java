@@ -10,6 +10,8 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -17,17 +19,19 @@ import java.util.function.Consumer;
  * thread during a backlog, so a completion callback may run inside the submitting call or later.
  */
 public final class Applier {
-  private static final int MAX_CHANGES_PER_TASK = 512;
+  private static final int GROUP_SIZE = 16;
+  private static final int MAX_GROUPS_PER_TASK = 32;
   private static final long FULL_STORE_POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Scheduler scheduler;
   private final RecordStore store;
   private final PartitionState state;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final List<Key> groupKeys = new ArrayList<>();
   private Consumer<Key> changeListener = _ -> {};
   private long submittedPosition;
   private boolean running;
-  private boolean prefetched;
+  private boolean loadsStarted;
 
   private record Batch(ChangeReader changes, Runnable onApplied) {}
 
@@ -88,7 +92,7 @@ public final class Applier {
   }
 
   private void applyBatches() {
-    int budget = MAX_CHANGES_PER_TASK;
+    int budget = MAX_GROUPS_PER_TASK;
     while (!batches.isEmpty()) {
       ChangeReader changes = batches.getFirst().changes();
       if (changes.hasNext() && store.isFull()) {
@@ -100,33 +104,40 @@ public final class Applier {
           scheduler.execute(this::applyBatches);
           return;
         }
-        if (!applyNext(changes)) {
+        if (!applyGroup(changes)) {
           loadMissingKeys(changes);
           return;
         }
       }
-      prefetched = false;
+      loadsStarted = false;
       batches.removeFirst().onApplied().run();
     }
     running = false;
   }
 
-  /** Applies and consumes the next change, or returns false if its record is not cached. */
-  private boolean applyNext(ChangeReader changes) {
-    Change change = changes.peek();
-    if (change.getKind() == Change.Kind.COPY_END) {
-      state.applyCopyEnd(change);
-    } else {
-      Key key = change.getKey();
+  /** Applies and consumes the next few changes, or returns false at a record that is not cached. */
+  private boolean applyGroup(ChangeReader changes) {
+    if (changes.peek().getKind() == Change.Kind.COPY_END) {
+      state.applyCopyEnd(changes.next());
+      return true;
+    }
+    groupKeys.clear();
+    ChangeReader ahead = changes.copy();
+    while (groupKeys.size() < GROUP_SIZE
+        && ahead.hasNext()
+        && ahead.peek().getKind() != Change.Kind.COPY_END) {
+      groupKeys.add(ahead.next().getKey());
+    }
+    store.prefetch(groupKeys);
+    for (Key key : groupKeys) {
       long handle = store.find(key);
       if (handle == RecordStore.NOT_CACHED) {
         return false;
       }
-      if (state.applyChange(change, key, handle)) {
+      if (state.applyChange(changes.next(), key, handle)) {
         changeListener.accept(key);
       }
     }
-    changes.next();
     return true;
   }
 
@@ -134,13 +145,13 @@ public final class Applier {
   private void loadMissingKeys(ChangeReader changes) {
     ChangeReader remaining = changes.copy();
     store.load(remaining.next().getKey(), this::applyBatches);
-    while (!prefetched && remaining.hasNext()) {
+    while (!loadsStarted && remaining.hasNext()) {
       Change change = remaining.next();
       if (change.getKind() != Change.Kind.COPY_END
           && store.find(change.getKey()) == RecordStore.NOT_CACHED) {
         store.load(change.getKey(), () -> {});
       }
     }
-    prefetched = true;
+    loadsStarted = true;
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.core.spi;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ public interface RecordStore {
    * the next {@link #put} or the end of the current task.
    */
   long find(Key key);
+
+  /** Hints that these keys are about to be used, so that their CPU cache misses can overlap. */
+  default void prefetch(List<Key> keys) {}
 
   int getLength(long handle);
 
