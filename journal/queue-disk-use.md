@@ -1,0 +1,60 @@
+# The queue's use of the disk
+
+## Problem
+
+On one machine, 15 queue nodes share one disk and about 5 cores, and the append p99 should stay under
+8 ms. Earlier measurements of stock BookKeeper, on a quiet machine, gave a p99 of 60 ms, and 1.4 ms
+with its files on tmpfs. They traced the tail to rolling and deleting journal files and to bursts of
+entry-log flushes, and found 2.1 bytes written per byte.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A `FileChannelProvider` that recycles journal files | Leaves the second copy, its flush bursts, and RocksDB. Not built. |
+| A `LedgerStorage` that fsyncs, with the journal off | Its add call is synchronous, so group commit would need a thread per waiting add. Not built. |
+| One file per partition | No compaction, but one fsync per append, and 256 sets of spare files. Not built. |
+| Our own `Bookie` over one recycled journal, which also serves reads | Chosen. |
+
+The journal is written in whole 4 KiB blocks, into files that were filled in advance, so an fdatasync
+changes no file system metadata. Partitions share it, so an idle one can keep a segment in use; the
+reclaimer rewrites such entries once more than half of the space is unused.
+
+## Measurements
+
+`QueueBenchmark`: 5 sites, 15 nodes, 5,000 appends/s of 15 KB in all (225 MB/s over all copies), open
+loop, 6 s of log retained. The stock row is `BookieImpl` with `DbLedgerStorage` and the earlier tuning,
+behind the same client; it deleted no ledgers. Each figure is one 10 s interval, in order, without the
+first, which is JIT warm-up (p99 17 to 235 ms, 8 to 12 cores). **Other jobs loaded the CPUs and the
+disk throughout**, so only large differences mean anything.
+
+| Storage | Load average | p50 ms | p99 ms | Cores | Written, MB/s | Resident MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stock | 88 | 4.3, 5.1 | 32, 32 | 6.5, 6.1 | | 247 |
+| Stock | 69 | 4.1, 3.6 | 37, 35 | 6.8, 6.7 | 470 | 301 |
+| Own journal, buffered | 63 | 3.7, 5.0 | 17, 21 | 5.7, 4.3 | see below | 244 |
+| Own journal, direct | 39 | 1.9, 2.2 | 11, 13 | 4.6, 3.5 | 246 | 175 |
+| Own journal, direct | 36 | 1.5, 6.5, 1.6 | 6.8, 150, 33 | 5.1, 3.7, 3.5 | 247 | 185 |
+| Own journal, direct | 25 | 1.5, 1.5, 1.5, 1.6, 1.4 | 11, 4.7, 5.4, 32, 5.4 | 5.4, 5.2, 4.9, 5.1, 4.9 | 248 | 196 |
+
+The halving of written bytes is certain. The latency rows are confounded, because the stock runs met
+a busier machine. The p99 met 8 ms in four of the ten direct intervals. I take the bad intervals for
+other jobs' writes, but did not show that.
+
+## Wrong guesses and failures
+
+- I started with buffered writes, as the portable choice. The kernel then charged the nodes 10 GB/s of
+  `write_bytes` for 225 MB/s of data. The likely cause is that filling files in 1 MiB writes made
+  large folios, which each 16 KB batch dirtied whole. Direct I/O brought it to 1.1 bytes per byte.
+  File systems that refuse direct I/O still get buffered writes.
+- Spares were first filled with an fsync per MiB, to keep flushes small. With the disk busy, 1 MiB
+  appends then ran at 25 MB/s. With direct I/O and one fsync per file they ran at 223 MB/s, on a less
+  busy machine.
+- `-XX:TieredStopAtLevel=1` used 1.9 to 2.3 cores, but the p50 was 18 to 26 ms. The flag also applied
+  to the client, and the disk was shared, so the cause is unknown. It was not adopted.
+
+## What is left
+
+A node spends 230 to 360 us of CPU per entry at this load; it was not profiled. Each append wakes the
+I/O thread, the journal thread twice (write, then flush), and the I/O thread again. Fewer and fuller
+entries, or a minimum interval between batches, are the next things to try.
