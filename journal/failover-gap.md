@@ -43,7 +43,19 @@ Both rows use a stand-in for the queue (files, no fsync), in ms:
 The second figure of each cell is from a run at a load average of up to 115. A kill is hardly faster
 than a freeze here, although it skips the suspicion timeout: it was the first failover of that JVM, and
 the fence took about 160 ms. After the freeze, the log was fenced and replayed 320 ms after the signal,
-suspicion included. The gap was not measured at peak load or with millions of records.
+suspicion included.
+
+One more run had the benchmark's peak mix underneath, at 100,000 operations/s on 150,000 records (load
+average 60). It had no error and no violation, and all ten replicas agreed afterwards.
+
+| Event | `ANY` read | Local write | Worst write from or to another site |
+| --- | --- | --- | --- |
+| `SIGSTOP` | 236 | 557 | 680 |
+| `SIGCONT` and handover | 43 | 171 | 370 |
+| `SIGKILL` | 223 | 467 | 610 |
+| Restart and handover | 125 | 250 | 356 |
+
+The gap was not measured at higher rates or with millions of records.
 
 ## A closed connection is not an exit
 

@@ -57,7 +57,7 @@ the real queue. The shards used 2.0 cores, or 5.7 us per request, commits and st
 | 14% | applying mutations (overlaps the row above) |
 | 5% | decoding requests, most of it hashing the key |
 
-## Tried: a minimum interval between passes
+## Optional: a minimum interval between passes
 
 Sleeping until a fixed time after the previous pass should merge several client writes into one read
 and one write. I overrode `runIo` to park for the rest of the interval when no task was queued, and
@@ -71,8 +71,8 @@ switched the interval every 3 s within one run.
 
 The generator already sends once per 300 us, so a shorter interval gains nothing. 500 us saves 9%, but
 delays every request of a lightly loaded node and every step of a commit, and it saves nothing once a
-shard is saturated, which is when CPU matters. It is not in the product. A client that wants the trade
-can send less often.
+shard is saturated, which is when CPU matters. It is the setting `storage.batch_interval`, off by
+default. The experiment subtracted 50 us of timer slack from each sleep; the setting does not.
 
 ## A wrong suspect
 

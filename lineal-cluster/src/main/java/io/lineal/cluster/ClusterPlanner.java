@@ -111,6 +111,7 @@ final class ClusterPlanner {
         Math.clamp(freeDiskBytes / (2L * siteCount), MIN_LOG_BYTES, defaults.maxLogBytes());
     return new Settings(
         machine.coreCount() >= MIN_CORES_FOR_TWO_THREADS ? 2 : 1,
+        defaults.batchInterval(),
         roundDownToMebibytes(cacheBytes),
         defaults.importsByValue(),
         roundDownToMebibytes(heapBytes / 8),

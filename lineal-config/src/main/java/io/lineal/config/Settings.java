@@ -10,6 +10,7 @@ import java.util.Objects;
  * The tuning that all nodes share. docs/configuration.md describes each key.
  *
  * @param storageThreads the shard threads of each storage node
+ * @param batchInterval the shortest time between two polls of the sockets by one shard thread
  * @param cacheBytes the record cache of each storage node
  * @param historyBytes the memory for recent log entries, per storage node
  * @param rebuildDelay how long a storage node is down before other nodes rebuild its replicas
@@ -19,6 +20,7 @@ import java.util.Objects;
  */
 public record Settings(
     int storageThreads,
+    Duration batchInterval,
     long cacheBytes,
     boolean importsByValue,
     long historyBytes,
@@ -31,6 +33,7 @@ public record Settings(
     boolean redisReadsLatest) {
 
   public static final String THREADS = "storage.threads";
+  public static final String BATCH_INTERVAL = "storage.batch_interval";
   public static final String CACHE_SIZE = "storage.cache_size";
   public static final String IMPORTS = "replication.imports";
   public static final String HISTORY_SIZE = "replication.history_size";
@@ -43,12 +46,17 @@ public record Settings(
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
 
   private static final int MAX_THREADS = 256;
+  private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
 
   public static final Settings DEFAULTS =
       new Settings(
           2,
+          // 500us saved 9% of shard CPU at half load. It is off because it delays every request;
+          // turn
+          // it on when the cores are shared and scarce. See journal/threading-and-batching.md.
+          Duration.ZERO,
           Units.GIB,
           false,
           256 * Units.MIB,
@@ -62,6 +70,7 @@ public record Settings(
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
+    checkDuration(BATCH_INTERVAL, batchInterval, Duration.ZERO, MAX_BATCH_INTERVAL);
     checkSize(CACHE_SIZE, cacheBytes);
     checkSize(HISTORY_SIZE, historyBytes);
     checkSize(RETENTION_SIZE, retentionBytes);
@@ -81,6 +90,7 @@ public record Settings(
     }
     return new Settings(
         Units.parseInteger(getValue(values, THREADS)),
+        Units.parseDuration(getValue(values, BATCH_INTERVAL)),
         Units.parseSize(getValue(values, CACHE_SIZE)),
         parseImportsByValue(getValue(values, IMPORTS)),
         Units.parseSize(getValue(values, HISTORY_SIZE)),
@@ -110,6 +120,7 @@ public record Settings(
   public Map<String, String> toMap() {
     Map<String, String> values = new LinkedHashMap<>();
     values.put(THREADS, Integer.toString(storageThreads));
+    values.put(BATCH_INTERVAL, Units.formatDuration(batchInterval));
     values.put(CACHE_SIZE, Units.formatSize(cacheBytes));
     values.put(IMPORTS, importsByValue ? "value" : "reference");
     values.put(HISTORY_SIZE, Units.formatSize(historyBytes));

@@ -2,6 +2,7 @@ package io.lineal.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.config.Settings;
 import io.lineal.server.net.Shard;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +18,12 @@ import java.util.stream.IntStream;
 record NodeThreads(Shard controlShard, List<Shard> shards) implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
 
-  static NodeThreads create(int shardCount) {
+  static NodeThreads create(Settings settings) {
     return new NodeThreads(
-        new Shard("control"),
-        IntStream.range(0, shardCount).mapToObj(index -> new Shard("shard" + index)).toList());
+        new Shard("control", Duration.ZERO),
+        IntStream.range(0, settings.storageThreads())
+            .mapToObj(index -> new Shard("shard" + index, settings.batchInterval()))
+            .toList());
   }
 
   @Override

@@ -100,7 +100,7 @@ public final class StorageNode implements AutoCloseable {
             new StoreEngine(directory.getStoreDirectory(), config.settings().cacheBytes()));
     QueueClient queue =
         resources.add(new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site()))));
-    NodeThreads threads = resources.add(NodeThreads.create(config.settings().storageThreads()));
+    NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     NodeServices services = new NodeServices(config, self, threads, directory, stores, queue);
     resources.add(Listener.bind(self.getNativeAddress(), threads.controlShard(), services));
     services.getMonitor().start();

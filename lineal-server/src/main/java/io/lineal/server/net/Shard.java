@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One event loop thread. Each pass reads the sockets, runs Netty's tasks, runs the deferred tasks,
@@ -17,9 +18,16 @@ import java.util.concurrent.RejectedExecutionException;
 public final class Shard extends SingleThreadIoEventLoop {
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
+  private final long batchIntervalNanos;
+  private long pollNanos = System.nanoTime();
 
-  public Shard(String threadName) {
+  /**
+   * Creates a shard that, when it has no task, lets input accumulate for {@code batchInterval} per
+   * pass.
+   */
+  public Shard(String threadName, Duration batchInterval) {
     super(null, new DefaultThreadFactory(threadName), Sockets.createIoHandlerFactory());
+    this.batchIntervalNanos = batchInterval.toNanos();
   }
 
   /**
@@ -62,6 +70,17 @@ public final class Shard extends SingleThreadIoEventLoop {
 
   void requestFlush(FrameOutput output) {
     unflushedOutputs.add(output);
+  }
+
+  @Override
+  protected int runIo() {
+    if (batchIntervalNanos > 0) {
+      if (!hasTasks()) {
+        LockSupport.parkNanos(pollNanos + batchIntervalNanos - System.nanoTime());
+      }
+      pollNanos = System.nanoTime();
+    }
+    return super.runIo();
   }
 
   @Override

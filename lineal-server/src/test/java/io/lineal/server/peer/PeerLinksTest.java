@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,8 +32,8 @@ import org.junit.jupiter.api.Test;
 class PeerLinksTest {
   private final ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 2, 1);
   private final StorageNodeConfig target = config.getStorageNodes().get(1);
-  private final Shard senderShard = new Shard("sender");
-  private final Shard receiverShard = new Shard("receiver");
+  private final Shard senderShard = new Shard("sender", Duration.ZERO);
+  private final Shard receiverShard = new Shard("receiver", Duration.ofMillis(1));
   private final Set<Integer> exitedNodes = ConcurrentHashMap.newKeySet();
   private final List<Integer> receivedNumbers = Collections.synchronizedList(new ArrayList<>());
   private final PeerLinks links =
