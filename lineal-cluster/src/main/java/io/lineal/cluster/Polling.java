@@ -5,18 +5,18 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Bounded waits for state that other processes change. */
-final class Polling {
+public final class Polling {
   private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_INTERVAL = Duration.ofMillis(500);
 
-  interface Condition {
+  public interface Condition {
     boolean isMet() throws IOException;
   }
 
   private Polling() {}
 
   /** Returns false if {@code timeout} passes first. The interval grows with the time waited. */
-  static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
+  public static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
     long startNanos = System.nanoTime();
     while (!condition.isMet()) {
       long elapsedNanos = System.nanoTime() - startNanos;

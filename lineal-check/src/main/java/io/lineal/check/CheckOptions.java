@@ -1,0 +1,13 @@
+package io.lineal.check;
+
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.nio.file.Path;
+/**
+ * The parameters of a run.
+ *
+ * @param duration no round of faults starts after it
+ * @param backgroundRate background writes per second, over all sites
+ * @param outputDirectory where a failed run keeps its history and node logs, in a new directory
+ */
+public record CheckOptions(long seed, Duration duration, int backgroundRate, Path outputDirectory, Consumer<String> progress) {}

@@ -1,0 +1,154 @@
+package io.lineal.check;
+
+import java.util.ArrayList;
+import io.lineal.check.load.Auditor;
+import io.lineal.config.ClusterConfig;
+import io.lineal.cluster.ClusterOptions;
+import java.util.stream.Collectors;
+import io.lineal.check.load.Concurrently;
+import java.time.Duration;
+import io.lineal.check.load.Endpoints;
+import io.lineal.check.history.Fault;
+import io.lineal.check.fault.FaultContext;
+import io.lineal.check.fault.FaultLog;
+import java.nio.file.Files;
+import io.lineal.check.load.FinalWrites;
+import io.lineal.check.history.History;
+import java.io.IOException;
+import io.lineal.cluster.Json;
+import io.lineal.client.LinealException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Machine;
+import java.util.Map;
+import io.lineal.config.NodeConfig;
+import java.nio.file.Path;
+import io.lineal.check.load.Recorder;
+import io.lineal.check.history.ReplicaDigest;
+import io.lineal.check.fault.Scenario;
+import java.util.Set;
+import io.lineal.config.SiteConfig;
+import io.lineal.check.fault.StatusMonitor;
+import java.util.concurrent.ThreadLocalRandom;
+import io.lineal.check.load.Workload;
+/** One run: traffic, faults, recovery, the audit, and the check of the history. */
+public final class CheckRun implements AutoCloseable {
+  public static final String HISTORY_FILE = "history.json.gz";
+
+  /** The traffic before the first fault and after the last. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(4);
+
+  private static final double SMALL_MACHINE_SCALE = 0.2;
+
+  private final ClusterConfig config;
+  private final CheckOptions options;
+  private final String runId = "check-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private final Recorder recorder = new Recorder();
+  private final List<String> problems = new ArrayList<>();
+  private final List<ReplicaDigest> digests = new ArrayList<>();
+  private final Endpoints endpoints;
+  private final StatusMonitor monitor;
+  private final FaultLog log;
+
+  private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
+    this.config = config;
+    this.options = options;
+    endpoints = new Endpoints(config, options.seed());
+    monitor = new StatusMonitor(config, endpoints.getHttpClient());
+    log = new FaultLog(recorder, options.progress());
+  }
+
+  /** Runs {@code scenario} on a new cluster, which it removes afterwards. */
+  public static CheckReport runScenario(Scenario scenario, ClusterOptions clusterOptions, CheckOptions options) throws IOException, InterruptedException {
+    options.progress().accept("Starting a temporary cluster");
+    try (LocalCluster cluster = LocalCluster.start(clusterOptions); CheckRun run = new CheckRun(cluster.getConfig(), options)) {
+      FaultContext context = new FaultContext(cluster, run.endpoints, run.monitor, run.log, options.seed());
+      CheckReport report = run.runAndCheck(() -> scenario.injectFaults(context, options.duration()));
+      if (report.evidenceDirectory() != null) {
+        keepLogs(cluster, Path.of(report.evidenceDirectory()));
+      }
+      return report;
+    }
+  }
+
+  /** Records against a running cluster. Its faults must end shortly after the duration. */
+  public static CheckReport runExternal(ClusterConfig config, CheckOptions options) throws IOException, InterruptedException {
+    try (CheckRun run = new CheckRun(config, options)) {
+      return run.runAndCheck(() -> run.log.recordFault(Fault.Kind.EXTERNAL, config.name(), Fault.ALL_SITES, () -> Thread.sleep(options.duration())));
+    }
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+    endpoints.close();
+  }
+
+  private CheckReport runAndCheck(Concurrently.Step faults) throws IOException, InterruptedException {
+    runWorkload(faults);
+    runStep(this::auditAndWrite);
+    Set<Integer> copiedSites = config.sites().stream().map(SiteConfig::id)
+        .filter(site -> monitor.sumCounter("completed_copies", site) > 0).collect(Collectors.toSet());
+    History history = recorder.createHistory(copiedSites, digests);
+    options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
+    CheckReport report = CheckReport.create(history, problems, collectCounts());
+    if (report.passed()) {
+      return report;
+    }
+    Path directory = Files.createDirectories(options.outputDirectory().resolve(runId));
+    history.write(directory.resolve(HISTORY_FILE));
+    return report.withEvidenceDirectory(directory);
+  }
+
+  private void runWorkload(Concurrently.Step faults) throws InterruptedException {
+    Workload workload = new Workload(endpoints, recorder, runId, options.seed());
+    workload.startTasks(options.backgroundRate(), Machine.detect().isSmall() ? SMALL_MACHINE_SCALE : 1);
+    try {
+      Thread.sleep(QUIET_PERIOD);
+      runStep(faults);
+      Thread.sleep(QUIET_PERIOD);
+    } finally {
+      workload.stopTasks().ifPresent(failure -> problems.add("a call failed unexpectedly: " + failure));
+    }
+  }
+
+  private void auditAndWrite() throws IOException, InterruptedException {
+    options.progress().accept("Auditing every replica");
+    List<Integer> sites = new ArrayList<>(config.sites().stream().map(SiteConfig::id).toList());
+    recorder.getFaults().stream().filter(fault -> fault.kind() == Fault.Kind.DESTROY_SITE).forEach(fault -> sites.removeIf(fault::affectsSite));
+    digests.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
+    // F6: the records that a destroyed site mastered cannot be written.
+    if (sites.size() == config.sites().size()) {
+      FinalWrites writes = new FinalWrites(endpoints, recorder, runId);
+      writes.writeHotKeys();
+      writes.writeTravelKey();
+    }
+  }
+
+  /** A step that fails makes the run fail, but what was recorded is still checked. */
+  private void runStep(Concurrently.Step step) throws InterruptedException {
+    try {
+      step.run();
+    } catch (IOException | LinealException e) {
+      problems.add(String.valueOf(e.getMessage()));
+      options.progress().accept("Problem: " + e.getMessage());
+    }
+  }
+
+  private Map<String, Long> collectCounts() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("relay_faults", endpoints.getRelayFaultCount());
+    for (String name : List.of("commits", "moves", "failovers", "checkpoints", "completed_copies")) {
+      counts.put(name, monitor.sumCounter(name, Fault.ALL_SITES));
+    }
+    return counts;
+  }
+
+  private static void keepLogs(LocalCluster cluster, Path directory) throws IOException {
+    for (NodeConfig node : cluster.getConfig().getNodes()) {
+      Files.copy(cluster.getLogFile(node.name()), directory.resolve(node.name() + ".log"));
+    }
+    Files.writeString(directory.resolve("cluster-status.json"), Json.format(cluster.getStatus()));
+  }
+}

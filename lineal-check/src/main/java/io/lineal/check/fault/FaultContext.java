@@ -1,0 +1,90 @@
+package io.lineal.check.fault;
+
+import java.util.ArrayList;
+import java.util.function.Supplier;
+
+import java.util.concurrent.atomic.AtomicReference;
+import io.lineal.config.ClusterConfig;
+import io.lineal.check.load.Concurrently;
+import java.time.Duration;
+import io.lineal.check.load.Endpoints;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.NodeConfig;
+import java.util.Objects;
+import java.util.Optional;
+import io.lineal.cluster.Polling;
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+/** The cluster of a run, and what a scenario needs to inject faults into it. */
+public final class FaultContext {
+  final LocalCluster cluster;
+  final ClusterConfig config;
+  final Endpoints endpoints;
+  final StatusMonitor monitor;
+  final FaultLog log;
+  final NodeFaults nodes;
+  final WanFaults wan;
+  final RandomGenerator random;
+
+  public FaultContext(LocalCluster cluster, Endpoints endpoints, StatusMonitor monitor, FaultLog log, long seed) throws IOException {
+    this.cluster = cluster;
+    this.endpoints = endpoints;
+    this.monitor = monitor;
+    this.log = log;
+    config = cluster.getConfig();
+    nodes = new NodeFaults(cluster, log);
+    wan = new WanFaults(config, cluster.getWan(), log);
+    random = new SplittableRandom(seed);
+  }
+
+  void waitUntilReady() throws IOException {
+    cluster.waitUntilReady(NodeFaults.RECOVERY_TIMEOUT);
+  }
+
+  /** Fails the run if {@code event} does not happen. */
+  void waitForEvent(String event, Polling.Condition condition) throws IOException {
+    if (!Polling.waitUntil(NodeFaults.RECOVERY_TIMEOUT, condition)) {
+      throw new IOException("expected %s within %d s".formatted(event, NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
+    }
+  }
+
+  /** Runs {@code step}, and fails the run unless the status counter {@code name} grows at {@code site}. */
+  void expectIncrement(String name, int site, Concurrently.Step step) throws IOException, InterruptedException {
+    long initialValue = monitor.sumCounter(name, site);
+    step.run();
+    waitForEvent("an increase of %s at %s".formatted(name, config.sites().get(site).name()), () -> monitor.sumCounter(name, site) > initialValue);
+  }
+
+  <T> T waitForValue(String event, Supplier<Optional<T>> supplier) throws IOException {
+    List<T> values = new ArrayList<>();
+    waitForEvent(event, () -> supplier.get().map(values::add).isPresent());
+    return values.getFirst();
+  }
+
+  NodeConfig findLeader(int site, int partition) throws IOException {
+    return config.getNode(waitForValue("a leader of partition " + partition, () -> cluster.findLeader(site, partition)));
+  }
+
+  NodeConfig drawLeader(int site) throws IOException {
+    return findLeader(site, random.nextInt(config.partitionCount()));
+  }
+
+  int drawSite() {
+    return random.nextInt(config.sites().size());
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  Duration drawDuration(int minMillis, int maxMillis) {
+    return Duration.ofMillis(random.nextInt(minMillis, maxMillis));
+  }
+
+  /** Returns a time without heartbeats after which a standby has certainly taken over. */
+  Duration getFailoverDuration() {
+    return config.settings().suspicionTimeout().multipliedBy(2).plusSeconds(2);
+  }
+}

@@ -1,0 +1,98 @@
+package io.lineal.check.fault;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import io.lineal.check.load.Concurrently;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.check.load.Concurrently.Step;
+/**
+ * One round of overlapping random faults. It stays within the promised tolerance: at a site, at most
+ * one queue node and one storage node lose their disks before all have recovered. Every value is
+ * drawn before the round starts, so the seed alone determines the schedule.
+ */
+final class RandomScenario {
+  private final FaultContext context;
+  private final NodeFaults nodes;
+  private final WanFaults wan;
+
+  private RandomScenario(FaultContext context) {
+    this.context = context;
+    nodes = context.nodes;
+    wan = context.wan;
+  }
+
+  static void runRound(FaultContext context) throws IOException, InterruptedException {
+    Concurrently.runSteps(new RandomScenario(context).drawRound());
+  }
+
+  private List<Step> drawRound() {
+    if (context.random.nextInt(15) == 0) {
+      Duration downtime = context.drawDuration(0, 2000);
+      return List.of(() -> nodes.killCluster(downtime));
+    }
+    List<Step> steps = new ArrayList<>();
+    List<SiteConfig> sites = new ArrayList<>(context.config.sites());
+    Collections.shuffle(sites, context.random);
+    for (SiteConfig site : sites.subList(0, 1 + context.random.nextInt(3))) {
+      steps.addAll(drawSiteFaults(site));
+    }
+    if (context.random.nextInt(4) > 0) {
+      steps.add(drawWanFault(sites.get(context.random.nextInt(3)).id()));
+    }
+    return steps.stream().map(this::addRandomDelay).toList();
+  }
+
+  private List<Step> drawSiteFaults(SiteConfig site) {
+    Duration downtime = context.drawDuration(0, 4000);
+    Step storageFault = drawNodeFault(context.drawElement(site.storageNodes()));
+    Step queueFault = drawNodeFault(context.drawElement(site.queueNodes()));
+    return switch (context.random.nextInt(12)) {
+      case 0 -> List.of(() -> nodes.killSite(site.id(), downtime));
+      case 1 -> List.of(() -> nodes.killNodes("storage nodes of " + site.name(), site.id(), site.storageNodes(), downtime));
+      case 2 -> List.of(() -> nodes.killNodes("queue nodes of " + site.name(), site.id(), site.queueNodes(), downtime));
+      case 3, 4 -> List.of(queueFault);
+      case 5, 6, 7 -> List.of(storageFault);
+      default -> List.of(storageFault, queueFault);
+    };
+  }
+
+  private Step drawNodeFault(NodeConfig node) {
+    Duration duration = context.drawDuration(100, 5000);
+    return switch (context.random.nextInt(10)) {
+      case 0, 1, 2 -> () -> nodes.killNode(node, duration);
+      case 3, 4, 5 -> () -> nodes.freezeNode(node, duration);
+      case 6 -> () -> nodes.restartNode(node);
+      case 7 -> () -> nodes.wipeNode(node);
+      case 8 -> () -> nodes.rollBackNode(node, duration.multipliedBy(3));
+      default -> () -> nodes.killDuringRecovery(node, duration);
+    };
+  }
+
+  private Step drawWanFault(int site) {
+    int otherSite = context.drawElement(wan.listOtherSites(site));
+    Duration duration = context.drawDuration(300, 10_000);
+    Duration roundTrip = context.drawDuration(300, 2500);
+    Step sleep = () -> Thread.sleep(duration);
+    return switch (context.random.nextInt(10)) {
+      case 0 -> () -> wan.cutSite(site, () -> Thread.sleep(WanScenarios.TRIM_DURATION));
+      case 1, 2, 3 -> () -> wan.cutSite(site, sleep);
+      case 4, 5 -> () -> wan.cutLink(site, otherSite, sleep);
+      case 6 -> () -> wan.cutOneWay(site, List.of(otherSite), sleep);
+      case 7 -> () -> wan.cutOneWay(site, wan.listOtherSites(site), sleep);
+      case 8 -> () -> wan.delayLink(site, otherSite, roundTrip, sleep);
+      default -> () -> wan.limitBandwidth(site, 100_000, sleep);
+    };
+  }
+
+  private Step addRandomDelay(Step step) {
+    Duration delay = context.drawDuration(0, 3000);
+    return () -> {
+      Thread.sleep(delay);
+      step.run();
+    };
+  }
+}

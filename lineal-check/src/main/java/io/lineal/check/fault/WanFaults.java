@@ -1,0 +1,66 @@
+package io.lineal.check.fault;
+
+import io.lineal.config.ClusterConfig;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import io.lineal.config.SiteConfig;
+import io.lineal.cluster.wan.WanControl;
+import io.lineal.check.history.Fault.Kind;
+import io.lineal.check.load.Concurrently.Step;
+/**
+ * Faults of links between sites. Each lasts while the given step runs. The end of one cut ends all
+ * cuts.
+ */
+record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
+  void cutSite(int site, Step step) throws IOException, InterruptedException {
+    wan.cutSite(site);
+    runAndHeal(Kind.CUT_SITE, getSiteName(site), site, step);
+  }
+
+  void cutLink(int firstSite, int secondSite, Step step) throws IOException, InterruptedException {
+    wan.cutLink(firstSite, secondSite);
+    runAndHeal(Kind.CUT_LINK, getSiteName(firstSite) + " <-> " + getSiteName(secondSite), firstSite, step);
+  }
+
+  /** Cuts the direction from {@code site} to each of {@code destinations}. */
+  void cutOneWay(int site, List<Integer> destinations, Step step) throws IOException, InterruptedException {
+    for (int destination : destinations) {
+      wan.cutOneWay(site, destination);
+    }
+    runAndHeal(Kind.CUT_ONE_WAY, getSiteName(site) + " -> " + destinations.stream().map(this::getSiteName).toList(), site, step);
+  }
+
+  void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step) throws IOException, InterruptedException {
+    wan.setRoundTrip(firstSite, secondSite, roundTrip);
+    log.recordFault(Kind.SLOW_LINK, "%s <-> %s at %d ms".formatted(getSiteName(firstSite), getSiteName(secondSite), roundTrip.toMillis()), firstSite, step);
+    wan.setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
+  }
+
+  /** Caps each link to {@code site}. */
+  void limitBandwidth(int site, long bytesPerSecond, Step step) throws IOException, InterruptedException {
+    setInboundBandwidth(site, bytesPerSecond);
+    log.recordFault(Kind.SLOW_LINK, "to %s at %d bytes/s".formatted(getSiteName(site), bytesPerSecond), site, step);
+    setInboundBandwidth(site, 0);
+  }
+
+  List<Integer> listOtherSites(int site) {
+    return config.sites().stream().map(SiteConfig::id).filter(other -> other != site).toList();
+  }
+
+  private void setInboundBandwidth(int site, long bytesPerSecond) throws IOException {
+    for (int source : listOtherSites(site)) {
+      wan.setBandwidth(source, site, bytesPerSecond);
+    }
+  }
+
+  /** The recorded interval lies within the cut, which the checks rely on. */
+  private void runAndHeal(Kind kind, String target, int site, Step step) throws IOException, InterruptedException {
+    log.recordFault(kind, target, site, step);
+    wan.heal();
+  }
+
+  private String getSiteName(int site) {
+    return config.sites().get(site).name();
+  }
+}

@@ -1,0 +1,55 @@
+package io.lineal.check.history;
+import io.lineal.check.history.Response.Outcome;
+/**
+ * One request and its response. Times are on one monotonic clock that starts with the run.
+ *
+ * @param id unique and positive
+ * @param sessionId 0 if the call carried no session token
+ * @param node the storage node that was addressed, or empty if the Java client chose it
+ */
+public record Call(long id, long sessionId, Protocol protocol, int site, String node,
+    Request request, long startNanos, long endNanos, Response response) {
+
+  /** {@code RELAYED} is the Java client behind a relay that drops, delays and disconnects. */
+  public enum Protocol { JAVA, RELAYED, HTTP, REDIS }
+
+  public String getKey() {
+    return request.key();
+  }
+
+  public long getVersion() {
+    return response.version();
+  }
+
+  public boolean hasVersion() {
+    return response.version() >= 0;
+  }
+
+  public boolean isSuccessfulRead() {
+    return request.isRead() && response.outcome() == Outcome.OK;
+  }
+
+  public boolean isSuccessfulRead(Request.Level level) {
+    return isSuccessfulRead() && request.level() == level;
+  }
+
+  public boolean isAcknowledgedWrite() {
+    return !request.isRead() && response.outcome() == Outcome.OK;
+  }
+
+  public boolean isIndeterminateWrite() {
+    return !request.isRead() && (response.outcome() == Outcome.UNKNOWN || response.outcome() == Outcome.NO_REPLY);
+  }
+
+  /** C6: a failed condition and a write that changes nothing are {@code LATEST} reads too. */
+  public boolean isLatestRead() {
+    return hasVersion() && request.level() == Request.Level.LATEST && !isAcknowledgedWrite();
+  }
+
+  @Override
+  public String toString() {
+    return "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s".formatted(
+        id, startNanos / 1e9, endNanos / 1e9, site, protocol, node.isEmpty() ? "" : " " + node,
+        sessionId == 0 ? "" : " session " + sessionId, request, response);
+  }
+}

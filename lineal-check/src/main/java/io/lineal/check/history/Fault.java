@@ -1,0 +1,33 @@
+package io.lineal.check.history;
+/**
+ * One injected fault. That of a node lasts until the node is ready again.
+ *
+ * @param site the affected site, or {@link #ALL_SITES}
+ * @param recordCount for {@code FAILOVER_SAMPLE}, the records that the node mastered
+ */
+public record Fault(Kind kind, String target, int site, long startNanos, long endNanos, long recordCount) {
+  public static final int ALL_SITES = -1;
+
+  public enum Kind {
+    KILL, FREEZE, RESTART, WIPE, ROLL_BACK, KILL_DURING_RECOVERY, FAILOVER_SAMPLE, DESTROY_SITE,
+    CUT_SITE, CUT_LINK, CUT_ONE_WAY, SLOW_LINK,
+    /** The whole run against a cluster whose faults another program injects. */
+    EXTERNAL;
+
+    public boolean affectsOnlyWan() {
+      return this == CUT_SITE || this == CUT_LINK || this == CUT_ONE_WAY || this == SLOW_LINK;
+    }
+  }
+
+  public boolean affectsSite(int otherSite) {
+    return site == ALL_SITES || site == otherSite;
+  }
+
+  public boolean containsCall(Call call) {
+    return call.startNanos() >= startNanos && call.endNanos() <= endNanos;
+  }
+
+  public boolean overlapsInterval(long fromNanos, long toNanos) {
+    return fromNanos <= endNanos && toNanos >= startNanos;
+  }
+}

@@ -1,0 +1,32 @@
+package io.lineal.check.load;
+
+import io.lineal.check.history.Call;
+import org.jspecify.annotations.Nullable;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
+/** One public interface at one site. Implementations are thread-safe and never repeat a write. */
+interface Endpoint {
+  /** A user's session token, which travels between sites and interfaces. */
+  final class Cookie {
+    final long sessionId;
+    @Nullable String token;
+
+    Cookie(long sessionId) {
+      this.sessionId = sessionId;
+    }
+  }
+
+  /**
+   * Sends {@code request} with the token of {@code cookie}, and stores the new token there.
+   *
+   * @throws IllegalStateException if the reply is not one that the documentation allows
+   */
+  Response sendRequest(long callId, Request request, Cookie cookie) throws InterruptedException;
+
+  Call.Protocol getProtocol();
+
+  int getSite();
+
+  /** Returns the name of the node that receives the requests, or empty if that varies. */
+  String getNode();
+}

@@ -1,0 +1,94 @@
+package io.lineal.check.load;
+
+import java.util.ArrayList;
+import io.lineal.config.ClusterConfig;
+import java.time.Duration;
+import java.net.http.HttpClient;
+import java.io.IOException;
+import io.lineal.protocol.Key;
+import io.lineal.client.LinealClient;
+import java.util.List;
+import io.lineal.client.RefusedException;
+import io.lineal.config.SiteConfig;
+import io.lineal.protocol.Slots;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.check.history.Call.Protocol;
+/** The connections of a run to every site, through every interface. */
+public final class Endpoints implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ClusterConfig config;
+  private final FaultyRelay relay;
+  private final HttpClient httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
+      .proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofSeconds(2)).build();
+  private final List<LinealClient> directClients = new ArrayList<>();
+  private final List<LinealClient> relayedClients = new ArrayList<>();
+  private final List<RedisEndpoint> redisEndpoints;
+
+  public Endpoints(ClusterConfig config, long seed) throws IOException {
+    this.config = config;
+    relay = new FaultyRelay(config.getStorageNodes(), seed);
+    redisEndpoints = config.getStorageNodes().stream().map(RedisEndpoint::new).toList();
+    try {
+      for (SiteConfig site : config.sites()) {
+        List<String> seeds = site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
+        directClients.add(connectClient(seeds));
+        relayedClients.add(connectClient(seeds.stream().map(relay::getRelayAddress).toList()));
+      }
+    } catch (RefusedException e) {
+      close();
+      throw new IOException("cannot connect to every site: " + e.getMessage(), e);
+    }
+  }
+
+  public LinealClient getClient(int site) {
+    return directClients.get(site);
+  }
+
+  public HttpClient getHttpClient() {
+    return httpClient;
+  }
+
+  public long getRelayFaultCount() {
+    return relay.getFaultCount();
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  Endpoint getJavaEndpoint(int site) {
+    return new JavaEndpoint(getClient(site), Protocol.JAVA, null);
+  }
+
+  Endpoint getReplicaEndpoint(StorageNodeConfig node) {
+    return new JavaEndpoint(getClient(node.site()), Protocol.JAVA, node);
+  }
+
+  /** The Java client uses only the site of {@code node}, and chooses the node itself. */
+  Endpoint getEndpoint(Protocol protocol, StorageNodeConfig node) {
+    return switch (protocol) {
+      case JAVA -> getJavaEndpoint(node.site());
+      case RELAYED -> new JavaEndpoint(relayedClients.get(node.site()), protocol, null);
+      case HTTP -> new HttpEndpoint(httpClient, node);
+      case REDIS -> redisEndpoints.get(node.id());
+    };
+  }
+
+  int computePartition(String key) {
+    return Slots.getPartition(Key.of(key).getSlot(), config.partitionCount());
+  }
+
+  @Override
+  public void close() {
+    directClients.forEach(LinealClient::close);
+    relayedClients.forEach(LinealClient::close);
+    redisEndpoints.forEach(RedisEndpoint::close);
+    httpClient.shutdownNow();
+    relay.close();
+  }
+
+  private static LinealClient connectClient(List<String> seeds) {
+    return LinealClient.builder().seeds(seeds).connectTimeout(CONNECT_TIMEOUT).connect();
+  }
+}

@@ -1,0 +1,58 @@
+package io.lineal.check.load;
+
+import io.lineal.check.history.Call;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.lineal.check.history.KeyClass;
+import java.util.List;
+import io.lineal.check.history.Request;
+import io.lineal.config.SiteConfig;
+/** Writes that must succeed once all faults have ended. They follow the audit, which must not need them. */
+public final class FinalWrites {
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_WRITES_BEFORE_MOVE = 20;
+
+  private final Endpoints endpoints;
+  private final Recorder recorder;
+  private final String runId;
+
+  public FinalWrites(Endpoints endpoints, Recorder recorder, String runId) {
+    this.endpoints = endpoints;
+    this.recorder = recorder;
+    this.runId = runId;
+  }
+
+  /** Fails if an interrupted move has left a hot key without a master. */
+  public void writeHotKeys() throws IOException, InterruptedException {
+    int siteCount = endpoints.getConfig().sites().size();
+    Concurrently.runSteps(IntStream.range(0, Workload.HOT_KEY_COUNT)
+        .<Concurrently.Step>mapToObj(index -> () -> writeUntilAcknowledged(KeyClass.HOT.createKey(runId, index), index % siteCount)).toList());
+  }
+
+  /** P15: writes one key from each site in turn, until it has moved there. */
+  public void writeTravelKey() throws IOException, InterruptedException {
+    String key = KeyClass.TRAVEL.createKey(runId, 0);
+    for (SiteConfig site : endpoints.getConfig().sites()) {
+      for (int count = 0; count < MAX_WRITES_BEFORE_MOVE; count++) {
+        if (writeUntilAcknowledged(key, site.id()).response().masterSite() == site.id()) {
+          break;
+        }
+      }
+    }
+  }
+
+  private Call writeUntilAcknowledged(String key, int site) throws IOException, InterruptedException {
+    long deadlineNanos = recorder.getElapsedNanos() + WRITE_TIMEOUT.toNanos();
+    while (true) {
+      Call call = recorder.sendRequest(endpoints.getJavaEndpoint(site), Request.createUpdate(key, List.of(), List.of()));
+      if (call.isAcknowledgedWrite()) {
+        return call;
+      }
+      if (call.endNanos() > deadlineNanos) {
+        throw new IOException("a key cannot be written after the faults: " + call);
+      }
+      Thread.sleep(Duration.ofMillis(200));
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.lineal.check.load;
+
+import java.util.concurrent.atomic.AtomicLong;
+import io.lineal.check.history.Call;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import io.lineal.check.history.Fault;
+import io.lineal.check.history.History;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import io.lineal.check.history.ReplicaDigest;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
+import java.util.Set;
+/** Collects the calls and faults of a run on one clock. It is thread-safe. */
+public final class Recorder {
+  private final long originNanos = System.nanoTime();
+  private final AtomicLong lastId = new AtomicLong();
+  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  public void addFault(Fault fault) {
+    faults.add(fault);
+  }
+
+  public List<Fault> getFaults() {
+    return faults.stream().sorted(Comparator.comparingLong(Fault::startNanos)).toList();
+  }
+
+  public History createHistory(Set<Integer> copiedSites, List<ReplicaDigest> digests) {
+    return new History(History.FORMAT_VERSION, getFaults(), copiedSites, digests, List.copyOf(calls));
+  }
+
+  long createId() {
+    return lastId.incrementAndGet();
+  }
+
+  /** Sends {@code request} outside any session. */
+  Call sendRequest(Endpoint endpoint, Request request) throws InterruptedException {
+    return sendRequest(endpoint, request, new Endpoint.Cookie(0));
+  }
+
+  Call sendRequest(Endpoint endpoint, Request request, Endpoint.Cookie cookie) throws InterruptedException {
+    long id = createId();
+    long startNanos = getElapsedNanos();
+    Response response = endpoint.sendRequest(id, request, cookie);
+    Call call = new Call(id, cookie.sessionId, endpoint.getProtocol(), endpoint.getSite(), endpoint.getNode(), request, startNanos, getElapsedNanos(), response);
+    addCall(call);
+    return call;
+  }
+
+  void addCall(Call call) {
+    calls.add(call);
+    newestVersions.merge(call.getKey(), Math.max(0, call.getVersion()), Math::max);
+  }
+
+  /** Returns the highest version of {@code key} that any call has returned. */
+  long getNewestVersion(String key) {
+    return newestVersions.getOrDefault(key, 0L);
+  }
+
+  Set<String> getKeys() {
+    return newestVersions.keySet();
+  }
+}

@@ -1,0 +1,108 @@
+package io.lineal.check.load;
+
+import java.util.ArrayList;
+import io.lineal.check.history.Call;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
+import io.lineal.config.StorageNodeConfig;
+import java.util.stream.Stream;
+import io.lineal.check.history.Response.Outcome;
+/** {@code RECORD.GET} and {@code RECORD.SET} at one node. A redirect counts as a refusal. */
+final class RedisEndpoint implements Endpoint, AutoCloseable {
+  private final StorageNodeConfig node;
+  private final Queue<RespConnection> idleConnections = new ConcurrentLinkedQueue<>();
+
+  RedisEndpoint(StorageNodeConfig node) {
+    this.node = node;
+  }
+
+  @Override
+  public Response sendRequest(long callId, Request request, Cookie cookie) {
+    RespConnection connection = idleConnections.poll();
+    try {
+      connection = connection != null ? connection : new RespConnection(node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
+    } catch (IOException e) {
+      return Response.createFailure(Outcome.REFUSED, "not connected");
+    }
+    try {
+      Object reply = connection.sendCommand(request.isRead() ? createRead(request) : createWrite(callId, request));
+      idleConnections.add(connection);
+      return parseReply(reply);
+    } catch (IOException e) {
+      connection.close();
+      close();
+      return Response.createFailure(Outcome.NO_REPLY, e.getClass().getSimpleName());
+    }
+  }
+
+  @Override
+  public Call.Protocol getProtocol() {
+    return Call.Protocol.REDIS;
+  }
+
+  @Override
+  public int getSite() {
+    return node.site();
+  }
+
+  @Override
+  public String getNode() {
+    return node.name();
+  }
+
+  /** Closes the idle connections. A later request opens a new one. */
+  @Override
+  public void close() {
+    Stream.generate(idleConnections::poll).takeWhile(Objects::nonNull).forEach(RespConnection::close);
+  }
+
+  private static List<String> createRead(Request request) {
+    return request.minVersion() > 0
+        ? List.of("RECORD.GET", request.key(), "ATLEAST", Long.toString(request.minVersion()))
+        : List.of("RECORD.GET", request.key(), request.level().name());
+  }
+
+  private static List<String> createWrite(long callId, Request request) {
+    List<String> words = new ArrayList<>(List.of("RECORD.SET", request.key()));
+    if (request.condition() >= 0) {
+      Collections.addAll(words, "IFVERSION", Long.toString(request.condition()));
+    }
+    Collections.addAll(words, "SITES", Integer.toString(request.siteCount()), "FIELDS");
+    FieldValues.createValues(callId, request.setFields()).forEach((field, value) -> Collections.addAll(words, field, value));
+    return words;
+  }
+
+  private static Response parseReply(Object reply) {
+    return switch (reply) {
+      case Long version -> Response.createForWrite(Outcome.OK, version, -1);
+      case List<?> record -> parseRecord((Long) record.getFirst(), (List<?>) record.getLast());
+      case RespConnection.ErrorReply(String text) -> parseError(text.split(" ", 2));
+      default -> throw new IllegalStateException("unexpected Redis reply: " + reply);
+    };
+  }
+
+  private static Response parseRecord(long version, List<?> namesAndValues) {
+    Map<String, String> values = new HashMap<>();
+    for (int index = 0; index < namesAndValues.size(); index += 2) {
+      values.put((String) namesAndValues.get(index), (String) namesAndValues.get(index + 1));
+    }
+    return Response.createForRead(version, -1, FieldValues.parseValues(values));
+  }
+
+  private static Response parseError(String[] words) {
+    return switch (words[0]) {
+      case "MISMATCH" -> Response.createForWrite(Outcome.CONDITION_FAILED, Long.parseLong(words[1]), -1);
+      case "MOVED", "TRYAGAIN" -> Response.createFailure(Outcome.REFUSED, words[0]);
+      case "UNKNOWN" -> Response.createFailure(Outcome.UNKNOWN, "");
+      default -> throw new IllegalStateException("unexpected Redis error: " + String.join(" ", words));
+    };
+  }
+}

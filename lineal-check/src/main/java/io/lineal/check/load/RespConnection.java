@@ -1,0 +1,73 @@
+package io.lineal.check.load;
+
+import io.lineal.config.Address;
+import java.util.ArrayList;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.time.Duration;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.net.Proxy;
+import java.net.Socket;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** A blocking RESP2 connection. Unlike stock cluster clients, it never repeats a command. */
+final class RespConnection implements Closeable {
+  record ErrorReply(String text) {}
+
+  private final Socket socket = new Socket(Proxy.NO_PROXY);
+  private final InputStream input;
+
+  RespConnection(Address address, Duration timeout) throws IOException {
+    socket.connect(address.toSocketAddress(), (int) timeout.toMillis());
+    socket.setSoTimeout((int) timeout.toMillis());
+    socket.setTcpNoDelay(true);
+    input = new BufferedInputStream(socket.getInputStream());
+  }
+
+  /** Returns a string, a long, a list of those, or an {@link ErrorReply}. Words must be ASCII. */
+  Object sendCommand(List<String> words) throws IOException {
+    StringBuilder command = new StringBuilder("*" + words.size() + "\r\n");
+    words.forEach(word -> command.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
+    socket.getOutputStream().write(command.toString().getBytes(UTF_8));
+    return readReply();
+  }
+
+  @Override
+  public void close() {
+    Sockets.closeQuietly(socket);
+  }
+
+  private Object readReply() throws IOException {
+    String line = readLine();
+    String text = line.substring(1);
+    return switch (line.charAt(0)) {
+      case '-' -> new ErrorReply(text);
+      case ':' -> Long.parseLong(text);
+      case '$' -> readLine(); // The values of this check contain no line break.
+      case '*' -> readArray(Integer.parseInt(text));
+      default -> throw new IllegalStateException("unexpected Redis reply: " + line);
+    };
+  }
+
+  private List<Object> readArray(int length) throws IOException {
+    List<Object> elements = new ArrayList<>();
+    while (elements.size() < length) {
+      elements.add(readReply());
+    }
+    return elements;
+  }
+
+  private String readLine() throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    for (int next = input.read(); next != '\n'; next = input.read()) {
+      if (next < 0) {
+        throw new EOFException("the node closed the connection");
+      }
+      line.write(next);
+    }
+    return line.toString(UTF_8).stripTrailing();
+  }
+}

@@ -1,0 +1,61 @@
+package io.lineal.check.load;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+/** Starts tasks at fixed rates on virtual threads, so that a blocked call delays no other. */
+final class TaskScheduler {
+  interface Task {
+    void run(RandomGenerator random) throws InterruptedException;
+  }
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+  private final SplittableRandom seeds;
+
+  TaskScheduler(long seed) {
+    seeds = new SplittableRandom(seed);
+  }
+
+  /** Skips a start while {@code maxConcurrency} runs of {@code task} are unfinished. */
+  void scheduleTask(double startsPerSecond, int maxConcurrency, Task task) {
+    Semaphore permits = new Semaphore(maxConcurrency);
+    SplittableRandom taskSeeds = seeds.split();
+    Runnable starter = () -> {
+      RandomGenerator random = taskSeeds.split();
+      if (permits.tryAcquire()) {
+        executor.execute(() -> runTask(task, random, permits));
+      }
+    };
+    var _ = timer.scheduleAtFixedRate(starter, 0, (long) (1e9 / startsPerSecond), TimeUnit.NANOSECONDS);
+  }
+
+  boolean isStopped() {
+    return timer.isShutdown();
+  }
+
+  /** Waits for the started tasks, and returns the first exception that any task threw. */
+  Optional<Exception> stopTasks() {
+    timer.close();
+    executor.close();
+    return Optional.ofNullable(firstFailure.get());
+  }
+
+  private void runTask(Task task, RandomGenerator random, Semaphore permits) {
+    try {
+      task.run(random);
+    } catch (InterruptedException | RuntimeException e) {
+      firstFailure.compareAndSet(null, e);
+    } finally {
+      permits.release();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.lineal.check.verify;
+
+import java.util.ArrayList;
+import io.lineal.check.history.Call;
+import java.util.stream.Collectors;
+import io.lineal.check.history.History;
+import io.lineal.check.history.KeyClass;
+import java.util.List;
+/** Checks a history against every promise in docs/guarantees.md. */
+public final class HistoryChecker {
+  private static final int MIN_SUCCESS_COUNT = 10;
+  private static final double MIN_SUCCESS_RATIO = 0.25;
+
+  private HistoryChecker() {}
+
+  public static List<Violation> findViolations(History history) {
+    List<Violation> violations = new ArrayList<>();
+    AuditCheck audit = new AuditCheck(history, violations::add);
+    for (List<Call> calls : history.calls().stream().collect(Collectors.groupingBy(Call::getKey)).values()) {
+      Timeline timeline = new Timeline(calls);
+      new VersionCheck(timeline, violations::add).checkKey();
+      new ContentCheck(timeline, violations::add).checkKey();
+      new OrderCheck(timeline, violations::add).checkKey();
+      new ConditionCheck(timeline, violations::add).checkKey();
+      audit.checkKey(timeline);
+    }
+    audit.checkDigests();
+    new IsolationCheck(history, violations::add).checkCuts();
+    MastershipCheck mastership = new MastershipCheck(history, violations::add);
+    mastership.checkMoves();
+    mastership.checkFailoverScaling();
+    return violations;
+  }
+
+  /** Returns the reasons why the absence of violations in {@code history} would prove nothing. */
+  public static List<String> findCoverageProblems(History history) {
+    List<String> problems = new ArrayList<>();
+    for (Call.Protocol protocol : Call.Protocol.values()) {
+      List<Call> calls = history.calls().stream().filter(call -> call.protocol() == protocol && KeyClass.HOT.containsKey(call.getKey())).toList();
+      long readCount = calls.stream().filter(Call::isSuccessfulRead).count();
+      long writeCount = calls.stream().filter(Call::isAcknowledgedWrite).count();
+      if (Math.min(readCount, writeCount) < MIN_SUCCESS_COUNT || readCount + writeCount < MIN_SUCCESS_RATIO * calls.size()) {
+        problems.add("too few %s calls on hot keys succeeded: %d reads and %d writes of %d calls".formatted(protocol, readCount, writeCount, calls.size()));
+      }
+    }
+    if (history.faults().isEmpty()) {
+      problems.add("no fault was injected");
+    }
+    if (history.digests().isEmpty()) {
+      problems.add("no replica was audited");
+    }
+    return problems;
+  }
+}
