@@ -1,8 +1,9 @@
 package io.lineal.check;
 
-import java.util.function.Consumer;
-import java.time.Duration;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+
 /**
  * The parameters of a run.
  *
@@ -10,4 +11,9 @@ import java.nio.file.Path;
  * @param backgroundRate background writes per second, over all sites
  * @param outputDirectory where a failed run keeps its history and node logs, in a new directory
  */
-public record CheckOptions(long seed, Duration duration, int backgroundRate, Path outputDirectory, Consumer<String> progress) {}
+public record CheckOptions(
+    long seed,
+    Duration duration,
+    int backgroundRate,
+    Path outputDirectory,
+    Consumer<String> progress) {}

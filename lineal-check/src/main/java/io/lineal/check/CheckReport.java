@@ -1,22 +1,23 @@
 package io.lineal.check;
 
-import java.util.ArrayList;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
-import java.util.HashMap;
 import io.lineal.check.history.History;
+import io.lineal.check.history.ReplicaDigest;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
 import io.lineal.check.verify.HistoryChecker;
+import io.lineal.check.verify.Violation;
+import io.lineal.check.verify.WriteGaps;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.lineal.check.history.ReplicaDigest;
-import io.lineal.check.history.Request;
-import io.lineal.check.history.Response;
-import io.lineal.check.verify.Violation;
-import io.lineal.check.verify.WriteGaps;
+
 /**
  * The result of a run. Its JSON form is the output of {@code check --json}.
  *
@@ -25,36 +26,78 @@ import io.lineal.check.verify.WriteGaps;
  * @param counts the calls by outcome and, for a live run, the cluster's own counters
  * @param evidenceDirectory where a failed run's history and node logs are
  */
-public record CheckReport(boolean passed, int violationCount, List<Violation> violations, List<String> problems,
-    Map<String, Long> counts, List<FaultResult> faults, @Nullable String evidenceDirectory) {
+public record CheckReport(
+    boolean passed,
+    int violationCount,
+    List<Violation> violations,
+    List<String> problems,
+    Map<String, Long> counts,
+    List<FaultResult> faults,
+    @Nullable String evidenceDirectory) {
   private static final int MAX_VIOLATIONS_PER_PROPERTY = 3;
 
-  /** {@code worstWriteGapMillis} is the longest time between acknowledged writes to one probe key. */
-  public record FaultResult(Fault.Kind kind, String target, double startSeconds, double durationSeconds, long worstWriteGapMillis) {}
+  /**
+   * {@code worstWriteGapMillis} is the longest time between acknowledged writes to one probe key.
+   */
+  public record FaultResult(
+      Fault.Kind kind,
+      String target,
+      double startSeconds,
+      double durationSeconds,
+      long worstWriteGapMillis) {}
 
-  public static CheckReport create(History history, List<String> runProblems, Map<String, Long> runCounts) {
+  public static CheckReport create(
+      History history, List<String> runProblems, Map<String, Long> runCounts) {
     List<Violation> violations = HistoryChecker.findViolations(history);
     List<String> problems = new ArrayList<>(runProblems);
     problems.addAll(HistoryChecker.findCoverageProblems(history));
     Map<String, Long> counts = countCalls(history);
     counts.putAll(runCounts);
     WriteGaps gaps = new WriteGaps(history);
-    List<FaultResult> faults = history.faults().stream().map(fault -> new FaultResult(fault.kind(), fault.target(),
-        fault.startNanos() / 1e9, (fault.endNanos() - fault.startNanos()) / 1e9, gaps.computeWorstGapMillis(fault))).toList();
+    List<FaultResult> faults =
+        history.faults().stream()
+            .map(
+                fault ->
+                    new FaultResult(
+                        fault.kind(),
+                        fault.target(),
+                        fault.startNanos() / 1e9,
+                        (fault.endNanos() - fault.startNanos()) / 1e9,
+                        gaps.computeWorstGapMillis(fault)))
+            .toList();
     Map<String, Integer> countsByProperty = new HashMap<>();
-    List<Violation> examples = violations.stream()
-        .filter(violation -> countsByProperty.merge(violation.property(), 1, Integer::sum) <= MAX_VIOLATIONS_PER_PROPERTY).toList();
-    return new CheckReport(violations.isEmpty() && problems.isEmpty(), violations.size(), examples, problems, counts, faults, null);
+    List<Violation> examples =
+        violations.stream()
+            .filter(
+                violation ->
+                    countsByProperty.merge(violation.property(), 1, Integer::sum)
+                        <= MAX_VIOLATIONS_PER_PROPERTY)
+            .toList();
+    return new CheckReport(
+        violations.isEmpty() && problems.isEmpty(),
+        violations.size(),
+        examples,
+        problems,
+        counts,
+        faults,
+        null);
   }
 
   CheckReport withEvidenceDirectory(Path directory) {
-    return new CheckReport(passed, violationCount, violations, problems, counts, faults, directory.toString());
+    return new CheckReport(
+        passed, violationCount, violations, problems, counts, faults, directory.toString());
   }
 
   public void printText(PrintWriter output) {
     output.printf("%9s %10s %14s  %s%n", "start, s", "length, s", "write gap, ms", "fault");
     for (FaultResult fault : faults) {
-      output.printf("%9.1f %10.1f %14d  %s %s%n", fault.startSeconds, fault.durationSeconds, fault.worstWriteGapMillis, fault.kind, fault.target);
+      output.printf(
+          "%9.1f %10.1f %14d  %s %s%n",
+          fault.startSeconds,
+          fault.durationSeconds,
+          fault.worstWriteGapMillis,
+          fault.kind,
+          fault.target);
     }
     output.println();
     counts.forEach((name, count) -> output.printf("%,12d  %s%n", count, name.replace('_', ' ')));
@@ -64,7 +107,9 @@ public record CheckReport(boolean passed, int violationCount, List<Violation> vi
       violation.calls().forEach(call -> output.println("    " + call));
     }
     problems.forEach(problem -> output.println("Problem: " + problem));
-    output.printf("%s: %d violations, %d other problems%n", passed ? "PASSED" : "FAILED", violationCount, problems.size());
+    output.printf(
+        "%s: %d violations, %d other problems%n",
+        passed ? "PASSED" : "FAILED", violationCount, problems.size());
     if (evidenceDirectory != null) {
       output.println("The evidence is in " + evidenceDirectory);
     }
@@ -72,7 +117,10 @@ public record CheckReport(boolean passed, int violationCount, List<Violation> vi
   }
 
   private static Map<String, Long> countCalls(History history) {
-    List<Call> calls = history.calls().stream().filter(call -> call.request().level() != Request.Level.AUDIT).toList();
+    List<Call> calls =
+        history.calls().stream()
+            .filter(call -> call.request().level() != Request.Level.AUDIT)
+            .toList();
     Map<String, Long> counts = new LinkedHashMap<>();
     counts.put("operations", (long) calls.size());
     counts.put("successful_reads", calls.stream().filter(Call::isSuccessfulRead).count());
@@ -80,7 +128,8 @@ public record CheckReport(boolean passed, int violationCount, List<Violation> vi
     counts.put("indeterminate_writes", calls.stream().filter(Call::isIndeterminateWrite).count());
     counts.put("failed_conditions", countOutcome(calls, Response.Outcome.CONDITION_FAILED));
     counts.put("refusals", countOutcome(calls, Response.Outcome.REFUSED));
-    counts.put("audited_records", history.digests().stream().mapToLong(ReplicaDigest::recordCount).sum());
+    counts.put(
+        "audited_records", history.digests().stream().mapToLong(ReplicaDigest::recordCount).sum());
     counts.put("faults", (long) history.faults().size());
     return counts;
   }

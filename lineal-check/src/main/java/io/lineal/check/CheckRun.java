@@ -1,37 +1,38 @@
 package io.lineal.check;
 
-import java.util.ArrayList;
-import io.lineal.check.load.Auditor;
-import io.lineal.config.ClusterConfig;
-import io.lineal.cluster.ClusterOptions;
-import java.util.stream.Collectors;
-import io.lineal.check.load.Concurrently;
-import java.time.Duration;
-import io.lineal.check.load.Endpoints;
-import io.lineal.check.history.Fault;
 import io.lineal.check.fault.FaultContext;
 import io.lineal.check.fault.FaultLog;
-import java.nio.file.Files;
-import io.lineal.check.load.FinalWrites;
+import io.lineal.check.fault.Scenario;
+import io.lineal.check.fault.StatusMonitor;
+import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import java.io.IOException;
-import io.lineal.cluster.Json;
+import io.lineal.check.history.ReplicaDigest;
+import io.lineal.check.load.Auditor;
+import io.lineal.check.load.Concurrently;
+import io.lineal.check.load.Endpoints;
+import io.lineal.check.load.FinalWrites;
+import io.lineal.check.load.Recorder;
+import io.lineal.check.load.Workload;
 import io.lineal.client.LinealException;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.lineal.cluster.ClusterOptions;
+import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Machine;
-import java.util.Map;
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
-import java.nio.file.Path;
-import io.lineal.check.load.Recorder;
-import io.lineal.check.history.ReplicaDigest;
-import io.lineal.check.fault.Scenario;
-import java.util.Set;
 import io.lineal.config.SiteConfig;
-import io.lineal.check.fault.StatusMonitor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import io.lineal.check.load.Workload;
+import java.util.stream.Collectors;
+
 /** One run: traffic, faults, recovery, the audit, and the check of the history. */
 public final class CheckRun implements AutoCloseable {
   public static final String HISTORY_FILE = "history.json.gz";
@@ -60,11 +61,16 @@ public final class CheckRun implements AutoCloseable {
   }
 
   /** Runs {@code scenario} on a new cluster, which it removes afterwards. */
-  public static CheckReport runScenario(Scenario scenario, ClusterOptions clusterOptions, CheckOptions options) throws IOException, InterruptedException {
+  public static CheckReport runScenario(
+      Scenario scenario, ClusterOptions clusterOptions, CheckOptions options)
+      throws IOException, InterruptedException {
     options.progress().accept("Starting a temporary cluster");
-    try (LocalCluster cluster = LocalCluster.start(clusterOptions); CheckRun run = new CheckRun(cluster.getConfig(), options)) {
-      FaultContext context = new FaultContext(cluster, run.endpoints, run.monitor, run.log, options.seed());
-      CheckReport report = run.runAndCheck(() -> scenario.injectFaults(context, options.duration()));
+    try (LocalCluster cluster = LocalCluster.start(clusterOptions);
+        CheckRun run = new CheckRun(cluster.getConfig(), options)) {
+      FaultContext context =
+          new FaultContext(cluster, run.endpoints, run.monitor, run.log, options.seed());
+      CheckReport report =
+          run.runAndCheck(() -> scenario.injectFaults(context, options.duration()));
       if (report.evidenceDirectory() != null) {
         keepLogs(cluster, Path.of(report.evidenceDirectory()));
       }
@@ -73,9 +79,16 @@ public final class CheckRun implements AutoCloseable {
   }
 
   /** Records against a running cluster. Its faults must end shortly after the duration. */
-  public static CheckReport runExternal(ClusterConfig config, CheckOptions options) throws IOException, InterruptedException {
+  public static CheckReport runExternal(ClusterConfig config, CheckOptions options)
+      throws IOException, InterruptedException {
     try (CheckRun run = new CheckRun(config, options)) {
-      return run.runAndCheck(() -> run.log.recordFault(Fault.Kind.EXTERNAL, config.name(), Fault.ALL_SITES, () -> Thread.sleep(options.duration())));
+      return run.runAndCheck(
+          () ->
+              run.log.recordFault(
+                  Fault.Kind.EXTERNAL,
+                  config.name(),
+                  Fault.ALL_SITES,
+                  () -> Thread.sleep(options.duration())));
     }
   }
 
@@ -85,11 +98,15 @@ public final class CheckRun implements AutoCloseable {
     endpoints.close();
   }
 
-  private CheckReport runAndCheck(Concurrently.Step faults) throws IOException, InterruptedException {
+  private CheckReport runAndCheck(Concurrently.Step faults)
+      throws IOException, InterruptedException {
     runWorkload(faults);
     runStep(this::auditAndWrite);
-    Set<Integer> copiedSites = config.sites().stream().map(SiteConfig::id)
-        .filter(site -> monitor.sumCounter("completed_copies", site) > 0).collect(Collectors.toSet());
+    Set<Integer> copiedSites =
+        config.sites().stream()
+            .map(SiteConfig::id)
+            .filter(site -> monitor.sumCounter("completed_copies", site) > 0)
+            .collect(Collectors.toSet());
     History history = recorder.createHistory(copiedSites, digests);
     options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
     CheckReport report = CheckReport.create(history, problems, collectCounts());
@@ -103,20 +120,25 @@ public final class CheckRun implements AutoCloseable {
 
   private void runWorkload(Concurrently.Step faults) throws InterruptedException {
     Workload workload = new Workload(endpoints, recorder, runId, options.seed());
-    workload.startTasks(options.backgroundRate(), Machine.detect().isSmall() ? SMALL_MACHINE_SCALE : 1);
+    workload.startTasks(
+        options.backgroundRate(), Machine.detect().isSmall() ? SMALL_MACHINE_SCALE : 1);
     try {
       Thread.sleep(QUIET_PERIOD);
       runStep(faults);
       Thread.sleep(QUIET_PERIOD);
     } finally {
-      workload.stopTasks().ifPresent(failure -> problems.add("a call failed unexpectedly: " + failure));
+      workload
+          .stopTasks()
+          .ifPresent(failure -> problems.add("a call failed unexpectedly: " + failure));
     }
   }
 
   private void auditAndWrite() throws IOException, InterruptedException {
     options.progress().accept("Auditing every replica");
     List<Integer> sites = new ArrayList<>(config.sites().stream().map(SiteConfig::id).toList());
-    recorder.getFaults().stream().filter(fault -> fault.kind() == Fault.Kind.DESTROY_SITE).forEach(fault -> sites.removeIf(fault::affectsSite));
+    recorder.getFaults().stream()
+        .filter(fault -> fault.kind() == Fault.Kind.DESTROY_SITE)
+        .forEach(fault -> sites.removeIf(fault::affectsSite));
     digests.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
     // F6: the records that a destroyed site mastered cannot be written.
     if (sites.size() == config.sites().size()) {
@@ -139,7 +161,8 @@ public final class CheckRun implements AutoCloseable {
   private Map<String, Long> collectCounts() {
     Map<String, Long> counts = new LinkedHashMap<>();
     counts.put("relay_faults", endpoints.getRelayFaultCount());
-    for (String name : List.of("commits", "moves", "failovers", "checkpoints", "completed_copies")) {
+    for (String name :
+        List.of("commits", "moves", "failovers", "checkpoints", "completed_copies")) {
       counts.put(name, monitor.sumCounter(name, Fault.ALL_SITES));
     }
     return counts;

@@ -1,24 +1,24 @@
 package io.lineal.cli;
 
-import java.util.concurrent.Callable;
 import io.lineal.check.CheckOptions;
 import io.lineal.check.CheckReport;
 import io.lineal.check.CheckRun;
-import io.lineal.config.ClusterConfig;
-import io.lineal.cluster.ClusterOptions;
-import java.time.Duration;
+import io.lineal.check.fault.Scenario;
 import io.lineal.check.history.History;
-import java.io.IOException;
+import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
+import io.lineal.config.ClusterConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import io.lineal.check.fault.Scenario;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,18 +26,29 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-@Command(name = "check", sortOptions = false, description = {
-    "Injects faults under load, records every call, and checks the history against the guarantees.",
-    "The exit code is 1 if a guarantee is violated, the cluster does not recover, a fault does not happen or too few calls succeed."})
+
+@Command(
+    name = "check",
+    sortOptions = false,
+    description = {
+      "Injects faults under load, records every call, and checks the history against the guarantees.",
+      "The exit code is 1 if a guarantee is violated, the cluster does not recover, a fault does not happen or too few calls succeed."
+    })
 final class CheckCommand implements Callable<Integer> {
   private static final int MAX_DURATION_SECONDS = 3600;
   private static final int MAX_RATE = 100_000;
 
   private static final class Mode {
-    @Option(names = "--scenario", paramLabel = "NAME", description = "Runs a scenario on a temporary five-site cluster.")
+    @Option(
+        names = "--scenario",
+        paramLabel = "NAME",
+        description = "Runs a scenario on a temporary five-site cluster.")
     private @Nullable String scenarioName;
 
-    @Option(names = "--config", paramLabel = "FILE", description = "Records against a running, otherwise idle cluster. You inject the faults.")
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description = "Records against a running, otherwise idle cluster. You inject the faults.")
     private @Nullable Path configFile;
 
     @Option(names = "--history", paramLabel = "FILE", description = "Checks a kept history again.")
@@ -52,22 +63,45 @@ final class CheckCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Mode mode = new Mode();
 
-  @Option(names = "--seed", paramLabel = "N", defaultValue = "1", description = "Determines the faults and the requests. Default: 1.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "Determines the faults and the requests. Default: 1.")
   private long seed;
 
-  @Option(names = "--duration", paramLabel = "SECONDS", defaultValue = "30", description = "No round of faults starts after this time. Default: 30.")
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      defaultValue = "30",
+      description = "No round of faults starts after this time. Default: 30.")
   private int durationSeconds;
 
-  @Option(names = "--rate", paramLabel = "R", defaultValue = "1000", description = "Background writes per second. Default: 1000.")
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      defaultValue = "1000",
+      description = "Background writes per second. Default: 1000.")
   private int rate;
 
-  @Option(names = "--base-port", paramLabel = "PORT", description = "The first of the cluster's 500 ports. Default: a free range.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of the cluster's 500 ports. Default: a free range.")
   private @Nullable Integer basePort;
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting of the temporary cluster.")
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Overrides a setting of the temporary cluster.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--output-directory", paramLabel = "D", defaultValue = "${sys:java.io.tmpdir}", description = "Where a failed run keeps its history and node logs. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--output-directory",
+      paramLabel = "D",
+      defaultValue = "${sys:java.io.tmpdir}",
+      description =
+          "Where a failed run keeps its history and node logs. Default: ${DEFAULT-VALUE}.")
   private Path outputDirectory;
 
   @Option(names = "--json", description = "Prints the report as JSON.")
@@ -91,7 +125,8 @@ final class CheckCommand implements Callable<Integer> {
 
   private void printScenarios(PrintWriter output) throws IOException {
     Map<String, String> descriptions = new LinkedHashMap<>();
-    Stream.of(Scenario.values()).forEach(scenario -> descriptions.put(scenario.getName(), scenario.getDescription()));
+    Stream.of(Scenario.values())
+        .forEach(scenario -> descriptions.put(scenario.getName(), scenario.getDescription()));
     if (json) {
       Json.print(output, descriptions);
     } else {
@@ -106,7 +141,9 @@ final class CheckCommand implements Callable<Integer> {
     }
     checkRange("--duration", durationSeconds, MAX_DURATION_SECONDS);
     checkRange("--rate", rate, MAX_RATE);
-    CheckOptions options = new CheckOptions(seed, Duration.ofSeconds(durationSeconds), rate, outputDirectory, this::printProgress);
+    CheckOptions options =
+        new CheckOptions(
+            seed, Duration.ofSeconds(durationSeconds), rate, outputDirectory, this::printProgress);
     if (mode.configFile != null) {
       return CheckRun.runExternal(ClusterConfig.read(mode.configFile), options);
     }
@@ -130,7 +167,8 @@ final class CheckCommand implements Callable<Integer> {
 
   private void checkRange(String option, int value, int max) {
     if (value < 1 || value > max) {
-      throw new ParameterException(spec.commandLine(), "%s is %d; expected 1 to %d".formatted(option, value, max));
+      throw new ParameterException(
+          spec.commandLine(), "%s is %d; expected 1 to %d".formatted(option, value, max));
     }
   }
 

@@ -15,8 +15,9 @@ public final class Ports {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(3);
 
   // Below 32768, where Linux starts to assign the ports of outgoing connections.
-  private static final int FIRST_SEARCH_PORT = 25_000;
-  private static final int SEARCH_RANGE_COUNT = 15;
+  // All ranges end below 16,384: some systems assign ephemeral ports from there up.
+  private static final int FIRST_SEARCH_PORT = 9_000;
+  private static final int SEARCH_RANGE_COUNT = 14;
 
   private Ports() {}
 

@@ -1,16 +1,19 @@
 package io.lineal.check.fault;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.io.IOException;
-import io.lineal.protocol.Key;
 import io.lineal.client.LinealClient;
+import io.lineal.client.Write;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import io.lineal.protocol.Slots;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import io.lineal.client.Write;
-/** Inserts small records that one partition's leader masters. Only the replica digests cover them. */
+
+/**
+ * Inserts small records that one partition's leader masters. Only the replica digests cover them.
+ */
 final class BulkLoader {
   private static final int BATCH_SIZE = 10_000;
   private static final int MAX_FAILED_BATCH_COUNT = 20;
@@ -26,13 +29,21 @@ final class BulkLoader {
   }
 
   void loadUntil(long recordCount) throws IOException {
-    Write write = Write.replace(Map.of("name", "value")).withMasterSite(client.getSite()).withTimeout(Duration.ofSeconds(10));
+    Write write =
+        Write.replace(Map.of("name", "value"))
+            .withMasterSite(client.getSite())
+            .withTimeout(Duration.ofSeconds(10));
     int failedBatchCount = 0;
     while (loadedCount < recordCount) {
-      List<CompletableFuture<Boolean>> results = Stream.generate(() -> Key.of("bulk:" + nextIndex++))
-          .filter(key -> Slots.getPartition(key.getSlot(), client.getAdmin().getPartitionCount()) == partition)
-          .limit(Math.min(BATCH_SIZE, recordCount - loadedCount))
-          .map(key -> client.writeAsync(key, write).handle((_, failure) -> failure == null)).toList();
+      List<CompletableFuture<Boolean>> results =
+          Stream.generate(() -> Key.of("bulk:" + nextIndex++))
+              .filter(
+                  key ->
+                      Slots.getPartition(key.getSlot(), client.getAdmin().getPartitionCount())
+                          == partition)
+              .limit(Math.min(BATCH_SIZE, recordCount - loadedCount))
+              .map(key -> client.writeAsync(key, write).handle((_, failure) -> failure == null))
+              .toList();
       long successCount = results.stream().filter(CompletableFuture::join).count();
       loadedCount += successCount;
       if (successCount == 0 && ++failedBatchCount > MAX_FAILED_BATCH_COUNT) {

@@ -1,22 +1,20 @@
 package io.lineal.check.fault;
 
-import java.util.ArrayList;
-import java.util.function.Supplier;
-
-import java.util.concurrent.atomic.AtomicReference;
-import io.lineal.config.ClusterConfig;
 import io.lineal.check.load.Concurrently;
-import java.time.Duration;
 import io.lineal.check.load.Endpoints;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.config.NodeConfig;
-import java.util.Objects;
-import java.util.Optional;
 import io.lineal.cluster.Polling;
-import java.util.random.RandomGenerator;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
 /** The cluster of a run, and what a scenario needs to inject faults into it. */
 public final class FaultContext {
   final LocalCluster cluster;
@@ -28,7 +26,9 @@ public final class FaultContext {
   final WanFaults wan;
   final RandomGenerator random;
 
-  public FaultContext(LocalCluster cluster, Endpoints endpoints, StatusMonitor monitor, FaultLog log, long seed) throws IOException {
+  public FaultContext(
+      LocalCluster cluster, Endpoints endpoints, StatusMonitor monitor, FaultLog log, long seed)
+      throws IOException {
     this.cluster = cluster;
     this.endpoints = endpoints;
     this.monitor = monitor;
@@ -46,15 +46,22 @@ public final class FaultContext {
   /** Fails the run if {@code event} does not happen. */
   void waitForEvent(String event, Polling.Condition condition) throws IOException {
     if (!Polling.waitUntil(NodeFaults.RECOVERY_TIMEOUT, condition)) {
-      throw new IOException("expected %s within %d s".formatted(event, NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
+      throw new IOException(
+          "expected %s within %d s".formatted(event, NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
     }
   }
 
-  /** Runs {@code step}, and fails the run unless the status counter {@code name} grows at {@code site}. */
-  void expectIncrement(String name, int site, Concurrently.Step step) throws IOException, InterruptedException {
+  /**
+   * Runs {@code step}, and fails the run unless the status counter {@code name} grows at {@code
+   * site}.
+   */
+  void expectIncrement(String name, int site, Concurrently.Step step)
+      throws IOException, InterruptedException {
     long initialValue = monitor.sumCounter(name, site);
     step.run();
-    waitForEvent("an increase of %s at %s".formatted(name, config.sites().get(site).name()), () -> monitor.sumCounter(name, site) > initialValue);
+    waitForEvent(
+        "an increase of %s at %s".formatted(name, config.sites().get(site).name()),
+        () -> monitor.sumCounter(name, site) > initialValue);
   }
 
   <T> T waitForValue(String event, Supplier<Optional<T>> supplier) throws IOException {
@@ -64,7 +71,9 @@ public final class FaultContext {
   }
 
   NodeConfig findLeader(int site, int partition) throws IOException {
-    return config.getNode(waitForValue("a leader of partition " + partition, () -> cluster.findLeader(site, partition)));
+    return config.getNode(
+        waitForValue(
+            "a leader of partition " + partition, () -> cluster.findLeader(site, partition)));
   }
 
   NodeConfig drawLeader(int site) throws IOException {

@@ -1,21 +1,23 @@
 package io.lineal.check.fault;
 
-import java.time.Duration;
 import io.lineal.check.history.Fault;
+import io.lineal.check.history.Fault.Kind;
 import io.lineal.cluster.FileTrees;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
-import io.lineal.check.history.Fault.Kind;
+
 /** Faults of processes and disks. Each method returns when its nodes are ready again. */
 record NodeFaults(LocalCluster cluster, FaultLog log) {
   static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
-  void killNodes(String target, int site, List<? extends NodeConfig> nodes, Duration downtime) throws IOException, InterruptedException {
+  void killNodes(String target, int site, List<? extends NodeConfig> nodes, Duration downtime)
+      throws IOException, InterruptedException {
     log.recordFault(Kind.KILL, target, site, () -> crashAndRecover(nodes, downtime));
   }
 
@@ -32,63 +34,88 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
   }
 
   /** Kills {@code node} again {@code uptime} after its restart. */
-  void killDuringRecovery(NodeConfig node, Duration uptime) throws IOException, InterruptedException {
-    log.recordFault(Kind.KILL_DURING_RECOVERY, node.name(), node.site(), () -> {
-      sendKill(List.of(node));
-      cluster.startNode(node.name());
-      Thread.sleep(uptime);
-      crashAndRecover(List.of(node), Duration.ZERO);
-    });
+  void killDuringRecovery(NodeConfig node, Duration uptime)
+      throws IOException, InterruptedException {
+    log.recordFault(
+        Kind.KILL_DURING_RECOVERY,
+        node.name(),
+        node.site(),
+        () -> {
+          sendKill(List.of(node));
+          cluster.startNode(node.name());
+          Thread.sleep(uptime);
+          crashAndRecover(List.of(node), Duration.ZERO);
+        });
   }
 
   void freezeNode(NodeConfig node, Duration duration) throws IOException, InterruptedException {
-    log.recordFault(Kind.FREEZE, node.name(), node.site(), () -> {
-      cluster.freezeNode(node.name());
-      Thread.sleep(duration);
-      cluster.resumeNode(node.name());
-      cluster.waitUntilNodeReady(node.name(), RECOVERY_TIMEOUT);
-    });
+    log.recordFault(
+        Kind.FREEZE,
+        node.name(),
+        node.site(),
+        () -> {
+          cluster.freezeNode(node.name());
+          Thread.sleep(duration);
+          cluster.resumeNode(node.name());
+          cluster.waitUntilNodeReady(node.name(), RECOVERY_TIMEOUT);
+        });
   }
 
   void restartNode(NodeConfig node) throws IOException, InterruptedException {
-    log.recordFault(Kind.RESTART, node.name(), node.site(), () -> {
-      checkRunning(node);
-      cluster.stopNode(node.name());
-      startNodes(List.of(node));
-    });
+    log.recordFault(
+        Kind.RESTART,
+        node.name(),
+        node.site(),
+        () -> {
+          checkRunning(node);
+          cluster.stopNode(node.name());
+          startNodes(List.of(node));
+        });
   }
 
   void wipeNode(NodeConfig node) throws IOException, InterruptedException {
-    log.recordFault(Kind.WIPE, node.name(), node.site(), () -> {
-      sendKill(List.of(node));
-      cluster.wipeNode(node.name());
-      startNodes(List.of(node));
-    });
+    log.recordFault(
+        Kind.WIPE,
+        node.name(),
+        node.site(),
+        () -> {
+          sendKill(List.of(node));
+          cluster.wipeNode(node.name());
+          startNodes(List.of(node));
+        });
   }
 
   /** Copies the node's data, lets it run for {@code age}, and restarts it on the copy. */
   void rollBackNode(NodeConfig node, Duration age) throws IOException, InterruptedException {
     Path copy = node.dataDirectory().resolveSibling(node.name() + ".old");
-    log.recordFault(Kind.ROLL_BACK, node.name(), node.site(), () -> {
-      sendKill(List.of(node));
-      copyTree(node.dataDirectory(), copy);
-      startNodes(List.of(node));
-      Thread.sleep(age);
-      sendKill(List.of(node));
-      FileTrees.deleteTree(node.dataDirectory());
-      Files.move(copy, node.dataDirectory());
-      startNodes(List.of(node));
-    });
+    log.recordFault(
+        Kind.ROLL_BACK,
+        node.name(),
+        node.site(),
+        () -> {
+          sendKill(List.of(node));
+          copyTree(node.dataDirectory(), copy);
+          startNodes(List.of(node));
+          Thread.sleep(age);
+          sendKill(List.of(node));
+          FileTrees.deleteTree(node.dataDirectory());
+          Files.move(copy, node.dataDirectory());
+          startNodes(List.of(node));
+        });
   }
 
   /** Kills every node of {@code site} and erases its disks. The site does not return. */
   void destroySite(int site) throws IOException, InterruptedException {
-    log.recordFault(Kind.DESTROY_SITE, getSiteName(site), site, () -> {
-      sendKill(listNodes(site));
-      for (NodeConfig node : listNodes(site)) {
-        cluster.wipeNode(node.name());
-      }
-    });
+    log.recordFault(
+        Kind.DESTROY_SITE,
+        getSiteName(site),
+        site,
+        () -> {
+          sendKill(listNodes(site));
+          for (NodeConfig node : listNodes(site)) {
+            cluster.wipeNode(node.name());
+          }
+        });
   }
 
   /** Discards the bytes that a cut holds, which the proxy would deliver even from a dead sender. */
@@ -114,7 +141,8 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
     }
   }
 
-  private void crashAndRecover(List<? extends NodeConfig> nodes, Duration downtime) throws IOException, InterruptedException {
+  private void crashAndRecover(List<? extends NodeConfig> nodes, Duration downtime)
+      throws IOException, InterruptedException {
     sendKill(nodes);
     Thread.sleep(downtime);
     startNodes(nodes);

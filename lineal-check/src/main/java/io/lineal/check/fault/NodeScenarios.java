@@ -1,15 +1,15 @@
 package io.lineal.check.fault;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.time.Duration;
 import io.lineal.check.history.Fault;
-import java.io.IOException;
-import java.util.List;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /** One round of each scenario that fails nodes. */
 final class NodeScenarios {
   private static final int FAILOVER_SAMPLE_COUNT = 5;
@@ -19,25 +19,40 @@ final class NodeScenarios {
 
   static void killLeader(FaultContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
-    context.expectIncrement("failovers", site, () -> context.nodes.killNode(context.drawLeader(site), context.getFailoverDuration()));
+    context.expectIncrement(
+        "failovers",
+        site,
+        () -> context.nodes.killNode(context.drawLeader(site), context.getFailoverDuration()));
   }
 
   static void freezeLeader(FaultContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
-    context.expectIncrement("failovers", site, () -> context.nodes.freezeNode(context.drawLeader(site), context.getFailoverDuration()));
+    context.expectIncrement(
+        "failovers",
+        site,
+        () -> context.nodes.freezeNode(context.drawLeader(site), context.getFailoverDuration()));
   }
 
   /** The cut ensures that acknowledged writes exist only at this site when its memory is lost. */
-  static void crashBeforePublication(FaultContext context) throws IOException, InterruptedException {
+  static void crashBeforePublication(FaultContext context)
+      throws IOException, InterruptedException {
     SiteConfig site = context.config.sites().get(context.drawSite());
-    context.log.recordFault(Fault.Kind.KILL, "storage nodes of " + site.name(), site.id(), () -> {
-      context.wan.cutOneWay(site.id(), context.wan.listOtherSites(site.id()), () -> {
-        context.expectIncrement("commits", site.id(), () -> Thread.sleep(context.drawDuration(500, 1500)));
-        context.nodes.sendKill(site.storageNodes());
-        context.nodes.restartProxy();
-      });
-      context.nodes.startNodes(site.storageNodes());
-    });
+    context.log.recordFault(
+        Fault.Kind.KILL,
+        "storage nodes of " + site.name(),
+        site.id(),
+        () -> {
+          context.wan.cutOneWay(
+              site.id(),
+              context.wan.listOtherSites(site.id()),
+              () -> {
+                context.expectIncrement(
+                    "commits", site.id(), () -> Thread.sleep(context.drawDuration(500, 1500)));
+                context.nodes.sendKill(site.storageNodes());
+                context.nodes.restartProxy();
+              });
+          context.nodes.startNodes(site.storageNodes());
+        });
   }
 
   static void killCluster(FaultContext context) throws IOException, InterruptedException {
@@ -72,12 +87,18 @@ final class NodeScenarios {
       loader.loadUntil(recordCount);
       for (int sample = 0; sample < FAILOVER_SAMPLE_COUNT; sample++) {
         context.waitUntilReady();
-        context.waitForEvent(node.name() + " to lead", () -> context.findLeader(node.site(), 0).equals(node));
+        context.waitForEvent(
+            node.name() + " to lead", () -> context.findLeader(node.site(), 0).equals(node));
         Thread.sleep(context.getFailoverDuration());
-        context.log.recordFault(Fault.Kind.FAILOVER_SAMPLE, "%s with %d records".formatted(node.name(), recordCount), node.site(), recordCount, () -> {
-          context.nodes.sendKill(List.of(node));
-          Thread.sleep(context.getFailoverDuration());
-        });
+        context.log.recordFault(
+            Fault.Kind.FAILOVER_SAMPLE,
+            "%s with %d records".formatted(node.name(), recordCount),
+            node.site(),
+            recordCount,
+            () -> {
+              context.nodes.sendKill(List.of(node));
+              Thread.sleep(context.getFailoverDuration());
+            });
         context.nodes.startNodes(List.of(node));
       }
     }
@@ -86,7 +107,8 @@ final class NodeScenarios {
   /** Returns one site's queue nodes and its storage nodes, each in random order. */
   private static List<List<NodeConfig>> drawNodeGroups(FaultContext context) {
     SiteConfig site = context.config.sites().get(context.drawSite());
-    List<List<NodeConfig>> groups = List.of(new ArrayList<>(site.queueNodes()), new ArrayList<>(site.storageNodes()));
+    List<List<NodeConfig>> groups =
+        List.of(new ArrayList<>(site.queueNodes()), new ArrayList<>(site.storageNodes()));
     groups.forEach(group -> Collections.shuffle(group, context.random));
     return groups;
   }

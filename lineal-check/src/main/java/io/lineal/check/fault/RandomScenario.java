@@ -1,18 +1,19 @@
 package io.lineal.check.fault;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import io.lineal.check.load.Concurrently;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
+import io.lineal.check.load.Concurrently.Step;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
-import io.lineal.check.load.Concurrently.Step;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
 /**
- * One round of overlapping random faults. It stays within the promised tolerance: at a site, at most
- * one queue node and one storage node lose their disks before all have recovered. Every value is
- * drawn before the round starts, so the seed alone determines the schedule.
+ * One round of overlapping random faults. It stays within the promised tolerance: at a site, at
+ * most one queue node and one storage node lose their disks before all have recovered. Every value
+ * is drawn before the round starts, so the seed alone determines the schedule.
  */
 final class RandomScenario {
   private final FaultContext context;
@@ -52,8 +53,16 @@ final class RandomScenario {
     Step queueFault = drawNodeFault(context.drawElement(site.queueNodes()));
     return switch (context.random.nextInt(12)) {
       case 0 -> List.of(() -> nodes.killSite(site.id(), downtime));
-      case 1 -> List.of(() -> nodes.killNodes("storage nodes of " + site.name(), site.id(), site.storageNodes(), downtime));
-      case 2 -> List.of(() -> nodes.killNodes("queue nodes of " + site.name(), site.id(), site.queueNodes(), downtime));
+      case 1 ->
+          List.of(
+              () ->
+                  nodes.killNodes(
+                      "storage nodes of " + site.name(), site.id(), site.storageNodes(), downtime));
+      case 2 ->
+          List.of(
+              () ->
+                  nodes.killNodes(
+                      "queue nodes of " + site.name(), site.id(), site.queueNodes(), downtime));
       case 3, 4 -> List.of(queueFault);
       case 5, 6, 7 -> List.of(storageFault);
       default -> List.of(storageFault, queueFault);

@@ -1,25 +1,41 @@
 package io.lineal.check.fault;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+
 /** A named schedule of faults. A scenario repeats its round until the run's duration has passed. */
 public enum Scenario {
   STORAGE_NODE_DEATH("Kills a storage node that leads partitions", NodeScenarios::killLeader),
-  CRASH_BEFORE_PUBLICATION("Kills a site's storage nodes while they hold commits that no other site has", NodeScenarios::crashBeforePublication),
-  SITE_CUT_OFF("Cuts a site off until the logs are trimmed, so that it takes a checkpoint copy", WanScenarios::cutSiteUntilTrimmed),
+  CRASH_BEFORE_PUBLICATION(
+      "Kills a site's storage nodes while they hold commits that no other site has",
+      NodeScenarios::crashBeforePublication),
+  SITE_CUT_OFF(
+      "Cuts a site off until the logs are trimmed, so that it takes a checkpoint copy",
+      WanScenarios::cutSiteUntilTrimmed),
   SHORT_CUT("Cuts a site off for a few seconds", WanScenarios::cutSiteBriefly),
-  FROZEN_LEADER("Freezes a leader until it is replaced, then resumes it", NodeScenarios::freezeLeader),
+  FROZEN_LEADER(
+      "Freezes a leader until it is replaced, then resumes it", NodeScenarios::freezeLeader),
   CLUSTER_KILL("Kills every node of every site at once", NodeScenarios::killCluster),
-  EMPTY_DISK("Wipes a queue node, then another; then both storage nodes in turn", NodeScenarios::wipeDisks),
-  OLD_DISK("Rolls a queue node back, then wipes another; then the same for storage nodes", NodeScenarios::rollBackDisks),
+  EMPTY_DISK(
+      "Wipes a queue node, then another; then both storage nodes in turn",
+      NodeScenarios::wipeDisks),
+  OLD_DISK(
+      "Rolls a queue node back, then wipes another; then the same for storage nodes",
+      NodeScenarios::rollBackDisks),
   LINK_DOWN("Cuts one link, and expects replication to go around it", WanScenarios::cutLink),
-  INTERRUPTED_COPY("Kills the source of a checkpoint copy, kills its receiver, and cuts its link", WanScenarios::interruptCopies),
+  INTERRUPTED_COPY(
+      "Kills the source of a checkpoint copy, kills its receiver, and cuts its link",
+      WanScenarios::interruptCopies),
   ROLLING_RESTART("Restarts every node in turn with SIGTERM", NodeScenarios::restartAllNodes),
-  SITE_DESTROYED("Destroys a site and its disks; SITES 2 writes must survive (one round)", WanScenarios::destroySite),
-  FAILOVER_SCALING("Compares failovers with 200,000 and 2 million records (one round)", NodeScenarios::sampleFailovers),
+  SITE_DESTROYED(
+      "Destroys a site and its disks; SITES 2 writes must survive (one round)",
+      WanScenarios::destroySite),
+  FAILOVER_SCALING(
+      "Compares failovers with 200,000 and 2 million records (one round)",
+      NodeScenarios::sampleFailovers),
   RANDOM("Overlapping random faults of nodes, disks, links and sites", RandomScenario::runRound);
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
@@ -39,8 +55,14 @@ public enum Scenario {
   }
 
   public static Scenario parse(String name) {
-    return Stream.of(values()).filter(scenario -> scenario.getName().equalsIgnoreCase(name)).findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("unknown scenario '%s'; expected one of %s".formatted(name, Stream.of(values()).map(Scenario::getName).toList())));
+    return Stream.of(values())
+        .filter(scenario -> scenario.getName().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "unknown scenario '%s'; expected one of %s"
+                        .formatted(name, Stream.of(values()).map(Scenario::getName).toList())));
   }
 
   public String getName() {
@@ -55,11 +77,18 @@ public enum Scenario {
   public Map<String, String> getSettings() {
     return this == FAILOVER_SCALING
         ? Map.of()
-        : Map.of("queue.retention_size", "8MiB", "replication.history_size", "4MiB", "storage.cache_size", "256MiB");
+        : Map.of(
+            "queue.retention_size",
+            "8MiB",
+            "replication.history_size",
+            "4MiB",
+            "storage.cache_size",
+            "256MiB");
   }
 
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
-  public void injectFaults(FaultContext context, Duration duration) throws IOException, InterruptedException {
+  public void injectFaults(FaultContext context, Duration duration)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     if (this == SITE_DESTROYED) {
       Thread.sleep(duration);

@@ -1,22 +1,23 @@
 package io.lineal.check.fault;
 
-import io.lineal.config.ClusterConfig;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.Executors;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.check.history.Fault;
+import io.lineal.cluster.Json;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.io.IOException;
-import io.lineal.cluster.Json;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import io.lineal.config.StorageNodeConfig;
 import java.util.concurrent.TimeUnit;
-import java.net.URI;
-import java.net.http.HttpResponse.BodyHandlers;
+
 /** Polls {@code /v1/status} of every storage node, and keeps its counters across restarts. */
 public final class StatusMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -25,18 +26,22 @@ public final class StatusMonitor implements AutoCloseable {
   /** A checkpoint copy that {@code receiver} takes from the leader at {@code sourceSite}. */
   record Copy(StorageNodeConfig receiver, int partition, int sourceSite) {}
 
-  private record Process(StorageNodeConfig node, long pid) {}
+  private record NodeProcess(StorageNodeConfig node, long pid) {}
 
   private final HttpClient client;
   private final ScheduledExecutorService executor;
-  private final Map<Process, JsonNode> lastStatuses = new ConcurrentHashMap<>();
+  private final Map<NodeProcess, JsonNode> lastStatuses = new ConcurrentHashMap<>();
   private final Map<StorageNodeConfig, JsonNode> currentStatuses = new ConcurrentHashMap<>();
 
   public StatusMonitor(ClusterConfig config, HttpClient client) {
     this.client = client;
-    executor = Executors.newScheduledThreadPool(config.getStorageNodes().size(), Thread.ofVirtual().factory());
+    executor =
+        Executors.newScheduledThreadPool(
+            config.getStorageNodes().size(), Thread.ofVirtual().factory());
     for (StorageNodeConfig node : config.getStorageNodes()) {
-      var _ = executor.scheduleWithFixedDelay(() -> pollNode(node), 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+      var _ =
+          executor.scheduleWithFixedDelay(
+              () -> pollNode(node), 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
   }
 
@@ -45,7 +50,8 @@ public final class StatusMonitor implements AutoCloseable {
     return lastStatuses.entrySet().stream()
         .filter(entry -> site == Fault.ALL_SITES || entry.getKey().node().site() == site)
         .flatMap(entry -> entry.getValue().path("replicas").valueStream())
-        .mapToLong(replica -> replica.required("counters").required(name).asLong()).sum();
+        .mapToLong(replica -> replica.required("counters").required(name).asLong())
+        .sum();
   }
 
   /** Returns a copy to {@code site} that has begun and is less than half complete. */
@@ -55,7 +61,11 @@ public final class StatusMonitor implements AutoCloseable {
         for (JsonNode origin : replica.path("sites")) {
           double progress = origin.required("copy_progress").asDouble();
           if (status.getKey().site() == site && progress > 0 && progress < 0.5) {
-            return Optional.of(new Copy(status.getKey(), replica.required("partition").asInt(), origin.required("site").asInt()));
+            return Optional.of(
+                new Copy(
+                    status.getKey(),
+                    replica.required("partition").asInt(),
+                    origin.required("site").asInt()));
           }
         }
       }
@@ -69,10 +79,14 @@ public final class StatusMonitor implements AutoCloseable {
   }
 
   private void pollNode(StorageNodeConfig node) {
-    HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + "/v1/status")).timeout(TIMEOUT).build();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + "/v1/status"))
+            .timeout(TIMEOUT)
+            .build();
     try {
-      JsonNode status = Json.parse(client.send(request, BodyHandlers.ofByteArray()).body(), JsonNode.class);
-      lastStatuses.put(new Process(node, status.path("pid").asLong()), status);
+      JsonNode status =
+          Json.parse(client.send(request, BodyHandlers.ofByteArray()).body(), JsonNode.class);
+      lastStatuses.put(new NodeProcess(node, status.path("pid").asLong()), status);
       currentStatuses.put(node, status);
     } catch (IOException unavailable) {
       currentStatuses.remove(node);

@@ -1,13 +1,14 @@
 package io.lineal.check.fault;
 
-import io.lineal.config.ClusterConfig;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import io.lineal.config.SiteConfig;
-import io.lineal.cluster.wan.WanControl;
 import io.lineal.check.history.Fault.Kind;
 import io.lineal.check.load.Concurrently.Step;
+import io.lineal.cluster.wan.WanControl;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
 /**
  * Faults of links between sites. Each lasts while the given step runs. The end of one cut ends all
  * cuts.
@@ -20,27 +21,44 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
 
   void cutLink(int firstSite, int secondSite, Step step) throws IOException, InterruptedException {
     wan.cutLink(firstSite, secondSite);
-    runAndHeal(Kind.CUT_LINK, getSiteName(firstSite) + " <-> " + getSiteName(secondSite), firstSite, step);
+    runAndHeal(
+        Kind.CUT_LINK, getSiteName(firstSite) + " <-> " + getSiteName(secondSite), firstSite, step);
   }
 
   /** Cuts the direction from {@code site} to each of {@code destinations}. */
-  void cutOneWay(int site, List<Integer> destinations, Step step) throws IOException, InterruptedException {
+  void cutOneWay(int site, List<Integer> destinations, Step step)
+      throws IOException, InterruptedException {
     for (int destination : destinations) {
       wan.cutOneWay(site, destination);
     }
-    runAndHeal(Kind.CUT_ONE_WAY, getSiteName(site) + " -> " + destinations.stream().map(this::getSiteName).toList(), site, step);
+    runAndHeal(
+        Kind.CUT_ONE_WAY,
+        getSiteName(site) + " -> " + destinations.stream().map(this::getSiteName).toList(),
+        site,
+        step);
   }
 
-  void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step) throws IOException, InterruptedException {
+  void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step)
+      throws IOException, InterruptedException {
     wan.setRoundTrip(firstSite, secondSite, roundTrip);
-    log.recordFault(Kind.SLOW_LINK, "%s <-> %s at %d ms".formatted(getSiteName(firstSite), getSiteName(secondSite), roundTrip.toMillis()), firstSite, step);
+    log.recordFault(
+        Kind.SLOW_LINK,
+        "%s <-> %s at %d ms"
+            .formatted(getSiteName(firstSite), getSiteName(secondSite), roundTrip.toMillis()),
+        firstSite,
+        step);
     wan.setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
   }
 
   /** Caps each link to {@code site}. */
-  void limitBandwidth(int site, long bytesPerSecond, Step step) throws IOException, InterruptedException {
+  void limitBandwidth(int site, long bytesPerSecond, Step step)
+      throws IOException, InterruptedException {
     setInboundBandwidth(site, bytesPerSecond);
-    log.recordFault(Kind.SLOW_LINK, "to %s at %d bytes/s".formatted(getSiteName(site), bytesPerSecond), site, step);
+    log.recordFault(
+        Kind.SLOW_LINK,
+        "to %s at %d bytes/s".formatted(getSiteName(site), bytesPerSecond),
+        site,
+        step);
     setInboundBandwidth(site, 0);
   }
 
@@ -55,7 +73,8 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
   }
 
   /** The recorded interval lies within the cut, which the checks rely on. */
-  private void runAndHeal(Kind kind, String target, int site, Step step) throws IOException, InterruptedException {
+  private void runAndHeal(Kind kind, String target, int site, Step step)
+      throws IOException, InterruptedException {
     log.recordFault(kind, target, site, step);
     wan.heal();
   }

@@ -1,13 +1,14 @@
 package io.lineal.check.fault;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.io.IOException;
 import io.lineal.client.LinealClient;
-import java.util.List;
-import java.util.Map;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
 /** One round of each scenario that fails links or sites. */
 final class WanScenarios {
   /** Long enough for the other sites to take checkpoints and trim their logs. */
@@ -28,7 +29,10 @@ final class WanScenarios {
 
   static void cutSiteUntilTrimmed(FaultContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
-    context.expectIncrement("completed_copies", site, () -> context.wan.cutSite(site, () -> Thread.sleep(TRIM_DURATION)));
+    context.expectIncrement(
+        "completed_copies",
+        site,
+        () -> context.wan.cutSite(site, () -> Thread.sleep(TRIM_DURATION)));
   }
 
   /** X4: a write at one end of the link must become readable at the other end during the cut. */
@@ -38,39 +42,66 @@ final class WanScenarios {
     String key = "relay:" + context.random.nextLong();
     LinealClient writer = context.endpoints.getClient(site);
     writer.write(key, Write.replace(Map.of("name", "before")).withMasterSite(site));
-    context.wan.cutLink(site, otherSite, () -> {
-      Thread.sleep(context.drawDuration(3000, 8000));
-      long version = writer.update(key, Map.of("name", "during")).version();
-      context.waitForEvent("a write to be relayed around the cut link",
-          () -> context.endpoints.getClient(otherSite).get(key, ReadOptions.ANY).getVersion() >= version);
-    });
+    context.wan.cutLink(
+        site,
+        otherSite,
+        () -> {
+          Thread.sleep(context.drawDuration(3000, 8000));
+          long version = writer.update(key, Map.of("name", "during")).version();
+          context.waitForEvent(
+              "a write to be relayed around the cut link",
+              () ->
+                  context.endpoints.getClient(otherSite).get(key, ReadOptions.ANY).getVersion()
+                      >= version);
+        });
   }
 
   static void interruptCopies(FaultContext context) throws IOException, InterruptedException {
     Duration downtime = context.getFailoverDuration();
-    interruptCopy(context, copy -> context.nodes.killNode(context.findLeader(copy.sourceSite(), copy.partition()), downtime));
+    interruptCopy(
+        context,
+        copy ->
+            context.nodes.killNode(
+                context.findLeader(copy.sourceSite(), copy.partition()), downtime));
     interruptCopy(context, copy -> context.nodes.killNode(copy.receiver(), downtime));
-    interruptCopy(context, copy -> context.wan.cutSite(copy.receiver().site(), () -> Thread.sleep(downtime.plusSeconds(3))));
+    interruptCopy(
+        context,
+        copy ->
+            context.wan.cutSite(
+                copy.receiver().site(), () -> Thread.sleep(downtime.plusSeconds(3))));
   }
 
   /** T5: only one other site can have the last writes of the destroyed site. */
   static void destroySite(FaultContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));
-    unreachedSites.remove(context.random.nextInt(unreachedSites.size()));
-    context.wan.cutOneWay(site, unreachedSites, () -> {
-      Thread.sleep(context.drawDuration(500, 1400));
-      context.nodes.destroySite(site);
-      context.nodes.restartProxy();
-    });
+    unreachedSites.remove(/* element */ context.drawElement(unreachedSites));
+    context.wan.cutOneWay(
+        site,
+        unreachedSites,
+        () -> {
+          Thread.sleep(context.drawDuration(500, 1400));
+          context.nodes.destroySite(site);
+          context.nodes.restartProxy();
+        });
   }
 
-  private static void interruptCopy(FaultContext context, Interruption interruption) throws IOException, InterruptedException {
+  private static void interruptCopy(FaultContext context, Interruption interruption)
+      throws IOException, InterruptedException {
     int site = context.drawSite();
     context.waitUntilReady();
-    context.expectIncrement("completed_copies", site, () -> context.wan.limitBandwidth(site, COPY_BYTES_PER_SECOND, () -> {
-      context.wan.cutSite(site, () -> Thread.sleep(TRIM_DURATION));
-      interruption.interruptCopy(context.waitForValue("a checkpoint copy", () -> context.monitor.findCopy(site)));
-    }));
+    context.expectIncrement(
+        "completed_copies",
+        site,
+        () ->
+            context.wan.limitBandwidth(
+                site,
+                COPY_BYTES_PER_SECOND,
+                () -> {
+                  context.wan.cutSite(site, () -> Thread.sleep(TRIM_DURATION));
+                  interruption.interruptCopy(
+                      context.waitForValue(
+                          "a checkpoint copy", () -> context.monitor.findCopy(site)));
+                }));
   }
 }

@@ -1,5 +1,7 @@
 package io.lineal.check.history;
+
 import io.lineal.check.history.Response.Outcome;
+
 /**
  * One request and its response. Times are on one monotonic clock that starts with the run.
  *
@@ -7,11 +9,24 @@ import io.lineal.check.history.Response.Outcome;
  * @param sessionId 0 if the call carried no session token
  * @param node the storage node that was addressed, or empty if the Java client chose it
  */
-public record Call(long id, long sessionId, Protocol protocol, int site, String node,
-    Request request, long startNanos, long endNanos, Response response) {
+public record Call(
+    long id,
+    long sessionId,
+    Protocol protocol,
+    int site,
+    String node,
+    Request request,
+    long startNanos,
+    long endNanos,
+    Response response) {
 
   /** {@code RELAYED} is the Java client behind a relay that drops, delays and disconnects. */
-  public enum Protocol { JAVA, RELAYED, HTTP, REDIS }
+  public enum Protocol {
+    JAVA,
+    RELAYED,
+    HTTP,
+    REDIS
+  }
 
   public String getKey() {
     return request.key();
@@ -38,7 +53,8 @@ public record Call(long id, long sessionId, Protocol protocol, int site, String 
   }
 
   public boolean isIndeterminateWrite() {
-    return !request.isRead() && (response.outcome() == Outcome.UNKNOWN || response.outcome() == Outcome.NO_REPLY);
+    return !request.isRead()
+        && (response.outcome() == Outcome.UNKNOWN || response.outcome() == Outcome.NO_REPLY);
   }
 
   /** C6: a failed condition and a write that changes nothing are {@code LATEST} reads too. */
@@ -48,8 +64,16 @@ public record Call(long id, long sessionId, Protocol protocol, int site, String 
 
   @Override
   public String toString() {
-    return "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s".formatted(
-        id, startNanos / 1e9, endNanos / 1e9, site, protocol, node.isEmpty() ? "" : " " + node,
-        sessionId == 0 ? "" : " session " + sessionId, request, response);
+    return "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s"
+        .formatted(
+            id,
+            startNanos / 1e9,
+            endNanos / 1e9,
+            site,
+            protocol,
+            node.isEmpty() ? "" : " " + node,
+            sessionId == 0 ? "" : " session " + sessionId,
+            request,
+            response);
   }
 }

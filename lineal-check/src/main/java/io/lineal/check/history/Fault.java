@@ -1,16 +1,28 @@
 package io.lineal.check.history;
+
 /**
  * One injected fault. That of a node lasts until the node is ready again.
  *
  * @param site the affected site, or {@link #ALL_SITES}
  * @param recordCount for {@code FAILOVER_SAMPLE}, the records that the node mastered
  */
-public record Fault(Kind kind, String target, int site, long startNanos, long endNanos, long recordCount) {
+public record Fault(
+    Kind kind, String target, int site, long startNanos, long endNanos, long recordCount) {
   public static final int ALL_SITES = -1;
 
   public enum Kind {
-    KILL, FREEZE, RESTART, WIPE, ROLL_BACK, KILL_DURING_RECOVERY, FAILOVER_SAMPLE, DESTROY_SITE,
-    CUT_SITE, CUT_LINK, CUT_ONE_WAY, SLOW_LINK,
+    KILL,
+    FREEZE,
+    RESTART,
+    WIPE,
+    ROLL_BACK,
+    KILL_DURING_RECOVERY,
+    FAILOVER_SAMPLE,
+    DESTROY_SITE,
+    CUT_SITE,
+    CUT_LINK,
+    CUT_ONE_WAY,
+    SLOW_LINK,
     /** The whole run against a cluster whose faults another program injects. */
     EXTERNAL;
 

@@ -1,38 +1,47 @@
 package io.lineal.check.history;
 
-import java.nio.file.Files;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.InputStream;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.util.List;
 import java.util.Set;
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
 /**
  * Everything that a run recorded. Its file is gzipped JSON.
  *
  * @param copiedSites the sites that received a checkpoint copy
  */
-public record History(int format, List<Fault> faults, Set<Integer> copiedSites, List<ReplicaDigest> digests, List<Call> calls) {
+public record History(
+    int format,
+    List<Fault> faults,
+    Set<Integer> copiedSites,
+    List<ReplicaDigest> digests,
+    List<Call> calls) {
   public static final int FORMAT_VERSION = 1;
 
-  private static final ObjectMapper MAPPER = JsonMapper.builder()
-      .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-      .visibility(PropertyAccessor.GETTER, Visibility.NONE)
-      .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-      .build();
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .visibility(PropertyAccessor.ALL, Visibility.NONE)
+          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
+          .build();
 
   public static History read(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
       History history = MAPPER.readValue(input, History.class);
       if (history.format != FORMAT_VERSION) {
-        throw new IOException("format is %d; expected %d".formatted(history.format, FORMAT_VERSION));
+        throw new IOException(
+            "format is %d; expected %d".formatted(history.format, FORMAT_VERSION));
       }
       return history;
     } catch (IOException e) {

@@ -1,4 +1,5 @@
 package io.lineal.check.history;
+
 /** The purpose of a key. Keys have the form {@code RUN:CLASS:SUFFIX}. */
 public enum KeyClass {
   /** Read and written from all sites, with every operation. */

@@ -2,6 +2,7 @@ package io.lineal.check.history;
 
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * The arguments of one call. A write stores its call's ID in each of {@code setFields}, so every
  * value that a read returns names the write that produced it.
@@ -12,8 +13,15 @@ import java.util.stream.Stream;
  * @param targetSite the next master site of a move
  */
 public record Request(
-    Operation operation, String key, Level level, long minVersion, long condition,
-    List<String> setFields, List<String> removedFields, int siteCount, int targetSite) {
+    Operation operation,
+    String key,
+    Level level,
+    long minVersion,
+    long condition,
+    List<String> setFields,
+    List<String> removedFields,
+    int siteCount,
+    int targetSite) {
   public static final long UNCONDITIONAL = -1;
   public static final long IF_ABSENT = -2;
   public static final long IF_PRESENT = -3;
@@ -21,16 +29,30 @@ public record Request(
   /** Every update and replace sets this field, so it names the last write and implies presence. */
   public static final String WRITER_FIELD = "writer";
 
-  public enum Operation { READ, UPDATE, REPLACE, DELETE, MOVE }
-
-  /** {@code REPLICA} reads one node's copy. {@code AUDIT} does so after replication has ended. */
-  public enum Level { ANY, MONOTONIC, LATEST, REPLICA, AUDIT }
-
-  public static Request createRead(String key, Level level, long minVersion) {
-    return new Request(Operation.READ, key, level, minVersion, UNCONDITIONAL, List.of(), List.of(), 1, 0);
+  public enum Operation {
+    READ,
+    UPDATE,
+    REPLACE,
+    DELETE,
+    MOVE
   }
 
-  public static Request createUpdate(String key, List<String> setFields, List<String> removedFields) {
+  /** {@code REPLICA} reads one node's copy. {@code AUDIT} does so after replication has ended. */
+  public enum Level {
+    ANY,
+    MONOTONIC,
+    LATEST,
+    REPLICA,
+    AUDIT
+  }
+
+  public static Request createRead(String key, Level level, long minVersion) {
+    return new Request(
+        Operation.READ, key, level, minVersion, UNCONDITIONAL, List.of(), List.of(), 1, 0);
+  }
+
+  public static Request createUpdate(
+      String key, List<String> setFields, List<String> removedFields) {
     return createWrite(Operation.UPDATE, key, addWriterField(setFields), removedFields, 0);
   }
 
@@ -47,11 +69,13 @@ public record Request(
   }
 
   public Request withCondition(long value) {
-    return new Request(operation, key, level, minVersion, value, setFields, removedFields, siteCount, targetSite);
+    return new Request(
+        operation, key, level, minVersion, value, setFields, removedFields, siteCount, targetSite);
   }
 
   public Request withSiteCount(int value) {
-    return new Request(operation, key, level, minVersion, condition, setFields, removedFields, value, targetSite);
+    return new Request(
+        operation, key, level, minVersion, condition, setFields, removedFields, value, targetSite);
   }
 
   public boolean isRead() {
@@ -60,14 +84,17 @@ public record Request(
 
   /** Returns true if the value of {@code field} after this write is independent of that before. */
   public boolean overwritesField(String field) {
-    return operation == Operation.REPLACE || operation == Operation.DELETE
-        || setFields.contains(field) || removedFields.contains(field);
+    return operation == Operation.REPLACE
+        || operation == Operation.DELETE
+        || setFields.contains(field)
+        || removedFields.contains(field);
   }
 
   @Override
   public String toString() {
     if (isRead()) {
-      return "READ %s %s%s".formatted(key, level, minVersion > 0 ? " min_version=" + minVersion : "");
+      return "READ %s %s%s"
+          .formatted(key, level, minVersion > 0 ? " min_version=" + minVersion : "");
     }
     return "%s %s".formatted(operation, key)
         + (setFields.isEmpty() ? "" : " set=" + setFields)
@@ -79,8 +106,14 @@ public record Request(
         + (siteCount > 1 ? " sites=" + siteCount : "");
   }
 
-  private static Request createWrite(Operation operation, String key, List<String> setFields, List<String> removedFields, int targetSite) {
-    return new Request(operation, key, Level.LATEST, 0, UNCONDITIONAL, setFields, removedFields, 1, targetSite);
+  private static Request createWrite(
+      Operation operation,
+      String key,
+      List<String> setFields,
+      List<String> removedFields,
+      int targetSite) {
+    return new Request(
+        operation, key, Level.LATEST, 0, UNCONDITIONAL, setFields, removedFields, 1, targetSite);
   }
 
   private static List<String> addWriterField(List<String> fields) {

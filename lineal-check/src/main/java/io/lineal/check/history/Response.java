@@ -2,6 +2,7 @@ package io.lineal.check.history;
 
 import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * The result of one call.
  *
@@ -9,7 +10,8 @@ import java.util.TreeMap;
  * @param fields for a successful read, the ID of the call whose value each field holds
  * @param detail the cause of a failure
  */
-public record Response(Outcome outcome, long version, int masterSite, Map<String, Long> fields, String detail) {
+public record Response(
+    Outcome outcome, long version, int masterSite, Map<String, Long> fields, String detail) {
   /** The ID in {@link #fields} of a value that no call could have written. */
   public static final long CORRUPT_VALUE = -1;
 

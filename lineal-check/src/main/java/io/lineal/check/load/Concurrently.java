@@ -1,11 +1,12 @@
 package io.lineal.check.load;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
+
 /** Runs blocking steps at the same time. */
 public final class Concurrently {
   public interface Step {
@@ -17,10 +18,16 @@ public final class Concurrently {
   /** Waits for all of {@code steps}, and throws the failure of the first one that failed. */
   public static void runSteps(List<? extends Step> steps) throws IOException, InterruptedException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<Boolean>> results = steps.stream().map(step -> executor.submit(() -> {
-        step.run();
-        return true;
-      })).toList();
+      List<Future<Boolean>> results =
+          steps.stream()
+              .map(
+                  step ->
+                      executor.submit(
+                          () -> {
+                            step.run();
+                            return true;
+                          }))
+              .toList();
       for (Future<Boolean> result : results) {
         result.get();
       }

@@ -1,9 +1,10 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
-import org.jspecify.annotations.Nullable;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import org.jspecify.annotations.Nullable;
+
 /** One public interface at one site. Implementations are thread-safe and never repeat a write. */
 interface Endpoint {
   /** A user's session token, which travels between sites and interfaces. */

@@ -1,26 +1,31 @@
 package io.lineal.check.load;
 
-import java.util.ArrayList;
-import io.lineal.config.ClusterConfig;
-import java.time.Duration;
-import java.net.http.HttpClient;
-import java.io.IOException;
-import io.lineal.protocol.Key;
-import io.lineal.client.LinealClient;
-import java.util.List;
-import io.lineal.client.RefusedException;
-import io.lineal.config.SiteConfig;
-import io.lineal.protocol.Slots;
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.check.history.Call.Protocol;
+import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The connections of a run to every site, through every interface. */
 public final class Endpoints implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
 
   private final ClusterConfig config;
   private final FaultyRelay relay;
-  private final HttpClient httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1)
-      .proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofSeconds(2)).build();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .connectTimeout(Duration.ofSeconds(2))
+          .build();
   private final List<LinealClient> directClients = new ArrayList<>();
   private final List<LinealClient> relayedClients = new ArrayList<>();
   private final List<RedisEndpoint> redisEndpoints;
@@ -31,7 +36,8 @@ public final class Endpoints implements AutoCloseable {
     redisEndpoints = config.getStorageNodes().stream().map(RedisEndpoint::new).toList();
     try {
       for (SiteConfig site : config.sites()) {
-        List<String> seeds = site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
+        List<String> seeds =
+            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
         directClients.add(connectClient(seeds));
         relayedClients.add(connectClient(seeds.stream().map(relay::getRelayAddress).toList()));
       }

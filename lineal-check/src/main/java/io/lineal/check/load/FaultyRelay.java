@@ -1,35 +1,36 @@
 package io.lineal.check.load;
 
 import io.lineal.config.Address;
-import java.io.BufferedInputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.io.Closeable;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.DataInputStream;
-import java.io.EOFException;
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import java.util.Objects;
-import java.net.Proxy;
-import java.util.Random;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
-import java.net.ServerSocket;
-import java.util.Set;
-import java.net.Socket;
-import io.lineal.config.StorageNodeConfig;
-import java.util.concurrent.TimeUnit;
 import io.lineal.protocol.wire.Topology;
-import io.netty.buffer.Unpooled;
 import io.lineal.protocol.wire.WriteFrame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
 /**
  * Stands between Java clients and storage nodes. It drops and delays requests and replies, and
  * closes connections, which makes the client repeat its writes. A delayed request still reaches the
@@ -55,7 +56,9 @@ final class FaultyRelay implements AutoCloseable {
     for (StorageNodeConfig node : nodes) {
       ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
       sockets.add(listener);
-      relayAddresses.put(node.getNativeAddress().toString(), listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
+      relayAddresses.put(
+          node.getNativeAddress().toString(),
+          listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
       Thread.startVirtualThread(() -> acceptConnections(listener, node.getNativeAddress()));
     }
   }
@@ -105,10 +108,13 @@ final class FaultyRelay implements AutoCloseable {
       DataInputStream input = new DataInputStream(new BufferedInputStream(source.getInputStream()));
       while (true) {
         Frame frame = readFrame(input);
-        if (frame instanceof ReadFrame || frame instanceof WriteFrame || frame instanceof ReplyFrame) {
+        if (frame instanceof ReadFrame
+            || frame instanceof WriteFrame
+            || frame instanceof ReplyFrame) {
           relayWithFaults(frame, destination, client);
         } else {
-          writeFrame(frame instanceof Topology topology ? rewriteAddresses(topology) : frame, destination);
+          writeFrame(
+              frame instanceof Topology topology ? rewriteAddresses(topology) : frame, destination);
         }
       }
     } catch (IOException e) {
@@ -128,22 +134,35 @@ final class FaultyRelay implements AutoCloseable {
     }
     if (delays) {
       // The product of two uniform values favours delays that end within the client's timeout.
-      runAfterDelay((long) (random.nextDouble() * random.nextInt(MAX_DELAY_MILLIS)), () -> writeFrame(frame, destination));
+      runAfterDelay(
+          (long) (random.nextDouble() * random.nextInt(MAX_DELAY_MILLIS)),
+          () -> writeFrame(frame, destination));
     } else if (!drops) {
       writeFrame(frame, destination);
     }
   }
 
   private Topology rewriteAddresses(Topology topology) {
-    List<Topology.Node> nodes = topology.nodes().stream()
-        .map(node -> new Topology.Node(node.id(), node.name(), getRelayAddress(node.nativeAddress()), node.httpAddress(), node.respAddress()))
-        .toList();
+    List<Topology.Node> nodes =
+        topology.nodes().stream()
+            .map(
+                node ->
+                    new Topology.Node(
+                        node.id(),
+                        node.name(),
+                        getRelayAddress(node.nativeAddress()),
+                        node.httpAddress(),
+                        node.respAddress()))
+            .toList();
     return new Topology(topology.siteNames(), topology.site(), nodes, topology.partitions());
   }
 
   private static Frame readFrame(DataInputStream input) throws IOException {
     int length = Integer.reverseBytes(input.readInt());
-    ByteBuf buffer = Unpooled.buffer(Integer.BYTES + length).writeIntLE(length).writeBytes(input.readNBytes(length));
+    ByteBuf buffer =
+        Unpooled.buffer(Integer.BYTES + length)
+            .writeIntLE(length)
+            .writeBytes(input.readNBytes(length));
     Frame frame = Frames.read(buffer, Frames.MAX_LENGTH);
     if (frame == null) {
       throw new EOFException("the connection closed within a frame");
@@ -164,7 +183,9 @@ final class FaultyRelay implements AutoCloseable {
   }
 
   private static void runAfterDelay(long delayMillis, Runnable task) {
-    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread).execute(task);
+    CompletableFuture.delayedExecutor(
+            delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(task);
   }
 
   private void closeSocket(Closeable socket) {

@@ -1,12 +1,14 @@
 package io.lineal.check.load;
 
-import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.check.history.Response;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.lineal.check.history.Response;
 import java.util.SplittableRandom;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Collectors;
+
 /** Converts between call IDs and field values. A value is the ID and a padding derived from it. */
 final class FieldValues {
   /** The field whose values are large, so that few writes fill a log. */
@@ -18,7 +20,8 @@ final class FieldValues {
   private FieldValues() {}
 
   static Map<String, String> createValues(long callId, List<String> fields) {
-    return fields.stream().collect(Collectors.toMap(field -> field, field -> createValue(callId, field)));
+    return fields.stream()
+        .collect(Collectors.toMap(field -> field, field -> createValue(callId, field)));
   }
 
   static Map<String, Long> parseValues(Map<String, String> values) {
@@ -28,7 +31,8 @@ final class FieldValues {
   }
 
   private static String createValue(long callId, String field) {
-    byte[] padding = new byte[field.equals(LARGE_FIELD) ? LARGE_PADDING_LENGTH : SMALL_PADDING_LENGTH];
+    byte[] padding =
+        new byte[field.equals(LARGE_FIELD) ? LARGE_PADDING_LENGTH : SMALL_PADDING_LENGTH];
     new SplittableRandom(callId + field.hashCode()).nextBytes(padding);
     for (int index = 0; index < padding.length; index++) {
       padding[index] = (byte) ('a' + (padding[index] & 0xf));

@@ -1,14 +1,18 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import io.lineal.check.history.KeyClass;
-import java.util.List;
 import io.lineal.check.history.Request;
 import io.lineal.config.SiteConfig;
-/** Writes that must succeed once all faults have ended. They follow the audit, which must not need them. */
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Writes that must succeed once all faults have ended. They follow the audit, which must not need
+ * them.
+ */
 public final class FinalWrites {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_WRITES_BEFORE_MOVE = 20;
@@ -26,8 +30,14 @@ public final class FinalWrites {
   /** Fails if an interrupted move has left a hot key without a master. */
   public void writeHotKeys() throws IOException, InterruptedException {
     int siteCount = endpoints.getConfig().sites().size();
-    Concurrently.runSteps(IntStream.range(0, Workload.HOT_KEY_COUNT)
-        .<Concurrently.Step>mapToObj(index -> () -> writeUntilAcknowledged(KeyClass.HOT.createKey(runId, index), index % siteCount)).toList());
+    Concurrently.runSteps(
+        IntStream.range(0, Workload.HOT_KEY_COUNT)
+            .<Concurrently.Step>mapToObj(
+                index ->
+                    () ->
+                        writeUntilAcknowledged(
+                            KeyClass.HOT.createKey(runId, index), index % siteCount))
+            .toList());
   }
 
   /** P15: writes one key from each site in turn, until it has moved there. */
@@ -42,10 +52,13 @@ public final class FinalWrites {
     }
   }
 
-  private Call writeUntilAcknowledged(String key, int site) throws IOException, InterruptedException {
+  private Call writeUntilAcknowledged(String key, int site)
+      throws IOException, InterruptedException {
     long deadlineNanos = recorder.getElapsedNanos() + WRITE_TIMEOUT.toNanos();
     while (true) {
-      Call call = recorder.sendRequest(endpoints.getJavaEndpoint(site), Request.createUpdate(key, List.of(), List.of()));
+      Call call =
+          recorder.sendRequest(
+              endpoints.getJavaEndpoint(site), Request.createUpdate(key, List.of(), List.of()));
       if (call.isAcknowledgedWrite()) {
         return call;
       }

@@ -1,26 +1,27 @@
 package io.lineal.check.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.check.history.Call;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
+import io.lineal.check.history.Response.Outcome;
+import io.lineal.config.StorageNodeConfig;
+import java.io.IOException;
 import java.net.ConnectException;
-import java.time.Duration;
-import java.util.HashMap;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.lineal.check.history.Request;
-import io.lineal.check.history.Response;
-import io.lineal.config.StorageNodeConfig;
-import java.net.URI;
-import io.lineal.check.history.Response.Outcome;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
+
 /**
  * The HTTP API of one node. Its reply does not say whether a write took a version, so callers send
  * no moves, and deletes only with {@link Request#IF_PRESENT}.
@@ -33,13 +34,16 @@ record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoi
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Override
-  public Response sendRequest(long callId, Request request, Cookie cookie) throws InterruptedException {
+  public Response sendRequest(long callId, Request request, Cookie cookie)
+      throws InterruptedException {
     try {
-      HttpRequest.Builder builder = request.isRead() ? createRead(request) : createWrite(callId, request);
+      HttpRequest.Builder builder =
+          request.isRead() ? createRead(request) : createWrite(callId, request);
       if (cookie.token != null) {
         builder.header(SESSION_HEADER, cookie.token);
       }
-      HttpResponse<byte[]> reply = client.send(builder.timeout(REPLY_TIMEOUT).build(), BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> reply =
+          client.send(builder.timeout(REPLY_TIMEOUT).build(), BodyHandlers.ofByteArray());
       reply.headers().firstValue(SESSION_HEADER).ifPresent(token -> cookie.token = token);
       return parseReply(reply.statusCode(), MAPPER.readTree(reply.body()));
     } catch (ConnectException | HttpConnectTimeoutException e) {
@@ -65,13 +69,18 @@ record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoi
   }
 
   private HttpRequest.Builder createRead(Request request) {
-    return createBuilder(request, "consistency=%s&min_version=%d".formatted(request.level().name().toLowerCase(Locale.ROOT), request.minVersion()));
+    return createBuilder(
+        request,
+        "consistency=%s&min_version=%d"
+            .formatted(request.level().name().toLowerCase(Locale.ROOT), request.minVersion()));
   }
 
   private HttpRequest.Builder createWrite(long callId, Request request) throws IOException {
-    Map<String, @Nullable String> body = new HashMap<>(FieldValues.createValues(callId, request.setFields()));
+    Map<String, @Nullable String> body =
+        new HashMap<>(FieldValues.createValues(callId, request.setFields()));
     request.removedFields().forEach(field -> body.put(field, null));
-    HttpRequest.BodyPublisher publisher = BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(body));
+    HttpRequest.BodyPublisher publisher =
+        BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(body));
     HttpRequest.Builder builder = createBuilder(request, "sites=" + request.siteCount());
     if (request.condition() == Request.IF_ABSENT) {
       builder.header("If-None-Match", "*");
@@ -89,20 +98,27 @@ record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoi
   }
 
   private HttpRequest.Builder createBuilder(Request request, String query) {
-    return HttpRequest.newBuilder(URI.create("http://%s/v1/records/%s?%s".formatted(node.getHttpAddress(), request.key(), query)));
+    return HttpRequest.newBuilder(
+        URI.create(
+            "http://%s/v1/records/%s?%s".formatted(node.getHttpAddress(), request.key(), query)));
   }
 
   private static Response parseReply(int status, JsonNode body) {
     return switch (status) {
       case 200, 404 -> {
         Map<String, String> values = new HashMap<>();
-        body.path("fields").properties().forEach(field -> values.put(field.getKey(), field.getValue().asText()));
-        yield Response.createForRead(body.required("version").asLong(), -1, FieldValues.parseValues(values));
+        body.path("fields")
+            .properties()
+            .forEach(field -> values.put(field.getKey(), field.getValue().asText()));
+        yield Response.createForRead(
+            body.required("version").asLong(), -1, FieldValues.parseValues(values));
       }
-      case 412 -> Response.createForWrite(Outcome.CONDITION_FAILED, body.required("version").asLong(), -1);
+      case 412 ->
+          Response.createForWrite(Outcome.CONDITION_FAILED, body.required("version").asLong(), -1);
       case 503 -> Response.createFailure(Outcome.REFUSED, body.path("code").asText());
       case 504 -> Response.createFailure(Outcome.UNKNOWN, "");
-      default -> throw new IllegalStateException("unexpected HTTP status %d: %s".formatted(status, body));
+      default ->
+          throw new IllegalStateException("unexpected HTTP status %d: %s".formatted(status, body));
     };
   }
 }

@@ -1,38 +1,42 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
-import java.util.concurrent.CompletionException;
-import io.lineal.client.ConditionFailedException;
-import io.lineal.protocol.Key;
-import io.lineal.client.LinealClient;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.lineal.client.ReadOptions;
-import io.lineal.client.RefusedException;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.check.history.Response.Outcome;
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
-import io.lineal.check.history.Response.Outcome;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Key;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The Java client.
  *
  * @param node the node that {@code REPLICA} reads address, or null
  */
-record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable StorageNodeConfig node) implements Endpoint {
+record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable StorageNodeConfig node)
+    implements Endpoint {
   @Override
   public Response sendRequest(long callId, Request request, Cookie cookie) {
-    Session session = cookie.token == null ? client.createSession() : client.restoreSession(cookie.token);
+    Session session =
+        cookie.token == null ? client.createSession() : client.restoreSession(cookie.token);
     try {
       if (request.isRead()) {
         return convertRecord(readRecord(session, request));
       }
       WriteResult result = session.write(request.key(), createWrite(callId, request));
-      return Response.createForWrite(result.changed() ? Outcome.OK : Outcome.UNCHANGED, result.version(), result.masterSite());
+      return Response.createForWrite(
+          result.changed() ? Outcome.OK : Outcome.UNCHANGED, result.version(), result.masterSite());
     } catch (ConditionFailedException e) {
       return Response.createForWrite(Outcome.CONDITION_FAILED, e.getVersion(), e.getMasterSite());
     } catch (RefusedException e) {
@@ -60,7 +64,8 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
   }
 
   static Response convertRecord(VersionedRecord record) {
-    return Response.createForRead(record.getVersion(), record.getMasterSite(), FieldValues.parseValues(record.toMap()));
+    return Response.createForRead(
+        record.getVersion(), record.getMasterSite(), FieldValues.parseValues(record.toMap()));
   }
 
   private VersionedRecord readRecord(Session session, Request request) {
@@ -71,23 +76,25 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
         throw e.getCause() instanceof RefusedException refusal ? refusal : e;
       }
     }
-    ReadOptions options = switch (request.level()) {
-      case ANY, REPLICA, AUDIT -> ReadOptions.ANY;
-      case MONOTONIC -> ReadOptions.MONOTONIC;
-      case LATEST -> ReadOptions.LATEST;
-    };
+    ReadOptions options =
+        switch (request.level()) {
+          case ANY, REPLICA, AUDIT -> ReadOptions.ANY;
+          case MONOTONIC -> ReadOptions.MONOTONIC;
+          case LATEST -> ReadOptions.LATEST;
+        };
     return session.get(request.key(), options.withMinVersion(request.minVersion()));
   }
 
   private static Write createWrite(long callId, Request request) {
     Map<String, String> values = FieldValues.createValues(callId, request.setFields());
-    Write write = switch (request.operation()) {
-      case UPDATE -> Write.update(values, request.removedFields());
-      case REPLACE -> Write.replace(values);
-      case DELETE -> Write.delete();
-      case MOVE -> Write.move(request.targetSite());
-      case READ -> throw new IllegalArgumentException("request is a read");
-    };
+    Write write =
+        switch (request.operation()) {
+          case UPDATE -> Write.update(values, request.removedFields());
+          case REPLACE -> Write.replace(values);
+          case DELETE -> Write.delete();
+          case MOVE -> Write.move(request.targetSite());
+          case READ -> throw new IllegalArgumentException("request is a read");
+        };
     return addCondition(write, request.condition()).withSiteCount(request.siteCount());
   }
 

@@ -1,19 +1,20 @@
 package io.lineal.check.load;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.lineal.check.history.Call;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** Collects the calls and faults of a run on one clock. It is thread-safe. */
 public final class Recorder {
   private final long originNanos = System.nanoTime();
@@ -35,7 +36,8 @@ public final class Recorder {
   }
 
   public History createHistory(Set<Integer> copiedSites, List<ReplicaDigest> digests) {
-    return new History(History.FORMAT_VERSION, getFaults(), copiedSites, digests, List.copyOf(calls));
+    return new History(
+        History.FORMAT_VERSION, getFaults(), copiedSites, digests, List.copyOf(calls));
   }
 
   long createId() {
@@ -47,11 +49,22 @@ public final class Recorder {
     return sendRequest(endpoint, request, new Endpoint.Cookie(0));
   }
 
-  Call sendRequest(Endpoint endpoint, Request request, Endpoint.Cookie cookie) throws InterruptedException {
+  Call sendRequest(Endpoint endpoint, Request request, Endpoint.Cookie cookie)
+      throws InterruptedException {
     long id = createId();
     long startNanos = getElapsedNanos();
     Response response = endpoint.sendRequest(id, request, cookie);
-    Call call = new Call(id, cookie.sessionId, endpoint.getProtocol(), endpoint.getSite(), endpoint.getNode(), request, startNanos, getElapsedNanos(), response);
+    Call call =
+        new Call(
+            id,
+            cookie.sessionId,
+            endpoint.getProtocol(),
+            endpoint.getSite(),
+            endpoint.getNode(),
+            request,
+            startNanos,
+            getElapsedNanos(),
+            response);
     addCall(call);
     return call;
   }

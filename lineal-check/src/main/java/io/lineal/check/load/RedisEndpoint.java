@@ -1,20 +1,21 @@
 package io.lineal.check.load;
 
-import java.util.ArrayList;
 import io.lineal.check.history.Call;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.HashMap;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Response;
+import io.lineal.check.history.Response.Outcome;
+import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import io.lineal.check.history.Request;
-import io.lineal.check.history.Response;
-import io.lineal.config.StorageNodeConfig;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
-import io.lineal.check.history.Response.Outcome;
+
 /** {@code RECORD.GET} and {@code RECORD.SET} at one node. A redirect counts as a refusal. */
 final class RedisEndpoint implements Endpoint, AutoCloseable {
   private final StorageNodeConfig node;
@@ -28,12 +29,17 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
   public Response sendRequest(long callId, Request request, Cookie cookie) {
     RespConnection connection = idleConnections.poll();
     try {
-      connection = connection != null ? connection : new RespConnection(node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
+      connection =
+          connection != null
+              ? connection
+              : new RespConnection(node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
     } catch (IOException e) {
       return Response.createFailure(Outcome.REFUSED, "not connected");
     }
     try {
-      Object reply = connection.sendCommand(request.isRead() ? createRead(request) : createWrite(callId, request));
+      Object reply =
+          connection.sendCommand(
+              request.isRead() ? createRead(request) : createWrite(callId, request));
       idleConnections.add(connection);
       return parseReply(reply);
     } catch (IOException e) {
@@ -61,7 +67,9 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
   /** Closes the idle connections. A later request opens a new one. */
   @Override
   public void close() {
-    Stream.generate(idleConnections::poll).takeWhile(Objects::nonNull).forEach(RespConnection::close);
+    Stream.generate(idleConnections::poll)
+        .takeWhile(Objects::nonNull)
+        .forEach(RespConnection::close);
   }
 
   private static List<String> createRead(Request request) {
@@ -76,7 +84,8 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
       Collections.addAll(words, "IFVERSION", Long.toString(request.condition()));
     }
     Collections.addAll(words, "SITES", Integer.toString(request.siteCount()), "FIELDS");
-    FieldValues.createValues(callId, request.setFields()).forEach((field, value) -> Collections.addAll(words, field, value));
+    FieldValues.createValues(callId, request.setFields())
+        .forEach((field, value) -> Collections.addAll(words, field, value));
     return words;
   }
 
@@ -99,10 +108,12 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
 
   private static Response parseError(String[] words) {
     return switch (words[0]) {
-      case "MISMATCH" -> Response.createForWrite(Outcome.CONDITION_FAILED, Long.parseLong(words[1]), -1);
+      case "MISMATCH" ->
+          Response.createForWrite(Outcome.CONDITION_FAILED, Long.parseLong(words[1]), -1);
       case "MOVED", "TRYAGAIN" -> Response.createFailure(Outcome.REFUSED, words[0]);
       case "UNKNOWN" -> Response.createFailure(Outcome.UNKNOWN, "");
-      default -> throw new IllegalStateException("unexpected Redis error: " + String.join(" ", words));
+      default ->
+          throw new IllegalStateException("unexpected Redis error: " + String.join(" ", words));
     };
   }
 }

@@ -1,10 +1,11 @@
 package io.lineal.check.load;
 
+import io.lineal.check.history.Call.Protocol;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Request.Level;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import io.lineal.check.history.Request;
-import io.lineal.check.history.Call.Protocol;
-import io.lineal.check.history.Request.Level;
+
 /** Draws requests for hot keys, limited to what each interface reports unambiguously. */
 record RequestGenerator(RandomGenerator random, int siteCount) {
   private static final List<String> FIELDS = List.of("password", "privacy", "email");
@@ -16,16 +17,18 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
     if (random.nextInt(100) < 55) {
       return createRead(key, newestVersion);
     }
-    Request write = protocol == Protocol.REDIS
-        ? addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion)
-        : createWrite(protocol, key, newestVersion);
+    Request write =
+        protocol == Protocol.REDIS
+            ? addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion)
+            : createWrite(protocol, key, newestVersion);
     return siteCount > 1 && random.nextInt(8) == 0 ? write.withSiteCount(2) : write;
   }
 
   private Request createRead(String key, long newestVersion) {
     int percentile = random.nextInt(100);
     if (percentile < 25) {
-      return Request.createRead(key, Level.ANY, percentile == 0 ? UNREACHED_VERSION : newestVersion);
+      return Request.createRead(
+          key, Level.ANY, percentile == 0 ? UNREACHED_VERSION : newestVersion);
     }
     return Request.createRead(key, LEVELS.get(random.nextInt(LEVELS.size())), 0);
   }
@@ -33,13 +36,19 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
   private Request createWrite(Protocol protocol, String key, long newestVersion) {
     boolean isHttp = protocol == Protocol.HTTP;
     return switch (random.nextInt(20)) {
-      case 0 -> Request.createDelete(key).withCondition(isHttp ? Request.IF_PRESENT : Request.UNCONDITIONAL);
+      case 0 ->
+          Request.createDelete(key)
+              .withCondition(isHttp ? Request.IF_PRESENT : Request.UNCONDITIONAL);
       case 1 -> Request.createReplace(key, drawField()).withCondition(Request.IF_ABSENT);
       case 2 -> Request.createUpdate(key, drawField(), List.of()).withCondition(Request.IF_PRESENT);
       case 3 -> addVersionCondition(Request.createReplace(key, FIELDS), newestVersion);
       case 4 -> Request.createUpdate(key, List.of(), drawField());
-      case 5, 6 -> isHttp ? Request.createReplace(key, drawField()) : Request.createMove(key, random.nextInt(siteCount));
-      default -> addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion);
+      case 5, 6 ->
+          isHttp
+              ? Request.createReplace(key, drawField())
+              : Request.createMove(key, random.nextInt(siteCount));
+      default ->
+          addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion);
     };
   }
 

@@ -1,18 +1,20 @@
 package io.lineal.check.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.config.Address;
-import java.util.ArrayList;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.time.Duration;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.net.Proxy;
 import java.net.Socket;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A blocking RESP2 connection. Unlike stock cluster clients, it never repeats a command. */
 final class RespConnection implements Closeable {
   record ErrorReply(String text) {}
@@ -30,7 +32,9 @@ final class RespConnection implements Closeable {
   /** Returns a string, a long, a list of those, or an {@link ErrorReply}. Words must be ASCII. */
   Object sendCommand(List<String> words) throws IOException {
     StringBuilder command = new StringBuilder("*" + words.size() + "\r\n");
-    words.forEach(word -> command.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
+    words.forEach(
+        word ->
+            command.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
     socket.getOutputStream().write(command.toString().getBytes(UTF_8));
     return readReply();
   }

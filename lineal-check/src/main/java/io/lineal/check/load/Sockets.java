@@ -2,6 +2,7 @@ package io.lineal.check.load;
 
 import java.io.Closeable;
 import java.io.IOException;
+
 /** Socket operations that the relay and the Redis client share. */
 final class Sockets {
   private Sockets() {}

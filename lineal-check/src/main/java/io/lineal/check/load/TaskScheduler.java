@@ -1,15 +1,16 @@
 package io.lineal.check.load;
 
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.random.RandomGenerator;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /** Starts tasks at fixed rates on virtual threads, so that a blocked call delays no other. */
 final class TaskScheduler {
   interface Task {
@@ -29,13 +30,15 @@ final class TaskScheduler {
   void scheduleTask(double startsPerSecond, int maxConcurrency, Task task) {
     Semaphore permits = new Semaphore(maxConcurrency);
     SplittableRandom taskSeeds = seeds.split();
-    Runnable starter = () -> {
-      RandomGenerator random = taskSeeds.split();
-      if (permits.tryAcquire()) {
-        executor.execute(() -> runTask(task, random, permits));
-      }
-    };
-    var _ = timer.scheduleAtFixedRate(starter, 0, (long) (1e9 / startsPerSecond), TimeUnit.NANOSECONDS);
+    Runnable starter =
+        () -> {
+          RandomGenerator random = taskSeeds.split();
+          if (permits.tryAcquire()) {
+            executor.execute(() -> runTask(task, random, permits));
+          }
+        };
+    var _ =
+        timer.scheduleAtFixedRate(starter, 0, (long) (1e9 / startsPerSecond), TimeUnit.NANOSECONDS);
   }
 
   boolean isStopped() {

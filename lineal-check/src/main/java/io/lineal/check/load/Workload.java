@@ -1,16 +1,17 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
-import io.lineal.config.ClusterConfig;
-import java.util.stream.IntStream;
+import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Request.Level;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.StorageNodeConfig;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import io.lineal.check.history.Request;
-import io.lineal.config.StorageNodeConfig;
-import io.lineal.check.history.Call.Protocol;
-import io.lineal.check.history.Request.Level;
+import java.util.stream.IntStream;
+
 /** The traffic during the faults. Every call is recorded. */
 public final class Workload {
   /** More than a session token lists, so that some tokens overflow. */
@@ -46,14 +47,20 @@ public final class Workload {
    */
   public void startTasks(int backgroundRate, double scale) {
     scheduler.scheduleTask(20, (int) (40 * scale), this::runSession);
-    scheduler.scheduleTask(100 * scale, (int) (100 * scale), random -> visitKey(random, drawHotKey(random), new Endpoint.Cookie(0)));
+    scheduler.scheduleTask(
+        100 * scale,
+        (int) (100 * scale),
+        random -> visitKey(random, drawHotKey(random), new Endpoint.Cookie(0)));
     scheduler.scheduleTask(30 * scale, 100, this::insertRecord);
     for (StorageNodeConfig node : config.getStorageNodes()) {
       scheduler.scheduleTask(60 * scale, 400, random -> readAtNode(random, node));
     }
     for (int site = 0; site < siteCount; site++) {
       Endpoint endpoint = endpoints.getJavaEndpoint(site);
-      scheduler.scheduleTask((double) backgroundRate / siteCount, 1000, random -> writeBackgroundRecord(random, endpoint));
+      scheduler.scheduleTask(
+          (double) backgroundRate / siteCount,
+          1000,
+          random -> writeBackgroundRecord(random, endpoint));
       for (int partition = 0; partition < config.partitionCount(); partition++) {
         Request probe = Request.createUpdate(createProbeKey(site, partition), List.of(), List.of());
         scheduler.scheduleTask(50 * scale, 1, _ -> recorder.sendRequest(endpoint, probe));
@@ -77,65 +84,91 @@ public final class Workload {
   }
 
   /** Consecutive calls from one site, which make the record move there. */
-  private void visitKey(RandomGenerator random, String key, Endpoint.Cookie cookie) throws InterruptedException {
+  private void visitKey(RandomGenerator random, String key, Endpoint.Cookie cookie)
+      throws InterruptedException {
     Endpoint endpoint = drawEndpoint(random, cookie.sessionId == 0);
     RequestGenerator generator = new RequestGenerator(random, siteCount);
-    for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_VISIT); remaining > 0 && !scheduler.isStopped(); remaining--) {
-      Request request = generator.createRequest(endpoint.getProtocol(), key, recorder.getNewestVersion(key));
-      Call call = cookie.sessionId == 0
-          ? recorder.sendRequest(endpoint, request)
-          : recorder.sendRequest(endpoint, request, cookie);
+    for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_VISIT);
+        remaining > 0 && !scheduler.isStopped();
+        remaining--) {
+      Request request =
+          generator.createRequest(endpoint.getProtocol(), key, recorder.getNewestVersion(key));
+      Call call =
+          cookie.sessionId == 0
+              ? recorder.sendRequest(endpoint, request)
+              : recorder.sendRequest(endpoint, request, cookie);
       Thread.sleep(call.hasVersion() ? 1 : 20);
     }
   }
 
   private void insertRecord(RandomGenerator random) throws InterruptedException {
-    String key = KeyClass.INSERT.createKey(runId, recorder.getElapsedNanos() / INSERT_INTERVAL_NANOS);
+    String key =
+        KeyClass.INSERT.createKey(runId, recorder.getElapsedNanos() / INSERT_INTERVAL_NANOS);
     Endpoint endpoint = drawEndpoint(random, false);
-    recorder.sendRequest(endpoint, Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
-    recorder.sendRequest(endpoint, Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
+    recorder.sendRequest(
+        endpoint, Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
+    recorder.sendRequest(
+        endpoint,
+        Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
   }
 
   /** These reads also reach a frozen leader after its successor has acknowledged writes. */
-  private void readAtNode(RandomGenerator random, StorageNodeConfig node) throws InterruptedException {
+  private void readAtNode(RandomGenerator random, StorageNodeConfig node)
+      throws InterruptedException {
     int probeSite = random.nextBoolean() ? node.site() : random.nextInt(siteCount);
-    String key = random.nextBoolean() ? drawHotKey(random) : createProbeKey(probeSite, random.nextInt(config.partitionCount()));
+    String key =
+        random.nextBoolean()
+            ? drawHotKey(random)
+            : createProbeKey(probeSite, random.nextInt(config.partitionCount()));
     if (random.nextBoolean()) {
-      Endpoint endpoint = endpoints.getEndpoint(random.nextBoolean() ? Protocol.HTTP : Protocol.REDIS, node);
-      recorder.sendRequest(endpoint, Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
+      Endpoint endpoint =
+          endpoints.getEndpoint(random.nextBoolean() ? Protocol.HTTP : Protocol.REDIS, node);
+      recorder.sendRequest(
+          endpoint,
+          Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
     } else if (config.getReplicas(node.site(), endpoints.computePartition(key)).contains(node)) {
-      recorder.sendRequest(endpoints.getReplicaEndpoint(node), Request.createRead(key, Level.REPLICA, 0));
+      recorder.sendRequest(
+          endpoints.getReplicaEndpoint(node), Request.createRead(key, Level.REPLICA, 0));
     }
   }
 
-  private void writeBackgroundRecord(RandomGenerator random, Endpoint endpoint) throws InterruptedException {
-    String key = KeyClass.BACKGROUND.createKey(runId, endpoint.getSite() + "-" + random.nextInt(BACKGROUND_KEYS_PER_SITE));
-    recorder.sendRequest(endpoint, switch (random.nextInt(10)) {
-      case 0 -> Request.createDelete(key);
-      case 1, 2 -> Request.createUpdate(key, List.of("password"), List.of());
-      default -> Request.createUpdate(key, List.of(FieldValues.LARGE_FIELD), List.of());
-    });
+  private void writeBackgroundRecord(RandomGenerator random, Endpoint endpoint)
+      throws InterruptedException {
+    String key =
+        KeyClass.BACKGROUND.createKey(
+            runId, endpoint.getSite() + "-" + random.nextInt(BACKGROUND_KEYS_PER_SITE));
+    recorder.sendRequest(
+        endpoint,
+        switch (random.nextInt(10)) {
+          case 0 -> Request.createDelete(key);
+          case 1, 2 -> Request.createUpdate(key, List.of("password"), List.of());
+          default -> Request.createUpdate(key, List.of(FieldValues.LARGE_FIELD), List.of());
+        });
   }
 
   /** Redis connections carry no session token. */
   private Endpoint drawEndpoint(RandomGenerator random, boolean allowsRedis) {
     List<StorageNodeConfig> nodes = config.getStorageNodes();
-    Protocol protocol = switch (random.nextInt(allowsRedis ? 5 : 3)) {
-      case 0 -> Protocol.JAVA;
-      case 1 -> Protocol.RELAYED;
-      case 2 -> Protocol.HTTP;
-      default -> Protocol.REDIS;
-    };
+    Protocol protocol =
+        switch (random.nextInt(allowsRedis ? 5 : 3)) {
+          case 0 -> Protocol.JAVA;
+          case 1 -> Protocol.RELAYED;
+          case 2 -> Protocol.HTTP;
+          default -> Protocol.REDIS;
+        };
     return endpoints.getEndpoint(protocol, nodes.get(random.nextInt(nodes.size())));
   }
 
   private String drawHotKey(RandomGenerator random) {
-    return KeyClass.HOT.createKey(runId, random.nextInt(random.nextInt(4) == 0 ? HOTTEST_KEY_COUNT : HOT_KEY_COUNT));
+    return KeyClass.HOT.createKey(
+        runId, random.nextInt(random.nextInt(4) == 0 ? HOTTEST_KEY_COUNT : HOT_KEY_COUNT));
   }
 
   private String createProbeKey(int site, int partition) {
     return IntStream.iterate(0, index -> index + 1)
         .mapToObj(index -> KeyClass.PROBE.createKey(runId, site + "-" + index))
-        .filter(key -> endpoints.computePartition(key) == partition).findFirst().orElseThrow();
+        .filter(key -> endpoints.computePartition(key) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,14 +1,15 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import java.util.function.Consumer;
 import io.lineal.check.history.Fault;
-import java.util.HashMap;
 import io.lineal.check.history.History;
-import java.util.List;
-import java.util.Map;
 import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** Compares the final state of every replica with the others and with what clients were told. */
 final class AuditCheck {
   private final History history;
@@ -26,33 +27,65 @@ final class AuditCheck {
     for (ReplicaDigest digest : history.digests()) {
       ReplicaDigest first = firstDigests.computeIfAbsent(digest.partition(), _ -> digest);
       if (!digest.hasSameRecords(first)) {
-        violations.accept(Violation.of("P2", "replicas differ: %s and %s".formatted(first, digest)));
+        violations.accept(
+            Violation.of("P2", "replicas differ: %s and %s".formatted(first, digest)));
       }
     }
   }
 
   void checkKey(Timeline timeline) {
-    List<Call> audits = timeline.getVersionedCalls().stream().filter(call -> call.isSuccessfulRead(Level.AUDIT)).toList();
+    List<Call> audits =
+        timeline.getVersionedCalls().stream()
+            .filter(call -> call.isSuccessfulRead(Level.AUDIT))
+            .toList();
     if (audits.isEmpty()) {
       return;
     }
     Call oldest = audits.getFirst();
     if (oldest.getVersion() != audits.getLast().getVersion()) {
-      violations.accept(history.copiedSites().contains(oldest.site())
-          ? Violation.of("P13", "a replica lacks a version after a checkpoint copy", oldest, audits.getLast())
-          : Violation.of("P2", "a replica lacks a version", oldest, audits.getLast()));
+      violations.accept(
+          history.copiedSites().contains(oldest.site())
+              ? Violation.of(
+                  "P13",
+                  "a replica lacks a version after a checkpoint copy",
+                  oldest,
+                  audits.getLast())
+              : Violation.of("P2", "a replica lacks a version", oldest, audits.getLast()));
     }
-    List<Call> lostCalls = timeline.getVersionedCalls().stream()
-        .filter(call -> call.getVersion() > oldest.getVersion() && call.endNanos() < oldest.startNanos())
-        .filter(call -> call.request().level() != Level.AUDIT && !mayBeLost(call)).toList();
-    lostCalls.stream().filter(Call::isAcknowledgedWrite).findFirst().ifPresent(write -> violations.accept(
-        Violation.of(write.request().siteCount() > 1 ? "T5" : "P1", "a replica lacks an acknowledged write", write, oldest)));
-    lostCalls.stream().filter(Call::isSuccessfulRead).findFirst().ifPresent(read -> violations.accept(
-        Violation.of("P11", "a replica lacks a version that was read", read, oldest)));
+    List<Call> lostCalls =
+        timeline.getVersionedCalls().stream()
+            .filter(
+                call ->
+                    call.getVersion() > oldest.getVersion()
+                        && call.endNanos() < oldest.startNanos())
+            .filter(call -> call.request().level() != Level.AUDIT && !mayBeLost(call))
+            .toList();
+    lostCalls.stream()
+        .filter(Call::isAcknowledgedWrite)
+        .findFirst()
+        .ifPresent(
+            write ->
+                violations.accept(
+                    Violation.of(
+                        write.request().siteCount() > 1 ? "T5" : "P1",
+                        "a replica lacks an acknowledged write",
+                        write,
+                        oldest)));
+    lostCalls.stream()
+        .filter(Call::isSuccessfulRead)
+        .findFirst()
+        .ifPresent(
+            read ->
+                violations.accept(
+                    Violation.of("P11", "a replica lacks a version that was read", read, oldest)));
   }
 
   /** A destroyed site loses what it had not shipped, though a LATEST read may have returned it. */
   private boolean mayBeLost(Call call) {
-    return destructions.stream().anyMatch(fault -> call.isLatestRead() || (fault.site() == call.site() && call.request().siteCount() < 2));
+    return destructions.stream()
+        .anyMatch(
+            fault ->
+                call.isLatestRead()
+                    || (fault.site() == call.site() && call.request().siteCount() < 2));
   }
 }

@@ -1,10 +1,11 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import java.util.function.Consumer;
-import java.util.Optional;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import java.util.Optional;
+import java.util.function.Consumer;
+
 /** P7: a write commits only if its condition holds, and reports a mismatch only if it does not. */
 final class ConditionCheck {
   private final Timeline timeline;
@@ -16,13 +17,16 @@ final class ConditionCheck {
   }
 
   void checkKey() {
-    timeline.getResolvedCandidates().forEach((version, candidate) -> checkCommit(candidate.write(), version));
+    timeline
+        .getResolvedCandidates()
+        .forEach((version, candidate) -> checkCommit(candidate.write(), version));
     for (Call call : timeline.getVersionedCalls()) {
       if (call.isAcknowledgedWrite()) {
         checkCommit(call, call.getVersion());
       } else if (call.response().outcome() == Response.Outcome.CONDITION_FAILED
           && evaluateCondition(call, call.getVersion()).orElse(false)) {
-        violations.accept(Violation.of("P7", "a condition failed at a version that satisfies it", call));
+        violations.accept(
+            Violation.of("P7", "a condition failed at a version that satisfies it", call));
       } else if (call.response().outcome() == Response.Outcome.UNCHANGED
           && call.request().operation() != Request.Operation.MOVE
           && timeline.findPresence(call.getVersion()).orElse(false)) {
@@ -33,7 +37,12 @@ final class ConditionCheck {
 
   private void checkCommit(Call write, long version) {
     if (!evaluateCondition(write, version - 1).orElse(true)) {
-      violations.accept(Violation.of("P7", "a write holds version %d, but the one before does not satisfy its condition".formatted(version), write));
+      violations.accept(
+          Violation.of(
+              "P7",
+              "a write holds version %d, but the one before does not satisfy its condition"
+                  .formatted(version),
+              write));
     }
   }
 
@@ -41,7 +50,9 @@ final class ConditionCheck {
   private Optional<Boolean> evaluateCondition(Call write, long version) {
     long condition = write.request().condition();
     if (condition == Request.IF_ABSENT || condition == Request.IF_PRESENT) {
-      return timeline.findPresence(version).map(present -> present == (condition == Request.IF_PRESENT));
+      return timeline
+          .findPresence(version)
+          .map(present -> present == (condition == Request.IF_PRESENT));
     }
     return Optional.of(condition == Request.UNCONDITIONAL || condition == version);
   }

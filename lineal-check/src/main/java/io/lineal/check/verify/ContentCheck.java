@@ -1,14 +1,15 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import java.util.function.Consumer;
+import io.lineal.check.history.Request;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.lineal.check.history.Request;
 import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * Folds a key's timeline and compares every read with the result. After a version whose write is
  * not known, a field has a set of possible values, which the next read narrows.
@@ -41,7 +42,8 @@ final class ContentCheck {
       if (!read.isSuccessfulRead()) {
         continue;
       }
-      if (previousRead != null && previousRead.getVersion() == read.getVersion()
+      if (previousRead != null
+          && previousRead.getVersion() == read.getVersion()
           && !previousRead.response().fields().equals(read.response().fields())) {
         violations.accept(Violation.of("P8", "one version has two contents", previousRead, read));
         return;
@@ -61,16 +63,21 @@ final class ContentCheck {
     for (Map.Entry<String, Long> field : fields.entrySet()) {
       Call write = writesById.get(field.getValue());
       if (write == null || !write.request().setFields().contains(field.getKey())) {
-        return Optional.of(Violation.of("P4", "no write stored the value of " + field.getKey(), read));
+        return Optional.of(
+            Violation.of("P4", "no write stored the value of " + field.getKey(), read));
       }
       if (write.startNanos() > read.endNanos()) {
-        return Optional.of(Violation.of("P4", "a read shows a write that began after it", read, write));
+        return Optional.of(
+            Violation.of("P4", "a read shows a write that began after it", read, write));
       }
       if (!write.isAcknowledgedWrite() && !write.isIndeterminateWrite()) {
-        return Optional.of(Violation.of("T3", "a read shows a write that definitely failed", write, read));
+        return Optional.of(
+            Violation.of("T3", "a read shows a write that definitely failed", write, read));
       }
-      if (field.getKey().equals(Request.WRITER_FIELD) && write.isIndeterminateWrite()
-          && !write.request().setFields().stream().allMatch(name -> field.getValue().equals(fields.get(name)))) {
+      if (field.getKey().equals(Request.WRITER_FIELD)
+          && write.isIndeterminateWrite()
+          && !write.request().setFields().stream()
+              .allMatch(name -> field.getValue().equals(fields.get(name)))) {
         return Optional.of(Violation.of("P9", "a read shows part of a write", write, read));
       }
     }
@@ -81,7 +88,12 @@ final class ContentCheck {
     while (foldedVersion < read.getVersion()) {
       List<Call> writes = findPossibleWrites(foldedVersion + 1);
       if (writes.isEmpty()) {
-        return Optional.of(Violation.of("P4", "a read depends on version %d, which no write committed".formatted(foldedVersion + 1), read));
+        return Optional.of(
+            Violation.of(
+                "P4",
+                "a read depends on version %d, which no write committed"
+                    .formatted(foldedVersion + 1),
+                read));
       }
       possibleValues.replaceAll((field, values) -> applyWrites(writes, field, values));
       foldedVersion++;
@@ -98,7 +110,9 @@ final class ContentCheck {
 
   private List<Call> findPossibleWrites(long version) {
     Call write = timeline.getWrites().get(version);
-    return write != null ? List.of(write) : timeline.findCandidates(version).stream().map(Timeline.Candidate::write).toList();
+    return write != null
+        ? List.of(write)
+        : timeline.findCandidates(version).stream().map(Timeline.Candidate::write).toList();
   }
 
   private static Set<Long> applyWrites(List<Call> writes, String field, Set<Long> previousValues) {
@@ -114,12 +128,28 @@ final class ContentCheck {
   }
 
   private Violation describeMismatch(Call read, String field, Set<Long> expectedValues) {
-    Call lastWrite = timeline.getWrites().headMap(read.getVersion(), true).descendingMap().values().stream()
-        .filter(write -> write.request().overwritesField(field)).findFirst().orElse(read);
-    Call writer = writesById.get(read.response().fields().getOrDefault(Request.WRITER_FIELD, ABSENT));
-    if (writer != null && lastWrite.endNanos() < writer.startNanos()) {
-      return Violation.of("P12", "a read shows a write without the earlier change of " + field, lastWrite, writer, read);
+    Call lastWrite =
+        timeline.getWrites().headMap(read.getVersion(), true).descendingMap().values().stream()
+            .filter(write -> write.request().overwritesField(field))
+            .findFirst()
+            .orElse(read);
+    Call writer =
+        writesById.get(read.response().fields().getOrDefault(Request.WRITER_FIELD, ABSENT));
+    if (writer != null
+        && !field.equals(Request.WRITER_FIELD)
+        && lastWrite.endNanos() < writer.startNanos()) {
+      return Violation.of(
+          "P12",
+          "a read shows a write without the earlier change of " + field,
+          lastWrite,
+          writer,
+          read);
     }
-    return Violation.of("P4", "%s differs from the timeline; expected the value of one of the calls %s (0: absent)".formatted(field, expectedValues), lastWrite, read);
+    return Violation.of(
+        "P4",
+        "%s differs from the timeline; expected the value of one of the calls %s (0: absent)"
+            .formatted(field, expectedValues),
+        lastWrite,
+        read);
   }
 }

@@ -1,11 +1,12 @@
 package io.lineal.check.verify;
 
-import java.util.ArrayList;
 import io.lineal.check.history.Call;
-import java.util.stream.Collectors;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+
 /** Checks a history against every promise in docs/guarantees.md. */
 public final class HistoryChecker {
   private static final int MIN_SUCCESS_COUNT = 10;
@@ -16,7 +17,8 @@ public final class HistoryChecker {
   public static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
     AuditCheck audit = new AuditCheck(history, violations::add);
-    for (List<Call> calls : history.calls().stream().collect(Collectors.groupingBy(Call::getKey)).values()) {
+    for (List<Call> calls :
+        history.calls().stream().collect(Collectors.groupingBy(Call::getKey)).values()) {
       Timeline timeline = new Timeline(calls);
       new VersionCheck(timeline, violations::add).checkKey();
       new ContentCheck(timeline, violations::add).checkKey();
@@ -36,11 +38,18 @@ public final class HistoryChecker {
   public static List<String> findCoverageProblems(History history) {
     List<String> problems = new ArrayList<>();
     for (Call.Protocol protocol : Call.Protocol.values()) {
-      List<Call> calls = history.calls().stream().filter(call -> call.protocol() == protocol && KeyClass.HOT.containsKey(call.getKey())).toList();
+      List<Call> calls =
+          history.calls().stream()
+              .filter(
+                  call -> call.protocol() == protocol && KeyClass.HOT.containsKey(call.getKey()))
+              .toList();
       long readCount = calls.stream().filter(Call::isSuccessfulRead).count();
       long writeCount = calls.stream().filter(Call::isAcknowledgedWrite).count();
-      if (Math.min(readCount, writeCount) < MIN_SUCCESS_COUNT || readCount + writeCount < MIN_SUCCESS_RATIO * calls.size()) {
-        problems.add("too few %s calls on hot keys succeeded: %d reads and %d writes of %d calls".formatted(protocol, readCount, writeCount, calls.size()));
+      if (Math.min(readCount, writeCount) < MIN_SUCCESS_COUNT
+          || readCount + writeCount < MIN_SUCCESS_RATIO * calls.size()) {
+        problems.add(
+            "too few %s calls on hot keys succeeded: %d reads and %d writes of %d calls"
+                .formatted(protocol, readCount, writeCount, calls.size()));
       }
     }
     if (history.faults().isEmpty()) {

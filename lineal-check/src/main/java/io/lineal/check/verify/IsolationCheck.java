@@ -1,15 +1,16 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
 import io.lineal.check.history.Fault;
-import java.util.HashMap;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.Request;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.lineal.check.history.Request;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
 /** The promises for the time in which a site is cut off from all others. */
 final class IsolationCheck {
   /** A read can time out on an overloaded machine, so a few failures are not a violation. */
@@ -28,8 +29,10 @@ final class IsolationCheck {
       List<Call> calls = history.calls().stream().filter(cut::containsCall).toList();
       checkSingleMaster(cut, calls);
       calls.stream()
-          .filter(call -> call.protocol() != Call.Protocol.RELAYED && isSiteHealthy(call.site(), cut))
-          .collect(Collectors.groupingBy(Call::site)).values()
+          .filter(
+              call -> call.protocol() != Call.Protocol.RELAYED && isSiteHealthy(call.site(), cut))
+          .collect(Collectors.groupingBy(Call::site))
+          .values()
           .forEach(this::checkAvailability);
     }
   }
@@ -40,7 +43,8 @@ final class IsolationCheck {
       if (write.isAcknowledgedWrite()) {
         Call first = firstWrites.computeIfAbsent(write.getKey(), _ -> write);
         if ((first.site() == cut.site()) != (write.site() == cut.site())) {
-          violations.accept(Violation.of("P10", "both sides of a cut committed to one key", first, write));
+          violations.accept(
+              Violation.of("P10", "both sides of a cut committed to one key", first, write));
           return;
         }
       }
@@ -51,22 +55,36 @@ final class IsolationCheck {
     List<Call> reads = siteCalls.stream().filter(IsolationCheck::needsOnlyLocalCopy).toList();
     List<Call> failures = reads.stream().filter(read -> !read.isSuccessfulRead()).toList();
     if (reads.size() - failures.size() < MIN_READ_SUCCESS_RATIO * reads.size()) {
-      violations.accept(Violation.of("P14", "%d of %d ANY reads failed during a cut".formatted(failures.size(), reads.size()), failures.getFirst()));
+      violations.accept(
+          Violation.of(
+              "P14",
+              "%d of %d ANY reads failed during a cut".formatted(failures.size(), reads.size()),
+              failures.getFirst()));
     }
-    List<Call> writes = siteCalls.stream().filter(call -> !call.request().isRead() && KeyClass.PROBE.containsKey(call.getKey())).toList();
+    List<Call> writes =
+        siteCalls.stream()
+            .filter(call -> !call.request().isRead() && KeyClass.PROBE.containsKey(call.getKey()))
+            .toList();
     if (!writes.isEmpty() && writes.stream().noneMatch(Call::isAcknowledgedWrite)) {
-      violations.accept(Violation.of("F6", "a site wrote none of its own records during a cut", writes.getFirst()));
+      violations.accept(
+          Violation.of(
+              "F6", "a site wrote none of its own records during a cut", writes.getFirst()));
     }
   }
 
   private boolean isSiteHealthy(int site, Fault cut) {
-    return history.faults().stream().noneMatch(fault ->
-        !fault.kind().affectsOnlyWan() && fault.affectsSite(site) && fault.overlapsInterval(cut.startNanos(), cut.endNanos()));
+    return history.faults().stream()
+        .noneMatch(
+            fault ->
+                !fault.kind().affectsOnlyWan()
+                    && fault.affectsSite(site)
+                    && fault.overlapsInterval(cut.startNanos(), cut.endNanos()));
   }
 
   private static boolean needsOnlyLocalCopy(Call call) {
     Request request = call.request();
     return (request.level() == Request.Level.ANY || request.level() == Request.Level.REPLICA)
-        && request.minVersion() == 0 && call.sessionId() == 0;
+        && request.minVersion() == 0
+        && call.sessionId() == 0;
   }
 }

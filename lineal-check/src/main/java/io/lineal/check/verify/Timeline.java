@@ -1,17 +1,18 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Request.Operation;
+import io.lineal.check.history.Response.Outcome;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.lineal.check.history.Request;
 import java.util.TreeMap;
-import io.lineal.check.history.Request.Operation;
-import io.lineal.check.history.Response.Outcome;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The committed writes of one key in version order, as far as its calls reveal them.
  *
@@ -36,8 +37,11 @@ final class Timeline {
   /** {@code calls} all have the same key. */
   Timeline(List<Call> calls) {
     this.calls = calls;
-    versionedCalls = calls.stream().filter(Call::hasVersion)
-        .sorted(Comparator.comparingLong(Call::getVersion).thenComparingLong(Call::endNanos)).toList();
+    versionedCalls =
+        calls.stream()
+            .filter(Call::hasVersion)
+            .sorted(Comparator.comparingLong(Call::getVersion).thenComparingLong(Call::endNanos))
+            .toList();
     for (Call call : calls) {
       if (call.isAcknowledgedWrite()) {
         writes.putIfAbsent(call.getVersion(), call);
@@ -73,7 +77,9 @@ final class Timeline {
 
   /** Returns the indeterminate writes of unknown version that can hold {@code version}. */
   List<Candidate> findCandidates(long version) {
-    return unresolved.values().stream().filter(candidate -> candidate.canHoldVersion(version)).toList();
+    return unresolved.values().stream()
+        .filter(candidate -> candidate.canHoldVersion(version))
+        .toList();
   }
 
   /** Returns whether the record is present at {@code version}, if the known writes determine it. */
@@ -81,7 +87,8 @@ final class Timeline {
     long contentVersion = skipMoves(version);
     return contentVersion == 0
         ? Optional.of(false)
-        : Optional.ofNullable(writes.get(contentVersion)).map(write -> write.request().operation() != Operation.DELETE);
+        : Optional.ofNullable(writes.get(contentVersion))
+            .map(write -> write.request().operation() != Operation.DELETE);
   }
 
   private Candidate createCandidate(Call write) {
@@ -91,14 +98,18 @@ final class Timeline {
     for (Call other : versionedCalls) {
       if (other.endNanos() < write.startNanos()) {
         minVersion = Math.max(minVersion, other.getVersion() + 1);
-      } else if (hasDeadline && other.startNanos() > write.endNanos() && other.request().level() == Request.Level.LATEST) {
-        maxVersion = Math.min(maxVersion, other.getVersion() - (other.isAcknowledgedWrite() ? 1 : 0));
+      } else if (hasDeadline
+          && other.startNanos() > write.endNanos()
+          && other.request().level() == Request.Level.LATEST) {
+        maxVersion =
+            Math.min(maxVersion, other.getVersion() - (other.isAcknowledgedWrite() ? 1 : 0));
       }
     }
     long condition = write.request().condition();
     return condition < 0
         ? new Candidate(write, minVersion, maxVersion)
-        : new Candidate(write, Math.max(minVersion, condition + 1), Math.min(maxVersion, condition + 1));
+        : new Candidate(
+            write, Math.max(minVersion, condition + 1), Math.min(maxVersion, condition + 1));
   }
 
   /** A move keeps the fields, so a read names its version's write only if that cannot be a move. */
@@ -109,7 +120,8 @@ final class Timeline {
       return;
     }
     long version = skipMoves(read.getVersion());
-    if (!writes.containsKey(version) && findCandidates(version).stream().noneMatch(other -> isMove(other.write()))) {
+    if (!writes.containsKey(version)
+        && findCandidates(version).stream().noneMatch(other -> isMove(other.write()))) {
       unresolved.remove(writerId);
       resolved.put(version, candidate);
       writes.put(version, candidate.write());

@@ -1,12 +1,13 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
+import io.lineal.check.verify.Timeline.Candidate;
 import java.util.Comparator;
-import java.util.function.Consumer;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import io.lineal.check.verify.Timeline.Candidate;
+import java.util.function.Consumer;
+
 /** Checks that versions and writes correspond one to one. */
 final class VersionCheck {
   private final Timeline timeline;
@@ -30,28 +31,37 @@ final class VersionCheck {
 
   private void checkResolvedWrite(long version, Candidate candidate) {
     if (!candidate.canHoldVersion(version)) {
-      violations.accept(Violation.of(
-          version > candidate.maxVersion() ? "T2" : "P10",
-          "a write of unknown outcome holds version %d; its start, deadline and condition allow %d to %d"
-              .formatted(version, candidate.minVersion(), candidate.maxVersion()),
-          candidate.write(), findFirstCallFrom(version)));
+      violations.accept(
+          Violation.of(
+              version > candidate.maxVersion() ? "T2" : "P10",
+              "a write of unknown outcome holds version %d; its start, deadline and condition allow %d to %d"
+                  .formatted(version, candidate.minVersion(), candidate.maxVersion()),
+              candidate.write(),
+              findFirstCallFrom(version)));
     }
   }
 
-  /** Candidates are intervals, so choosing the one that ends first finds a matching if any exists. */
+  /**
+   * Candidates are intervals, so choosing the one that ends first finds a matching if any exists.
+   */
   private void matchRemainingVersions() {
     Set<Long> matchedIds = new HashSet<>();
     for (long version = 1; version <= timeline.getMaxVersion(); version++) {
       if (timeline.getWrites().containsKey(version)) {
         continue;
       }
-      Optional<Candidate> match = timeline.findCandidates(version).stream()
-          .filter(candidate -> !matchedIds.contains(candidate.write().id()))
-          .min(Comparator.comparingLong(Candidate::maxVersion));
+      Optional<Candidate> match =
+          timeline.findCandidates(version).stream()
+              .filter(candidate -> !matchedIds.contains(candidate.write().id()))
+              .min(Comparator.comparingLong(Candidate::maxVersion));
       if (match.isEmpty()) {
-        violations.accept(Violation.of("P9",
-            "no write can hold version %d: one was applied twice, after its deadline or despite a refusal".formatted(version),
-            findFirstCallFrom(version - 1), findFirstCallFrom(version)));
+        violations.accept(
+            Violation.of(
+                "P9",
+                "no write can hold version %d: one was applied twice, after its deadline or despite a refusal"
+                    .formatted(version),
+                findFirstCallFrom(version - 1),
+                findFirstCallFrom(version)));
         return;
       }
       matchedIds.add(match.get().write().id());
@@ -59,6 +69,9 @@ final class VersionCheck {
   }
 
   private Call findFirstCallFrom(long version) {
-    return timeline.getVersionedCalls().stream().filter(call -> call.getVersion() >= version).findFirst().orElseThrow();
+    return timeline.getVersionedCalls().stream()
+        .filter(call -> call.getVersion() >= version)
+        .findFirst()
+        .orElseThrow();
   }
 }

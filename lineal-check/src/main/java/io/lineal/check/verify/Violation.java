@@ -3,6 +3,7 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Call;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * A broken promise.
  *

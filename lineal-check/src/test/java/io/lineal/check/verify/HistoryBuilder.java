@@ -1,0 +1,115 @@
+package io.lineal.check.verify;
+
+import io.lineal.check.history.Call;
+import io.lineal.check.history.Call.Protocol;
+import io.lineal.check.history.Fault;
+import io.lineal.check.history.History;
+import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.ReplicaDigest;
+import io.lineal.check.history.Request;
+import io.lineal.check.history.Request.Level;
+import io.lineal.check.history.Response;
+import io.lineal.check.history.Response.Outcome;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Builds a history of consecutive calls, one per second. Call IDs count from 1. */
+final class HistoryBuilder {
+  static final String KEY = KeyClass.HOT.createKey("run", 0);
+  private static final long SECOND = 1_000_000_000;
+
+  private final List<Call> calls = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<ReplicaDigest> digests = new ArrayList<>();
+  private final Set<Integer> copiedSites = new HashSet<>();
+  private int site;
+  private long sessionId;
+  private long nowNanos;
+
+  static Request createUpdate(String... fields) {
+    return Request.createUpdate(KEY, List.of(fields), List.of());
+  }
+
+  HistoryBuilder useSite(int value) {
+    site = value;
+    return this;
+  }
+
+  HistoryBuilder useSession(long value) {
+    sessionId = value;
+    return this;
+  }
+
+  HistoryBuilder advanceClock(long millis) {
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
+    return this;
+  }
+
+  HistoryBuilder addCall(Request request, Response response) {
+    calls.add(
+        new Call(
+            calls.size() + 1,
+            sessionId,
+            Protocol.JAVA,
+            site,
+            "node-" + site,
+            request,
+            nowNanos,
+            nowNanos + SECOND / 2,
+            response));
+    nowNanos += SECOND;
+    return this;
+  }
+
+  HistoryBuilder addWrite(Request request, long version) {
+    return addCall(request, Response.createForWrite(Outcome.OK, version, 0));
+  }
+
+  HistoryBuilder addFailure(Request request, Outcome outcome) {
+    return addCall(request, Response.createFailure(outcome, ""));
+  }
+
+  HistoryBuilder addRead(Level level, long version, Map<String, Long> fields) {
+    return addCall(Request.createRead(KEY, level, 0), Response.createForRead(version, 0, fields));
+  }
+
+  /** Adds a read of a record that has only the writer field. */
+  HistoryBuilder addRead(Level level, long version, long writerId) {
+    return addRead(level, version, Map.of(Request.WRITER_FIELD, writerId));
+  }
+
+  /** Adds a fault at the current site, which starts now. */
+  HistoryBuilder addFault(Fault.Kind kind, long durationMillis, long recordCount) {
+    faults.add(
+        new Fault(
+            kind,
+            "",
+            site,
+            nowNanos,
+            nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMillis),
+            recordCount));
+    return this;
+  }
+
+  HistoryBuilder addDigest(long checksum) {
+    digests.add(new ReplicaDigest("node-" + site, site, 0, 1, checksum));
+    return this;
+  }
+
+  HistoryBuilder addCopy() {
+    copiedSites.add(site);
+    return this;
+  }
+
+  History build() {
+    return new History(History.FORMAT_VERSION, faults, copiedSites, digests, calls);
+  }
+
+  List<String> findViolatedProperties() {
+    return HistoryChecker.findViolations(build()).stream().map(Violation::property).toList();
+  }
+}
