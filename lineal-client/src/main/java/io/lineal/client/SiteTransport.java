@@ -37,6 +37,12 @@ final class SiteTransport implements Connection.Listener {
   private static final int MIN_RECEIVE_BYTES = 4 << 10;
   private static final int MAX_RECEIVE_BYTES = 128 << 10;
 
+  /**
+   * Enough to empty a socket. With Netty's default of one read, a busy I/O thread sends more
+   * requests per pass than it receives replies, until all of them time out (journal/overload.md).
+   */
+  private static final int MAX_READS_PER_PASS = 64;
+
   final IoEventLoop eventLoop;
   final Router router;
   final Dispatcher dispatcher;
@@ -61,7 +67,8 @@ final class SiteTransport implements Connection.Listener {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
-                    MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES));
+                        MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_PASS));
     this.router = new Router((address, shard) -> new Connection(address, shard, bootstrap, this));
     this.dispatcher = new Dispatcher(eventLoop, router, settings);
     this.terminated = eventLoop.newPromise();
