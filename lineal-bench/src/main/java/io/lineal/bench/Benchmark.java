@@ -45,13 +45,20 @@ public final class Benchmark {
 
   /** Offers {@code rate} operations per second. */
   public Report run(double rate) throws IOException, InterruptedException {
+    return run(rate, new TrafficListener() {});
+  }
+
+  /** Offers {@code rate} operations per second, and informs {@code listener}. */
+  public Report run(double rate, TrafficListener listener)
+      throws IOException, InterruptedException {
     ExpectedState state = prepareStore(rate);
     long initialFailoverCount = driver.getFailoverCount();
     int initialReplicaCount = countReplicas();
     printProgress(
         "Offering %,.0f operations/s: %d s of warm-up, then %d s measured"
             .formatted(rate, workload.warmupSeconds(), workload.durationSeconds()));
-    RunRecord record = measureTraffic(state, rate);
+    RunRecord record = measureTraffic(state, rate, listener);
+    listener.onEnd();
     long failoverCount = Math.max(0, driver.getFailoverCount() - initialFailoverCount);
 
     printProgress("Auditing every replica");
@@ -107,13 +114,15 @@ public final class Benchmark {
     }
   }
 
-  private RunRecord measureTraffic(ExpectedState state, double rate)
+  private RunRecord measureTraffic(ExpectedState state, double rate, TrafficListener listener)
       throws IOException, InterruptedException {
     try (Traffic traffic = new Traffic(driver, state, rate)) {
       long startNanos = traffic.startSending(exclusiveConnectionCount);
       RunRecord record =
           new RunRecord(workload, rate, traffic.getThreadCount(), exclusiveConnectionCount);
-      new Measurement(driver, workload, traffic, record, progress).followTraffic(startNanos);
+      listener.onStart(startNanos);
+      new Measurement(driver, workload, traffic, record, listener, progress)
+          .followTraffic(startNanos);
       return record;
     }
   }

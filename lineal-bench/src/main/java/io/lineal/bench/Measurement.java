@@ -21,6 +21,7 @@ final class Measurement {
   private final Workload workload;
   private final Traffic traffic;
   private final RunRecord record;
+  private final TrafficListener listener;
   private final ProgressDisplay display;
   private final int totalSeconds;
 
@@ -30,12 +31,18 @@ final class Measurement {
   private int collectedSeconds;
 
   Measurement(
-      Driver driver, Workload workload, Traffic traffic, RunRecord record, PrintWriter progress)
+      Driver driver,
+      Workload workload,
+      Traffic traffic,
+      RunRecord record,
+      TrafficListener listener,
+      PrintWriter progress)
       throws IOException {
     this.driver = driver;
     this.workload = workload;
     this.traffic = traffic;
     this.record = record;
+    this.listener = listener;
     totalSeconds = workload.warmupSeconds() + workload.durationSeconds();
     display = new ProgressDisplay(progress, workload.warmupSeconds(), observeSecond(0));
   }
@@ -72,7 +79,13 @@ final class Measurement {
 
   private void collectSecond() {
     collectedSeconds++;
-    Tally tally = traffic.collectTally(collectedSeconds);
+    Tally tally = new Tally();
+    traffic.collectTallies(
+        collectedSeconds,
+        (part, site) -> {
+          tally.addTally(part);
+          listener.onTally(collectedSeconds, site, part);
+        });
     if (collectedSeconds > workload.warmupSeconds()) {
       record.addSecond(tally);
     }

@@ -5,6 +5,8 @@ import io.lineal.bench.Benchmark;
 import io.lineal.bench.RateSearch;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
+import io.lineal.bench.fault.FaultBenchmark;
+import io.lineal.bench.fault.FaultReport;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.report.TextReport;
 import io.lineal.bench.workload.Workload;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -84,6 +87,9 @@ final class BenchCommand implements Callable<Integer> {
       description = "Uses N clients that each have one request in flight, instead of pipelining.")
   private int connectionCount;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable FaultOptions faultOptions;
+
   @Option(names = "--json", description = "Prints the report as JSON.")
   private boolean json;
 
@@ -100,6 +106,9 @@ final class BenchCommand implements Callable<Integer> {
     }
     checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
     Workload workload = readWorkload();
+    if (faultOptions != null) {
+      return runFaultBenchmark(faultOptions, workload);
+    }
     if (configFile != null) {
       return runBenchmark(LinealDriver.forConfig(ClusterConfig.read(configFile)), workload);
     }
@@ -153,6 +162,30 @@ final class BenchCommand implements Callable<Integer> {
       }
       return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  private int runFaultBenchmark(FaultOptions options, Workload workload)
+      throws IOException, InterruptedException {
+    if (directory == null || findMax || connectionCount > 0) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--fault requires --directory, and excludes --find-max and --connections");
+    }
+    FaultReport report =
+        new FaultBenchmark(
+                LocalCluster.attach(directory),
+                options.createPlan(),
+                workload,
+                spec.commandLine().getErr())
+            .run(rate);
+    PrintWriter output = spec.commandLine().getOut();
+    if (json) {
+      Json.print(output, report);
+    } else {
+      output.print(report.formatText());
+      output.flush();
+    }
+    return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
   private void printTrial(RateSearch.Trial trial) {

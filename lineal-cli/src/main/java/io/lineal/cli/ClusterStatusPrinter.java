@@ -33,6 +33,11 @@ final class ClusterStatusPrinter {
     output.println(
         "Lag: "
             + status.sites().stream().map(ClusterStatusPrinter::formatLag).collect(joining(", ")));
+    for (ClusterStatus.Site site : status.sites()) {
+      site.lags().stream()
+          .filter(lag -> !lag.isCurrent())
+          .forEach(lag -> output.printf("Behind: %s %s%n", site.name(), lag.formatSummary()));
+    }
     for (LinkStatus link : status.links()) {
       if (link.cut()) {
         output.printf(

@@ -1,8 +1,10 @@
 package io.lineal.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.lineal.cluster.wan.LinkStatus;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,39 @@ public record ClusterStatus(
     @Nullable Long proxyPid,
     List<LinkStatus> links) {
 
-  public record Site(String name, List<Node> nodes, List<Partition> partitions) {}
+  public record Site(String name, List<Node> nodes, List<Partition> partitions, List<Lag> lags) {}
+
+  /**
+   * How far a site is behind one origin, over the partitions that have a leader.
+   *
+   * @param copyProgress the completed fraction of a checkpoint copy, or null if none is running
+   * @param remainingMillis the estimated time until the copy or the lag ends, or null if unknown
+   */
+  public record Lag(
+      String origin,
+      boolean reachable,
+      long messages,
+      long millis,
+      @Nullable Double copyProgress,
+      @Nullable Long remainingMillis) {
+    private static final long MAX_CURRENT_MILLIS = 1000;
+
+    /** Returns true if the site has no copy to finish and is less than a second behind. */
+    @JsonIgnore
+    public boolean isCurrent() {
+      return copyProgress == null && millis < MAX_CURRENT_MILLIS;
+    }
+
+    public String formatSummary() {
+      return String.format(
+              Locale.ROOT, "from %s: %,d messages, %.1f s", origin, messages, millis / 1e3)
+          + (reachable ? "" : ", unreachable")
+          + (copyProgress == null ? "" : ", copy at %d%%".formatted((int) (100 * copyProgress)))
+          + (remainingMillis == null
+              ? ""
+              : ", %d s remaining".formatted(Math.ceilDiv(remainingMillis, 1000)));
+    }
+  }
 
   /** {@code pid} is null for a node that is down; the addresses are null for a queue node. */
   public record Node(
@@ -39,5 +73,7 @@ public record ClusterStatus(
       long epoch,
       int synchronizedStandbyCount,
       long lagMessages,
-      long lagMillis) {}
+      long lagMillis,
+      long logBytes,
+      long copiedRecords) {}
 }

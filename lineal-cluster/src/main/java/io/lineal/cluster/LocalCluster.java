@@ -108,6 +108,14 @@ public final class LocalCluster implements AutoCloseable {
     return createCollector().collectLeader(site, partition);
   }
 
+  /** Returns the name of the queue node that leads the ZooKeeper ensemble of {@code site}. */
+  public Optional<String> findZooKeeperLeader(int site) {
+    return config.sites().get(site).queueNodes().stream()
+        .filter(node -> isRunning(node.name()) && NodeProbe.isZooKeeperLeader(node))
+        .map(NodeConfig::name)
+        .findFirst();
+  }
+
   /**
    * Waits until every node is ready, every partition has a leader and current standbys, and all
    * sites reach each other except over links that are cut. It fails at once if a node is down.

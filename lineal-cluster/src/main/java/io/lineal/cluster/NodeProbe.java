@@ -1,5 +1,7 @@
 package io.lineal.cluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.lineal.config.Address;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
@@ -28,10 +30,21 @@ final class NodeProbe {
       boolean leader,
       long epoch,
       int synchronizedStandbyCount,
+      long logBytes,
+      List<Long> cursor,
       List<Origin> sites,
+      Counters counters,
       String problem) {}
 
-  record Origin(int site, boolean reachable, long lagMessages, long lagMillis) {}
+  record Origin(
+      int site,
+      boolean reachable,
+      long lagMessages,
+      long lagMillis,
+      double copyProgress,
+      long remainingMillis) {}
+
+  record Counters(long copiedRecords) {}
 
   private NodeProbe() {}
 
@@ -51,6 +64,18 @@ final class NodeProbe {
 
   static boolean isReady(SiteConfig site, QueueNodeConfig node) {
     return QueueNode.isReady(QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)));
+  }
+
+  static boolean isZooKeeperLeader(QueueNodeConfig node) {
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(node.getZookeeperAddress().toSocketAddress(), TIMEOUT_MILLIS);
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write("srvr".getBytes(US_ASCII));
+      return new String(socket.getInputStream().readNBytes(MAX_REPLY_BYTES), US_ASCII)
+          .contains("Mode: leader");
+    } catch (IOException unavailable) {
+      return false;
+    }
   }
 
   static boolean isListening(Address address) {

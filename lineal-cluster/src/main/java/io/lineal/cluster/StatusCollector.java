@@ -148,7 +148,19 @@ final class StatusCollector {
             .toList(),
         IntStream.range(0, config.partitionCount())
             .mapToObj(partition -> describePartition(site, partition))
+            .toList(),
+        config.sites().stream()
+            .filter(origin -> origin.id() != site.id())
+            .map(origin -> LagSummary.summarizeLag(origin.id(), origin.name(), listLeaders(site), listLeaders(origin)))
             .toList());
+  }
+
+  private List<Replica> listLeaders(SiteConfig site) {
+    return IntStream.range(0, config.partitionCount())
+        .mapToObj(partition -> findLeader(site.id(), partition))
+        .flatMap(Optional::stream)
+        .map(Leader::replica)
+        .toList();
   }
 
   private ClusterStatus.Node describeNode(NodeConfig node) {
@@ -170,7 +182,7 @@ final class StatusCollector {
     Leader leader = findLeader(site.id(), partition).orElse(null);
     if (leader == null) {
       problems.add(subject + " has no leader");
-      return new ClusterStatus.Partition(partition, null, 0, 0, 0, 0);
+      return new ClusterStatus.Partition(partition, null, 0, 0, 0, 0, 0, 0);
     }
     Replica replica = leader.replica();
     if (replica.synchronizedStandbyCount() < config.replicaCount() - 1) {
@@ -189,7 +201,9 @@ final class StatusCollector {
         replica.epoch(),
         replica.synchronizedStandbyCount(),
         replica.sites().stream().mapToLong(Origin::lagMessages).max().orElse(0),
-        replica.sites().stream().mapToLong(Origin::lagMillis).max().orElse(0));
+        replica.sites().stream().mapToLong(Origin::lagMillis).max().orElse(0),
+        replica.logBytes(),
+        replica.counters().copiedRecords());
   }
 
   /** A fenced leader may not know it yet, so the highest epoch wins. */

@@ -32,7 +32,8 @@ public record ReplicaStatus(
    * Replication from one origin site.
    *
    * @param copyProgress the completed fraction of a checkpoint copy from that site, or -1
-   * @param remainingMillis the estimated time until the lag is gone, or -1 if it is not shrinking
+   * @param remainingMillis the estimated time until the copy ends or else the lag is gone; -1 if
+   *     unknown
    */
   public record SiteLag(
       int site,

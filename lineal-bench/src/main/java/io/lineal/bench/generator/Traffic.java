@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /** The generator threads of all sites for one run. One thread controls it. */
@@ -71,13 +72,13 @@ public final class Traffic implements AutoCloseable {
     return IntStream.range(0, 2).noneMatch(pass -> queryWorkers(Worker::isIdle).contains(false));
   }
 
-  /** Removes and merges the results of the requests scheduled before {@code endSecond}. */
-  public Tally collectTally(int endSecond) {
-    Tally merged = new Tally();
-    queryWorkers(worker -> worker.removeTallies(endSecond)).stream()
-        .flatMap(List::stream)
-        .forEach(merged::addTally);
-    return merged;
+  /** Removes the results of the requests scheduled before {@code endSecond}, each with its site. */
+  public void collectTallies(int endSecond, ObjIntConsumer<Tally> consumer) {
+    List<List<Tally>> tallies = queryWorkers(worker -> worker.removeTallies(endSecond));
+    for (int index = 0; index < workers.size(); index++) {
+      int site = workers.get(index).getSite();
+      tallies.get(index).forEach(tally -> consumer.accept(tally, site));
+    }
   }
 
   @Override

@@ -26,6 +26,7 @@ public final class CopyReceiver {
   private final List<Range> ranges = new ArrayList<>();
   private @Nullable Copy copy;
   private long nextPageId = 1;
+  private long startNanos;
   private long lastPageLatencyNanos;
 
   /** What to copy, and where it goes. */
@@ -76,9 +77,17 @@ public final class CopyReceiver {
     return 1 - (double) remainingSlots / getSlotCount();
   }
 
+  /** Extrapolates the time until the active copy ends, or returns -1 before any progress. */
+  public long estimateRemainingMillis() {
+    double progress = getProgress();
+    long elapsedMillis = Duration.ofNanos(host.getNanos() - startNanos).toMillis();
+    return progress > 0 ? (long) (elapsedMillis * (1 - progress) / progress) : -1;
+  }
+
   public void start(Copy newCopy, int maxRangeCount) {
     cancel();
     copy = newCopy;
+    startNanos = host.getNanos();
     int firstSlot = getFirstSlot(host.settings().partition());
     int slotCount = getSlotCount();
     int rangeCount = Math.min(maxRangeCount, slotCount);

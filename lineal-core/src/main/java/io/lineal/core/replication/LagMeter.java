@@ -1,6 +1,7 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
@@ -51,8 +52,9 @@ final class LagMeter {
     }
   }
 
-  SiteLag getLag(double copyProgress) {
+  SiteLag getLag(CopyReceiver copy) {
     long lagMessages = getLagMessages();
+    long replayMillis = lagMessages == 0 ? 0 : remainingMillis;
     long currentMillis =
         Math.max(coveredSampleMillis, state.getLastCommitTimeMillis(origin.getSite()));
     long lagMillis =
@@ -64,8 +66,8 @@ final class LagMeter {
         origin.getEpoch() > 0 && origin.isReachable(),
         lagMessages,
         lagMillis,
-        copyProgress,
-        lagMessages == 0 ? 0 : remainingMillis);
+        copy.isActive() ? copy.getProgress() : -1,
+        copy.isActive() ? copy.estimateRemainingMillis() : replayMillis);
   }
 
   private long getAppliedSequence() {

@@ -82,8 +82,7 @@ public final class Replication {
   }
 
   public List<SiteLag> getLags() {
-    double copyProgress = copyReceiver.isActive() ? copyReceiver.getProgress() : -1;
-    return lagMeters.stream().map(meter -> meter.getLag(copyProgress)).toList();
+    return lagMeters.stream().map(meter -> meter.getLag(copyReceiver)).toList();
   }
 
   public void tick() {

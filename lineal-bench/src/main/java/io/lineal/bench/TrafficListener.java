@@ -1,0 +1,16 @@
+package io.lineal.bench;
+
+import io.lineal.bench.generator.Tally;
+import java.io.IOException;
+
+/** Follows the traffic of a run. Every method is called on the thread that runs the benchmark. */
+public interface TrafficListener {
+  /** The warm-up has started at {@code startNanos} of {@link System#nanoTime}. */
+  default void onStart(long startNanos) {}
+
+  /** Receives results of the requests that {@code site} was due to send in {@code endSecond}. */
+  default void onTally(int endSecond, int site, Tally tally) {}
+
+  /** The traffic has ended. The audit starts when this method returns. */
+  default void onEnd() throws IOException, InterruptedException {}
+}

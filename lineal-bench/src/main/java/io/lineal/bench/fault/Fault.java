@@ -1,0 +1,25 @@
+package io.lineal.bench.fault;
+
+import java.util.Locale;
+
+/** The faults that the benchmark can inject. docs/failures.md describes each. */
+public enum Fault {
+  KILL_STORAGE,
+  FREEZE_STORAGE,
+  KILL_QUEUE,
+  FREEZE_QUEUE,
+  KILL_STORAGE_AND_ZOOKEEPER,
+  FREEZE_STORAGE_AND_ZOOKEEPER,
+  CUT_SITE,
+  CUT_SITE_KILL_SOURCE,
+  CUT_SITE_KILL_RECEIVER,
+  CUT_SITE_TWICE,
+  CUT_LINK,
+  LOSE_SITE;
+
+  /** Returns the name on the command line. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

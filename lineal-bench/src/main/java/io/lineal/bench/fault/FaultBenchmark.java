@@ -1,0 +1,149 @@
+package io.lineal.bench.fault;
+
+import io.lineal.bench.Benchmark;
+import io.lineal.bench.TrafficListener;
+import io.lineal.bench.driver.Driver;
+import io.lineal.bench.driver.LinealDriver;
+import io.lineal.bench.fault.NodeFailure.Target;
+import io.lineal.bench.fault.SiteCut.Interruption;
+import io.lineal.bench.generator.Tally;
+import io.lineal.bench.report.Report;
+import io.lineal.bench.workload.Workload;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+
+/** Runs the benchmark, with its checks and audit, while a scenario injects a fault. */
+public final class FaultBenchmark {
+  private final LocalCluster cluster;
+  private final FaultPlan plan;
+  private final Workload workload;
+  private final PrintWriter progress;
+
+  public FaultBenchmark(
+      LocalCluster cluster, FaultPlan plan, Workload workload, PrintWriter progress) {
+    if (cluster.getConfig().sites().size() < 2) {
+      throw new IllegalArgumentException("--fault requires a cluster of at least 2 sites");
+    }
+    if (plan.duration().toSeconds() >= workload.durationSeconds()) {
+      throw new IllegalArgumentException(
+          "--fault-duration is %d s; expected less than the load's %d s"
+              .formatted(plan.duration().toSeconds(), workload.durationSeconds()));
+    }
+    this.cluster = cluster;
+    this.plan = plan;
+    this.workload = workload;
+    this.progress = progress;
+  }
+
+  public FaultReport run(double rate) throws IOException, InterruptedException {
+    ClusterConfig config = cluster.getConfig();
+    SiteConfig site =
+        plan.siteName() == null ? config.sites().getLast() : config.getSite(plan.siteName());
+    try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory());
+        Probes probes = new Probes(config)) {
+      Scenario scenario =
+          createScenario(new FaultContext(cluster, site, plan.duration(), probes, progress));
+      Injector injector = new Injector(scenario, probes);
+      Report load = new Benchmark(driver, workload, 0, progress).run(rate, injector);
+      List<Figure> figures = new ArrayList<>(injector.figures);
+      figures.addAll(scenario.summarizeLoad(load));
+      figures.add(
+          Figure.createWithMax(
+              "writes refused as QUEUE_FULL",
+              load.errorsByCause().getOrDefault("queue_full", 0L).doubleValue(),
+              0));
+      figures.add(
+          Figure.createWithMin(
+              "audited replicas of each record",
+              load.audit().replicaCount(),
+              config.sites().size() * config.replicaCount()));
+      figures.add(
+          Figure.createWithMax(
+              "wrong answers and diverged replicas", (double) load.violationCount(), 0));
+      return new FaultReport(
+          figures.stream().allMatch(Figure::isWithinBounds),
+          plan.fault().toString(),
+          figures,
+          load);
+    }
+  }
+
+  private Scenario createScenario(FaultContext context) {
+    return switch (plan.fault()) {
+      case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, /* freezes= */ false);
+      case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, /* freezes= */ true);
+      case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, /* freezes= */ false);
+      case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, /* freezes= */ true);
+      case KILL_STORAGE_AND_ZOOKEEPER ->
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, /* freezes= */ false);
+      case FREEZE_STORAGE_AND_ZOOKEEPER ->
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, /* freezes= */ true);
+      case CUT_SITE -> new SiteCut(context, Interruption.NONE);
+      case CUT_SITE_KILL_SOURCE -> new SiteCut(context, Interruption.KILL_SOURCE);
+      case CUT_SITE_KILL_RECEIVER -> new SiteCut(context, Interruption.KILL_RECEIVER);
+      case CUT_SITE_TWICE -> new SiteCut(context, Interruption.CUT_AGAIN);
+      case CUT_LINK -> new LinkCut(context);
+      case LOSE_SITE -> new SiteLoss(context);
+    };
+  }
+
+  /** Runs the scenario on a thread of its own, for the measured period of the traffic. */
+  private final class Injector implements TrafficListener {
+    private final Scenario scenario;
+    private final Probes probes;
+    private final FutureTask<List<Figure>> task = new FutureTask<>(this::runScenario);
+    private List<Figure> figures = List.of();
+    private long startNanos;
+
+    private Injector(Scenario scenario, Probes probes) {
+      this.scenario = scenario;
+      this.probes = probes;
+    }
+
+    @Override
+    public void onStart(long warmupStartNanos) {
+      startNanos = warmupStartNanos;
+      Thread.ofPlatform().name("fault").daemon().start(task);
+    }
+
+    @Override
+    public void onTally(int endSecond, int site, Tally tally) {
+      scenario.addTally(createInterval(endSecond - 1, endSecond), site, tally);
+    }
+
+    @Override
+    public void onEnd() throws IOException, InterruptedException {
+      try {
+        figures = task.get();
+      } catch (ExecutionException e) {
+        throw new IOException(
+            "%s failed: %s".formatted(plan.fault(), e.getCause().getMessage()), e);
+      }
+      probes.stopProbes();
+    }
+
+    private List<Figure> runScenario() throws IOException, InterruptedException {
+      Interval load =
+          createInterval(
+              workload.warmupSeconds(), workload.warmupSeconds() + workload.durationSeconds());
+      scenario.startProbes();
+      Thread.sleep(Duration.ofNanos(load.startNanos() - System.nanoTime()));
+      return scenario.injectFault(load);
+    }
+
+    private Interval createInterval(int startSecond, int endSecond) {
+      return new Interval(
+          startNanos + TimeUnit.SECONDS.toNanos(startSecond),
+          startNanos + TimeUnit.SECONDS.toNanos(endSecond));
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.lineal.bench.fault;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to inject.
+ *
+ * @param siteName the site that fails, or null for the last one
+ * @param duration how long a node stays down or a link stays cut
+ */
+public record FaultPlan(Fault fault, @Nullable String siteName, Duration duration) {}

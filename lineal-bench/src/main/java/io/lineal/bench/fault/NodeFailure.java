@@ -1,0 +1,146 @@
+package io.lineal.bench.fault;
+
+import io.lineal.bench.report.Report;
+import io.lineal.cluster.ClusterStatus;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Fails a site's nodes in turn for as long as the load lasts, and measures the write gaps. */
+final class NodeFailure implements Scenario {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+  private static final Duration MAX_REJOIN_TIME = Duration.ofSeconds(60);
+  private static final double MAX_GAP_MILLIS = 1000;
+  private static final double MAX_DOUBLE_FAILURE_GAP_MILLIS = 3000;
+
+  private final FaultContext context;
+  private final LocalCluster cluster;
+  private final Target target;
+  private final boolean freezes;
+  private final List<Probe> writers = new ArrayList<>();
+
+  enum Target {
+    STORAGE,
+    QUEUE,
+    STORAGE_AND_ZOOKEEPER
+  }
+
+  NodeFailure(FaultContext context, Target target, boolean freezes) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.target = target;
+    this.freezes = freezes;
+  }
+
+  @Override
+  public void startProbes() {
+    int site = context.site().id();
+    writers.addAll(context.probes().startWriters(site, site));
+    writers.addAll(context.probes().startRemoteWriters(site));
+  }
+
+  @Override
+  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
+    Thread.sleep(SETTLING_TIME);
+    double healthyMillis = measureGap(load.startNanos());
+    double failureMillis = 0;
+    double rejoinMillis = 0;
+    int failureCount = 0;
+    long cycleNanos = context.duration().plus(MAX_REJOIN_TIME).toNanos();
+    do {
+      List<String> nodes = selectNodes(failureCount++);
+      double failure = failNodes(nodes);
+      double rejoin = rejoinNodes(nodes, load);
+      context.printProgress(
+          String.format(
+              Locale.ROOT,
+              "%s: gap %.0f ms at the failure, %.0f ms at the rejoin",
+              nodes,
+              failure,
+              rejoin));
+      failureMillis = Math.max(failureMillis, failure);
+      rejoinMillis = Math.max(rejoinMillis, rejoin);
+    } while (load.contains(System.nanoTime() + cycleNanos));
+    double limit =
+        target == Target.STORAGE_AND_ZOOKEEPER ? MAX_DOUBLE_FAILURE_GAP_MILLIS : MAX_GAP_MILLIS;
+    return List.of(
+        Figure.create("failures", failureCount),
+        Figure.create("longest write gap before the first failure, ms", healthyMillis),
+        Figure.createWithMax("longest write gap at a failure, ms", failureMillis, limit),
+        Figure.createWithMax("longest write gap at a rejoin, ms", rejoinMillis, limit));
+  }
+
+  @Override
+  public List<Figure> summarizeLoad(Report load) {
+    long errorCount = load.errorsByCause().values().stream().mapToLong(Long::longValue).sum();
+    return target == Target.QUEUE
+        ? List.of(Figure.createWithMax("failed requests", (double) errorCount, 0))
+        : List.of();
+  }
+
+  private List<String> selectNodes(int index) throws IOException {
+    List<? extends NodeConfig> candidates =
+        target == Target.QUEUE ? context.site().queueNodes() : context.site().storageNodes();
+    String node = candidates.get(index % candidates.size()).name();
+    if (target != Target.STORAGE_AND_ZOOKEEPER) {
+      return List.of(node);
+    }
+    return List.of(
+        cluster
+            .findZooKeeperLeader(context.site().id())
+            .orElseThrow(
+                () -> new IOException("ZooKeeper has no leader at " + context.site().name())),
+        node);
+  }
+
+  private double failNodes(List<String> nodes) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    if (freezes) {
+      for (String node : nodes) {
+        cluster.freezeNode(node);
+      }
+    } else {
+      cluster.killNode(nodes.toArray(String[]::new));
+    }
+    Thread.sleep(context.duration());
+    return measureGap(startNanos);
+  }
+
+  private double rejoinNodes(List<String> nodes, Interval load)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    for (String node : nodes) {
+      if (freezes) {
+        cluster.resumeNode(node);
+      } else {
+        cluster.startNode(node);
+      }
+    }
+    Thread.sleep(SETTLING_TIME);
+    context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
+    Thread.sleep(SETTLING_TIME);
+    return measureGap(startNanos);
+  }
+
+  private boolean isBalanced(ClusterStatus status) {
+    int site = context.site().id();
+    return status.ready()
+        && status.sites().get(site).partitions().stream()
+            .allMatch(
+                partition ->
+                    cluster
+                        .getConfig()
+                        .getReplicas(site, partition.partition())
+                        .getFirst()
+                        .name()
+                        .equals(partition.leader()));
+  }
+
+  private double measureGap(long startNanos) {
+    return Probes.computeLongestGapMillis(writers, Interval.endNow(startNanos));
+  }
+}

@@ -1,0 +1,103 @@
+package io.lineal.bench.fault;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.Write;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/** A client at each site, and the probes that use them. Their keys are outside any workload. */
+final class Probes implements AutoCloseable {
+  private final ClusterConfig config;
+  private final List<LinealClient> clients;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  Probes(ClusterConfig config) {
+    this.config = config;
+    clients = config.sites().stream().map(Probes::connectClient).toList();
+  }
+
+  LinealClient getClient(int site) {
+    return clients.get(site);
+  }
+
+  /** Returns an update that keeps its record at {@code masterSite}, whichever site sends it. */
+  static Write createWrite(int masterSite) {
+    return Write.update(Map.of("probe", "value")).withMasterSite(masterSite);
+  }
+
+  /** Returns one key of each partition, after creating its record at {@code masterSite}. */
+  List<Key> createRecords(String name, int masterSite) {
+    List<Key> keys =
+        IntStream.range(0, config.partitionCount())
+            .mapToObj(partition -> findKey(name, partition))
+            .toList();
+    keys.forEach(key -> getClient(masterSite).write(key, createWrite(masterSite)));
+    return keys;
+  }
+
+  Probe startProbe(Runnable request) {
+    Probe probe = new Probe();
+    threads.execute(() -> probe.repeatRequest(request));
+    return probe;
+  }
+
+  /** Starts a writer per partition at {@code clientSite}, to records of {@code masterSite}. */
+  List<Probe> startWriters(int clientSite, int masterSite) {
+    return createRecords(clientSite + "-to-" + masterSite, masterSite).stream()
+        .map(key -> startProbe(() -> getClient(clientSite).write(key, createWrite(masterSite))))
+        .toList();
+  }
+
+  /** Starts the writers from {@code site} to every other site, and back. */
+  List<Probe> startRemoteWriters(int site) {
+    List<Probe> writers = new ArrayList<>();
+    for (int other = 0; other < clients.size(); other++) {
+      if (other != site) {
+        writers.addAll(startWriters(site, other));
+        writers.addAll(startWriters(other, site));
+      }
+    }
+    return writers;
+  }
+
+  static double computeLongestGapMillis(List<Probe> probes, Interval period) {
+    return probes.stream()
+        .mapToDouble(probe -> probe.computeLongestGapMillis(period))
+        .max()
+        .orElse(0);
+  }
+
+  void stopProbes() {
+    threads.shutdownNow();
+    threads.close();
+  }
+
+  @Override
+  public void close() {
+    stopProbes();
+    clients.forEach(LinealClient::close);
+  }
+
+  private Key findKey(String name, int partition) {
+    return IntStream.iterate(0, suffix -> suffix + 1)
+        .mapToObj(suffix -> Key.of("probe:" + name + ":" + suffix))
+        .filter(key -> Slots.getPartition(key.getSlot(), config.partitionCount()) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static LinealClient connectClient(SiteConfig site) {
+    return LinealClient.builder()
+        .seeds(
+            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList())
+        .connect();
+  }
+}

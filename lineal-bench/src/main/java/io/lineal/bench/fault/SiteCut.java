@@ -1,0 +1,208 @@
+package io.lineal.bench.fault;
+
+import io.lineal.bench.generator.LatencyClass;
+import io.lineal.bench.generator.Tally;
+import io.lineal.bench.report.Report;
+import io.lineal.cluster.ClusterStatus;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.wan.LinkStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts a site off, heals the cut, and measures until every replica is current again. */
+final class SiteCut implements Scenario {
+  private static final Duration HEALTHY_TIME = Duration.ofSeconds(10);
+  private static final Duration REFUSAL_DELAY = Duration.ofSeconds(5);
+  private static final double MAX_REFUSAL_MILLIS = 100;
+  private static final double MAX_LOCAL_GAP_MILLIS = 1000;
+  private static final double MIN_LINK_USE_PERCENT = 80;
+  private static final double INTERRUPTED_COPY_PROGRESS = 0.2;
+
+  // Longer than a copy waits for a source, so that a second cut abandons it.
+  private static final Duration INTERRUPTION_TIME = Duration.ofSeconds(8);
+
+  private final FaultContext context;
+  private final LocalCluster cluster;
+  private final int site;
+  private final Interruption interruption;
+  private final SiteObserver observer;
+  private final Tally healthyTally = new Tally();
+  private final Tally catchUpTally = new Tally();
+  private List<Probe> localWriters = List.of();
+  private List<Probe> remoteWriters = List.of();
+  private @Nullable Traveller traveller;
+  private volatile Interval healthyPeriod = new Interval(0, 0);
+  private volatile Interval catchUpPeriod = new Interval(0, 0);
+
+  /** What happens in the middle of the checkpoint copy. */
+  enum Interruption {
+    NONE,
+    KILL_SOURCE,
+    KILL_RECEIVER,
+    CUT_AGAIN
+  }
+
+  SiteCut(FaultContext context, Interruption interruption) {
+    this.context = context;
+    this.cluster = context.cluster();
+    this.site = context.site().id();
+    this.interruption = interruption;
+    observer = new SiteObserver(context);
+  }
+
+  @Override
+  public void startProbes() {
+    localWriters = context.probes().startWriters(site, site);
+    remoteWriters = context.probes().startRemoteWriters(site);
+    traveller = new Traveller(context);
+  }
+
+  @Override
+  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
+    healthyPeriod = new Interval(load.startNanos(), load.startNanos() + HEALTHY_TIME.toNanos());
+    Thread.sleep(HEALTHY_TIME);
+    List<Figure> figures = new ArrayList<>(cutSite(load));
+    figures.addAll(healSite(load));
+    figures.addAll(observer.summarizePeaks());
+    return figures;
+  }
+
+  @Override
+  public void addTally(Interval second, int clientSite, Tally tally) {
+    if (clientSite != site && healthyPeriod.contains(second.startNanos())) {
+      healthyTally.addTally(tally);
+    } else if (clientSite != site && catchUpPeriod.contains(second.startNanos())) {
+      catchUpTally.addTally(tally);
+    }
+  }
+
+  /** The lag has no bound here: it includes the writes that queue behind the site's backlog. */
+  @Override
+  public List<Figure> summarizeLoad(Report load) {
+    List<Figure> figures = new ArrayList<>();
+    for (LatencyClass latencyClass : LatencyClass.values()) {
+      if (interruption == Interruption.NONE && catchUpTally.getCount(latencyClass) > 0) {
+        String name = "p99 of %s at the other sites".formatted(latencyClass.getKey());
+        figures.add(
+            Figure.create(
+                name + " before the cut, ms", healthyTally.getPercentileMillis(latencyClass, 99)));
+        figures.add(
+            new Figure(
+                name + " in catch-up, ms",
+                catchUpTally.getPercentileMillis(latencyClass, 99),
+                null,
+                latencyClass == LatencyClass.LAG ? null : 2 * latencyClass.getP99LimitMillis()));
+      }
+    }
+    return figures;
+  }
+
+  private List<Figure> cutSite(Interval load) throws IOException, InterruptedException {
+    context.printProgress("Cutting " + context.site().name());
+    cluster.getWan().cutSite(site);
+    long startNanos = System.nanoTime();
+    Interval cut = new Interval(startNanos, startNanos + context.duration().toNanos());
+    ClusterStatus status =
+        observer.waitForStatus(load, "the cut did", _ -> !cut.contains(System.nanoTime()));
+    double refusalMillis =
+        remoteWriters.stream()
+            .flatMap(writer -> writer.streamSamples(cut.skipStart(REFUSAL_DELAY)))
+            .mapToDouble(sample -> sample.interval().getMillis())
+            .max()
+            .orElse(0);
+    return List.of(
+        Figure.create(
+            "messages behind at the end of the cut", observer.countMessagesBehind(status)),
+        Figure.createWithMax(
+            "slowest refusal after 5 s of the cut, ms", refusalMillis, MAX_REFUSAL_MILLIS),
+        Figure.createWithMax(
+            "longest gap of local writes during the cut, ms",
+            Probes.computeLongestGapMillis(localWriters, cut),
+            MAX_LOCAL_GAP_MILLIS));
+  }
+
+  private List<Figure> healSite(Interval load) throws IOException, InterruptedException {
+    context.printProgress("Healing " + context.site().name());
+    ClusterStatus before = cluster.getStatus();
+    long healNanos = System.nanoTime();
+    cluster.getWan().heal();
+    observer.waitForStatus(load, "the sites reconnected", SiteCut::isConnected);
+    Interval reconnection = Interval.endNow(healNanos);
+    catchUpPeriod = new Interval(reconnection.endNanos(), load.endNanos());
+    if (interruption != Interruption.NONE) {
+      interruptCopy(load);
+    }
+    ClusterStatus after =
+        observer.waitForStatus(load, "the site caught up", FaultContext::isCurrent);
+    catchUpPeriod = Interval.endNow(reconnection.endNanos());
+    double seconds = Interval.endNow(healNanos).getMillis() / 1000;
+
+    List<Figure> figures = new ArrayList<>();
+    figures.add(
+        Figure.create("from the heal until all sites are connected, ms", reconnection.getMillis()));
+    figures.add(Figure.create("from the heal until all replicas are current, s", seconds));
+    figures.addAll(summarizeLinks(before, after, seconds));
+    if (interruption == Interruption.NONE) {
+      figures.add(
+          Figure.create(
+              "records copied",
+              observer.countCopiedRecords(after) - observer.countCopiedRecords(before)));
+      figures.addAll(Objects.requireNonNull(traveller).summarizeVisits(catchUpPeriod));
+    }
+    return figures;
+  }
+
+  private void interruptCopy(Interval load) throws IOException, InterruptedException {
+    observer.waitForStatus(
+        load,
+        "a checkpoint copy was under way",
+        status -> observer.hasCopied(status, INTERRUPTED_COPY_PROGRESS));
+    context.printProgress("Interrupting the copy: " + interruption);
+    if (interruption == Interruption.CUT_AGAIN) {
+      cluster.getWan().cutSite(site);
+      Thread.sleep(INTERRUPTION_TIME);
+      cluster.getWan().heal();
+    } else {
+      String node =
+          (interruption == Interruption.KILL_SOURCE ? context.getNextSite() : context.site())
+              .storageNodes()
+              .getFirst()
+              .name();
+      cluster.killNode(node);
+      Thread.sleep(INTERRUPTION_TIME);
+      cluster.startNode(node);
+    }
+  }
+
+  private List<Figure> summarizeLinks(ClusterStatus before, ClusterStatus after, double seconds) {
+    double receivedBytes =
+        sumInbound(after, LinkStatus::forwardedBytes)
+            - sumInbound(before, LinkStatus::forwardedBytes);
+    Figure received = Figure.create("received over the WAN meanwhile, MB", receivedBytes / 1e6);
+    if (after.links().stream().anyMatch(link -> link.to() == site && link.bytesPerSecond() == 0)) {
+      return List.of(received);
+    }
+    double capacityBytes = seconds * sumInbound(after, LinkStatus::bytesPerSecond);
+    return List.of(
+        received,
+        Figure.createWithMin(
+            "use of the capped links, %",
+            100 * receivedBytes / capacityBytes, MIN_LINK_USE_PERCENT));
+  }
+
+  private double sumInbound(ClusterStatus status, ToLongFunction<LinkStatus> value) {
+    return (double)
+        status.links().stream().filter(link -> link.to() == site).mapToLong(value).sum();
+  }
+
+  private static boolean isConnected(ClusterStatus status) {
+    return status.sites().stream()
+        .flatMap(site -> site.lags().stream())
+        .allMatch(ClusterStatus.Lag::reachable);
+  }
+}

@@ -1,0 +1,56 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.NodeProbe.Origin;
+import io.lineal.cluster.NodeProbe.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the lags that a site's leaders report for one origin. */
+final class LagSummary {
+  private LagSummary() {}
+
+  static ClusterStatus.Lag summarizeLag(
+      int origin, String originName, List<Replica> leaders, List<Replica> originLeaders) {
+    List<Origin> lags = new ArrayList<>();
+    long messageCount = 0;
+    for (Replica leader : leaders) {
+      for (Origin lag : leader.sites()) {
+        if (lag.site() == origin) {
+          lags.add(lag);
+          messageCount += countMessages(leader, lag, originLeaders);
+        }
+      }
+    }
+    LongSummaryStatistics remaining =
+        lags.stream().mapToLong(Origin::remainingMillis).summaryStatistics();
+    boolean reachable = !lags.isEmpty() && lags.stream().allMatch(Origin::reachable);
+    return new ClusterStatus.Lag(
+        originName,
+        reachable,
+        messageCount,
+        lags.stream().mapToLong(Origin::lagMillis).max().orElse(0),
+        computeCopyProgress(lags),
+        reachable && remaining.getMin() >= 0 ? remaining.getMax() : null);
+  }
+
+  /** A leader that is cut off does not know the origin's sequence, but the origin's leader does. */
+  private static long countMessages(Replica leader, Origin lag, List<Replica> originLeaders) {
+    return originLeaders.stream()
+        .filter(other -> !lag.reachable() && other.partition() == leader.partition())
+        .mapToLong(other -> other.cursor().get(lag.site()) - leader.cursor().get(lag.site()))
+        .reduce(lag.lagMessages(), Math::max);
+  }
+
+  /** A partition that is not copying counts as complete. */
+  private static @Nullable Double computeCopyProgress(List<Origin> lags) {
+    if (lags.stream().allMatch(lag -> lag.copyProgress() < 0)) {
+      return null;
+    }
+    return lags.stream()
+        .mapToDouble(lag -> lag.copyProgress() < 0 ? 1 : lag.copyProgress())
+        .average()
+        .orElseThrow();
+  }
+}
