@@ -1,6 +1,7 @@
 package io.lineal.core.log;
 
 import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Host;
@@ -113,6 +114,7 @@ public final class StandbyFeed {
   }
 
   void sendHeartbeat() {
+    host.send(node, new KeepAlive(epoch));
     long firstRetainedPosition = state.getPosition() + 1 - state.getHistory().getEntryCount();
     host.send(
         node,

@@ -50,6 +50,12 @@ public sealed interface Message {
       boolean promotable)
       implements Message {}
 
+  /**
+   * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the pushes
+   * that it describes, so it can be late by any partition's backlog; this overtakes them.
+   */
+  record KeepAlive(long epoch) implements Message {}
+
   /** The sender is opening or replaying the log, so the site's other replicas should not. */
   record Candidacy() implements Message {}
 

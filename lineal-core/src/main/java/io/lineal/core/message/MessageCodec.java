@@ -11,6 +11,7 @@ import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.message.Message.Handover;
 import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -42,6 +43,7 @@ public final class MessageCodec {
   private static final int FORWARD_REPLY = 9;
   private static final int COPY_REQUEST = 10;
   private static final int COPY_PAGE = 11;
+  private static final int KEEP_ALIVE = 12;
 
   private static final Status[] STATUSES = Status.values();
   private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
@@ -59,6 +61,7 @@ public final class MessageCodec {
       }
       case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
       case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
+      case KeepAlive keepAlive -> output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
       case Candidacy _ -> output.putByte(CANDIDACY);
       case Handover handover ->
           output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
@@ -93,6 +96,7 @@ public final class MessageCodec {
       case PUSH -> new Push(input.getLong(), input.getLong(), input.getLong(), readSized(input));
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
+      case KEEP_ALIVE -> new KeepAlive(input.getLong());
       case CANDIDACY -> new Candidacy();
       case HANDOVER -> new Handover(input.getLong(), readBoolean(input));
       case SITE_STATUS -> readSiteStatus(input);

@@ -29,6 +29,8 @@ public record Host(
     Lane lane =
         switch (message) {
           case Message.StreamBatch _ -> Lane.STREAM;
+          // A heartbeat or a handover that overtook pushes would make the standby fetch them again.
+          case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
           case Message.CopyPage _ -> Lane.COPY;
           default -> Lane.CONTROL;
         };

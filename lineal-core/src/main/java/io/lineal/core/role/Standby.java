@@ -4,6 +4,7 @@ import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.Handover;
 import io.lineal.core.message.Message.Heartbeat;
+import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.partition.Host;
 import io.lineal.core.spi.LogTrimmedException;
@@ -97,6 +98,7 @@ public final class Standby implements Role {
           current.handleHeartbeat(heartbeat);
         }
       }
+      case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> silenceNanos = 0;
       case Candidacy _ -> silenceNanos = Math.min(silenceNanos, 0);
       case Handover handover -> acceptHandover(handover);
       default -> {}

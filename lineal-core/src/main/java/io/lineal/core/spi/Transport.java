@@ -12,7 +12,7 @@ import java.util.List;
 public interface Transport {
   int MAX_MESSAGE_BYTES = 16 << 20;
 
-  /** Lanes use separate connections, so that bulk data never delays a request or a heartbeat. */
+  /** Lanes use separate connections, so that bulk data never delays a request or a keep-alive. */
   enum Lane {
     CONTROL,
     STREAM,

@@ -55,6 +55,7 @@ class MessageCodecTest {
             drawLong(),
             random.nextBoolean(),
             random.nextBoolean()),
+        new Message.KeepAlive(7),
         new Message.Candidacy(),
         new Message.Handover(drawLong(), random.nextBoolean()),
         new Message.SiteStatus(

@@ -51,9 +51,9 @@ final class PeerLink {
     }
   }
 
-  /** The bulk lanes hold the core's send windows. A same-site CONTROL lane feeds standbys. */
+  /** The bulk lanes hold the core's send windows. */
   private long getMaxUnsentBytes() {
-    return lane == Transport.Lane.CONTROL && !network.isLocal(target) ? 16 << 20 : 64 << 20;
+    return lane == Transport.Lane.CONTROL ? 16 << 20 : 64 << 20;
   }
 
   private OutboundConnection getConnection() {
