@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -102,6 +103,19 @@ class ScenarioTest {
     liveness.checkConvergence();
     assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(lastVersion);
     assertThat(awaitVersion(readAny(0, OTHER_KEY))).isEqualTo(2);
+  }
+
+  @Test
+  void standbyDoesNotFenceLeaderWhosePushesAreBacklogged() {
+    Node leader = cluster.selectLeader(0);
+    for (Node node : cluster.getNodes(0)) {
+      cluster.network.stallLane(leader, node, Transport.Lane.STREAM, 3 * SECOND);
+    }
+
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
+    assertThat(cluster.selectLeader(0)).isSameAs(leader);
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class StandbyFeed {
   private final SendWindow window = new SendWindow(WINDOW_BYTES);
   private @Nullable StandbyStatus status;
   private long statusNanos;
+  private long progressNanos;
   private long pushedPosition;
   private long readyPosition = UNKNOWN;
   private boolean confirming;
@@ -57,6 +58,11 @@ public final class StandbyFeed {
         && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
+  /** Returns true if the standby is applying pushes, but more slowly than entries are appended. */
+  boolean isBacklogged() {
+    return status != null && !status.copying() && !window.isOpen() && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
+  }
+
   public long getCheckpointPosition() {
     return status == null ? 0 : status.checkpointPosition();
   }
@@ -71,6 +77,9 @@ public final class StandbyFeed {
       pushedPosition = latest.receivedPosition();
       window.clear();
     }
+    if (previous == null || previous.appliedPosition() != latest.appliedPosition()) {
+ progressNanos = host.getNanos();
+ }
     status = latest;
     statusNanos = host.getNanos();
     window.acknowledge(latest.appliedPosition());

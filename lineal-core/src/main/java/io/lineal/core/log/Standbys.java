@@ -56,6 +56,10 @@ public final class Standbys {
     feeds.values().forEach(StandbyFeed::sendHeartbeat);
   }
 
+  public boolean isAnyBacklogged() {
+    return feeds.values().stream().anyMatch(StandbyFeed::isBacklogged);
+  }
+
   public int countSynchronized() {
     return (int) feeds.values().stream().filter(StandbyFeed::isSynchronized).count();
   }

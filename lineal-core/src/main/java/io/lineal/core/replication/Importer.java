@@ -5,6 +5,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
+import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -29,6 +30,7 @@ final class Importer {
   private final Host host;
   private final Appender appender;
   private final Lease lease;
+  private final Standbys standbys;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
   private final List<InboundStream> streams;
@@ -39,12 +41,14 @@ final class Importer {
       Partition partition,
       Appender appender,
       Lease lease,
+      Standbys standbys,
       CopyReceiver copyReceiver,
       List<RemoteSite> sites) {
     this.partition = partition;
     this.host = partition.host();
     this.appender = appender;
     this.lease = lease;
+    this.standbys = standbys;
     this.copyReceiver = copyReceiver;
     this.sites = sites;
     this.streams = sites.stream().map(site -> new InboundStream(host, appender, site)).toList();
@@ -74,7 +78,8 @@ final class Importer {
   void importChanges() {
     boolean imported = lease.isActive() && !isCheckpointBehind();
     while (imported && appender.hasImportCapacity()) {
-      imported = copy != null && copy.importRecords(TURN_BYTES);
+      // A copy that outran a standby would leave the site without one, until that had copied too.
+      imported = copy != null && !standbys.isAnyBacklogged() && copy.importRecords(TURN_BYTES);
       for (InboundStream stream : streams) {
         imported |= stream.importMutations(TURN_BYTES);
       }

@@ -29,13 +29,16 @@ final class LagMeter {
     this.state = partition.state();
     this.origin = origin;
     this.sites = sites;
-    this.sampledMillis = host.scheduler().getWallMillis();
+    long commitMillis = state.getLastCommitTimeMillis(origin.getSite());
+    // A new leader continues the lag of its predecessor, unless it has applied nothing yet.
+    this.sampledMillis = commitMillis > 0 ? commitMillis : host.scheduler().getWallMillis();
+    this.coveredSampleMillis = sampledMillis;
     this.rateStartNanos = host.getNanos();
   }
 
   void tick() {
     // An idle origin has no commit times, so also note when its announced cursor was last reached.
-    if (getAppliedSequence() >= sampledSequence) {
+    if (origin.getEpoch() > 0 && getAppliedSequence() >= sampledSequence) {
       coveredSampleMillis = sampledMillis;
       sampledSequence = origin.getStatus().cursor().get(origin.getSite());
       sampledMillis =

@@ -104,7 +104,10 @@ public final class Leader implements Role, Appender.Listener {
       case Message.StreamBatch batch -> replication.handleBatch(batch);
       case Message.Forward forward -> router.handleForward(node, forward);
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
-      case Message.StandbyStatus status -> standbys.handleStatus(node, status);
+      case Message.StandbyStatus status -> {
+ standbys.handleStatus(node, status);
+ replication.importChanges();
+ }
       case Message.CopyRequest request -> context.copySource().handleRequest(node, request);
       case Message.SiteStatus status -> {
         if (replication.handleStatus(node, status)) {
