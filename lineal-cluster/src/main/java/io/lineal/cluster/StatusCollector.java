@@ -151,7 +151,10 @@ final class StatusCollector {
             .toList(),
         config.sites().stream()
             .filter(origin -> origin.id() != site.id())
-            .map(origin -> LagSummary.summarizeLag(origin.id(), origin.name(), listLeaders(site), listLeaders(origin)))
+            .map(
+                origin ->
+                    LagSummary.summarizeLag(
+                        origin.id(), origin.name(), listLeaders(site), listLeaders(origin)))
             .toList());
   }
 

@@ -13,7 +13,8 @@ class LagSummaryTest {
   void countsTheBacklogOfACutFromTheCursorsOfBothSites() {
     Replica leader = createLeader(0, 100, new Origin(0, false, 0, 60_000, -1, 0));
 
-    ClusterStatus.Lag lag = summarizeLag(List.of(leader), List.of(createLeader(0, 5100), createLeader(1, 9999)));
+    ClusterStatus.Lag lag =
+        summarizeLag(List.of(leader), List.of(createLeader(0, 5100), createLeader(1, 9999)));
 
     assertThat(lag.formatSummary()).isEqualTo("from us-west: 5,000 messages, 60.0 s, unreachable");
     assertThat(lag.isCurrent()).isFalse();
@@ -36,11 +37,13 @@ class LagSummaryTest {
     assertThat(summarizeLag(List.of(gaining, losing), List.of()).remainingMillis()).isNull();
   }
 
-  private static ClusterStatus.Lag summarizeLag(List<Replica> leaders, List<Replica> originLeaders) {
+  private static ClusterStatus.Lag summarizeLag(
+      List<Replica> leaders, List<Replica> originLeaders) {
     return LagSummary.summarizeLag(0, "us-west", leaders, originLeaders);
   }
 
   private static Replica createLeader(int partition, long sequence, Origin... origins) {
-    return new Replica(partition, true, 1, 1, 0, List.of(sequence, 0L), List.of(origins), new Counters(0), "");
+    return new Replica(
+        partition, true, 1, 1, 0, List.of(sequence, 0L), List.of(origins), new Counters(0), "");
   }
 }

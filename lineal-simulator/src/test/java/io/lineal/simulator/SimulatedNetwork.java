@@ -78,7 +78,8 @@ final class SimulatedNetwork {
 
   /** Holds one connection's messages back for {@code nanos}, as a backlog ahead of them would. */
   void stallLane(Node source, Node target, Transport.Lane lane, long nanos) {
-    lastArrivalNanos.merge(new Connection(source.id, target.id, lane), environment.loop.getNanos() + nanos, Math::max);
+    lastArrivalNanos.merge(
+        new Connection(source.id, target.id, lane), environment.loop.getNanos() + nanos, Math::max);
   }
 
   Runnable isolateSite(int site) {

@@ -26,8 +26,8 @@ final class Probe {
   }
 
   void addSample(Sample sample) {
- samples.add(sample);
- }
+    samples.add(sample);
+  }
 
   /** Returns the completed requests that started within {@code period}. */
   Stream<Sample> streamSamples(Interval period) {

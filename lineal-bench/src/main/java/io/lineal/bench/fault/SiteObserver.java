@@ -31,13 +31,13 @@ final class SiteObserver {
         });
   }
 
-  long countMessagesBehind(ClusterStatus status) {
-    return getSite(status).lags().stream().mapToLong(ClusterStatus.Lag::messages).sum();
+  double countMessagesBehind(ClusterStatus status) {
+    return getSite(status).lags().stream().mapToDouble(ClusterStatus.Lag::messages).sum();
   }
 
-  long countCopiedRecords(ClusterStatus status) {
+  double countCopiedRecords(ClusterStatus status) {
     return getSite(status).partitions().stream()
-        .mapToLong(ClusterStatus.Partition::copiedRecords)
+        .mapToDouble(ClusterStatus.Partition::copiedRecords)
         .sum();
   }
 

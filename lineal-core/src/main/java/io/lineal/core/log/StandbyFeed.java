@@ -60,7 +60,10 @@ public final class StandbyFeed {
 
   /** Returns true if the standby is applying pushes, but more slowly than entries are appended. */
   boolean isBacklogged() {
-    return status != null && !status.copying() && !window.isOpen() && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
+    return status != null
+        && !status.copying()
+        && !window.isOpen()
+        && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
   public long getCheckpointPosition() {
@@ -78,8 +81,8 @@ public final class StandbyFeed {
       window.clear();
     }
     if (previous == null || previous.appliedPosition() != latest.appliedPosition()) {
- progressNanos = host.getNanos();
- }
+      progressNanos = host.getNanos();
+    }
     status = latest;
     statusNanos = host.getNanos();
     window.acknowledge(latest.appliedPosition());

@@ -51,8 +51,8 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the pushes
-   * that it describes, so it can be late by any partition's backlog; this overtakes them.
+   * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the
+   * pushes that it describes, so it can be late by any partition's backlog; this overtakes them.
    */
   record KeepAlive(long epoch) implements Message {}
 

@@ -105,9 +105,9 @@ public final class Leader implements Role, Appender.Listener {
       case Message.Forward forward -> router.handleForward(node, forward);
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
       case Message.StandbyStatus status -> {
- standbys.handleStatus(node, status);
- replication.importChanges();
- }
+        standbys.handleStatus(node, status);
+        replication.importChanges();
+      }
       case Message.CopyRequest request -> context.copySource().handleRequest(node, request);
       case Message.SiteStatus status -> {
         if (replication.handleStatus(node, status)) {
