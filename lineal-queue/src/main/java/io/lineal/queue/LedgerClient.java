@@ -93,7 +93,8 @@ final class LedgerClient implements AutoCloseable {
       throws IOException {
     ReadHandle ledger = openLedger(first.ledgerId(), password, false, deadline);
     int count = (int) Math.min(maxCount, MAX_READ_ENTRY_COUNT);
-    int size = Math.clamp(maxBytes, 1, LedgerStore.MAX_PAYLOAD_BYTES / 2);
+    // Entries compress to about half, and those past maxBytes would be transferred for nothing.
+    int size = Math.clamp(maxBytes / 2, 1, LedgerStore.MAX_PAYLOAD_BYTES / 2);
     List<byte[]> entries = new ArrayList<>();
     try (LedgerEntries batch =
         deadline.await(ledger.batchReadUnconfirmedAsync(first.entryId(), count, size))) {

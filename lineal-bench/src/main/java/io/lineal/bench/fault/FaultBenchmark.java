@@ -1,5 +1,7 @@
 package io.lineal.bench.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.TrafficListener;
 import io.lineal.bench.driver.Driver;
@@ -126,7 +128,7 @@ public final class FaultBenchmark {
         figures = task.get();
       } catch (ExecutionException e) {
         throw new IOException(
-            "%s failed: %s".formatted(plan.fault(), e.getCause().getMessage()), e);
+            "%s failed: %s".formatted(plan.fault(), requireNonNull(e.getCause()).getMessage()), e);
       }
       probes.stopProbes();
     }

@@ -5,6 +5,7 @@ import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Role;
 import io.lineal.cluster.wan.LinkStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -118,6 +119,7 @@ final class SiteCut implements Scenario {
     return List.of(
         Figure.create(
             "messages behind at the end of the cut", observer.countMessagesBehind(status)),
+ Figure.create("mean disk use of a queue node by then, MB", cluster.getDiskBytes(Role.QUEUE) / 1e6 / cluster.getConfig().getQueueNodes().size()),
         Figure.createWithMax(
             "slowest refusal after 5 s of the cut, ms", refusalMillis, MAX_REFUSAL_MILLIS),
         Figure.createWithMax(

@@ -13,6 +13,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,17 @@ public final class CopySource {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int SCAN_BYTES = 128 << 10;
   private static final int MAX_CONCURRENT_PAGES = 64;
+
+  // X6: each scan in progress adds its time to every request that the thread serves meanwhile.
+  private static final int MAX_CONCURRENT_SCANS = 2;
   private static final long MAX_PAGE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Partition partition;
   private final Host host;
   private final long writeIdExpiryNanos;
+  private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private int activePageCount;
+  private int activeScanCount;
 
   public CopySource(Partition partition) {
     this.partition = partition;
@@ -64,6 +70,13 @@ public final class CopySource {
     }
   }
 
+  private void startWaitingScans() {
+    while (activeScanCount < MAX_CONCURRENT_SCANS && !waitingScans.isEmpty()) {
+      activeScanCount++;
+      waitingScans.removeFirst().run();
+    }
+  }
+
   /** Fills one page from several short scans, so that sparse changes cost few round trips. */
   private final class PageScan {
     private final int node;
@@ -77,13 +90,22 @@ public final class CopySource {
     }
 
     private void scanFrom(ScanPosition from) {
+      waitingScans.add(() -> startScan(from));
+      startWaitingScans();
+    }
+
+    private void startScan(ScanPosition from) {
       partition
           .store()
           .scan(
               from,
               SCAN_BYTES,
               (origin, sequence) -> !request.base().covers(origin, sequence),
-              page -> addRecords(from, page));
+              page -> {
+ addRecords(from, page);
+ activeScanCount--;
+ startWaitingScans();
+ });
     }
 
     private void addRecords(ScanPosition from, ScanPage page) {

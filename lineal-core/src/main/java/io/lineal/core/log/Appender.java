@@ -115,6 +115,10 @@ public final class Appender implements PartitionLog.Listener {
     return itemCount == 0 && sealed.isEmpty() && unapplied.isEmpty();
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Returns the entry at {@code position} if it has been appended and not applied yet. */
   byte @Nullable [] findUnappliedEntry(long position) {
     for (Batch batch : unapplied) {

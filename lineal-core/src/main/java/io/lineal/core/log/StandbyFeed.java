@@ -24,6 +24,7 @@ public final class StandbyFeed {
   private final long epoch;
   private final int node;
   private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private final SendPacer pacer;
   private @Nullable StandbyStatus status;
   private long statusNanos;
   private long progressNanos;
@@ -37,6 +38,7 @@ public final class StandbyFeed {
     this.appender = appender;
     this.epoch = epoch;
     this.node = node;
+    this.pacer = new SendPacer(host.scheduler(), this::resumePushing);
     this.statusNanos = host.getNanos();
   }
 
@@ -110,7 +112,7 @@ public final class StandbyFeed {
   }
 
   void pushEntries() {
-    while (status != null && !status.copying() && window.isOpen()) {
+    while (status != null && !status.copying() && window.isOpen() && pacer.isOpen()) {
       long position = pushedPosition + 1;
       byte[] entry =
           position > state.getPosition()
@@ -121,7 +123,15 @@ public final class StandbyFeed {
       }
       host.send(node, new Push(epoch, position, state.getPosition(), entry));
       window.add(position, entry.length);
+      pacer.add(entry.length);
       pushedPosition = position;
+    }
+  }
+
+  /** Once the epoch has ended, the state may hold entries of a later one. */
+  private void resumePushing() {
+    if (!appender.isClosed()) {
+      pushEntries();
     }
   }
 

@@ -5,6 +5,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.log.LogSearch;
+import io.lineal.core.log.SendPacer;
 import io.lineal.core.log.SendWindow;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
@@ -39,6 +40,7 @@ final class OutboundStream {
   private final long subscriberEpoch;
   private final long generation;
   private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private final SendPacer pacer;
   private long nextSequence;
   private long acknowledgedSequence;
   private long progressNanos;
@@ -59,6 +61,7 @@ final class OutboundStream {
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;
+    this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
     this.subscriberEpoch = subscriber.getEpoch();
     this.generation = subscriber.getStatus().generations().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
@@ -90,20 +93,22 @@ final class OutboundStream {
   }
 
   void sendMutations() {
-    while (!closed && !readingLog && hasUnsentMutations() && window.isOpen()) {
+    while (!closed && !readingLog && hasUnsentMutations() && window.isOpen() && pacer.isOpen()) {
       ByteSink mutations = new ByteSink(0);
       long endSequence =
           state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
       if (endSequence > nextSequence) {
         logPosition = UNKNOWN_POSITION;
         sendBatch(endSequence, mutations);
+        pacer.add(mutations.size());
       } else if (origin == host.getSite()) {
         readLog();
       } else {
         reportUnavailable();
       }
     }
-    backlogged = hasUnsentMutations();
+    // The end of a turn alone delays a mutation by no more than one task.
+    backlogged = hasUnsentMutations() && (pacer.isOpen() || !window.isOpen());
   }
 
   private boolean hasUnsentMutations() {
