@@ -119,7 +119,9 @@ final class SiteCut implements Scenario {
     return List.of(
         Figure.create(
             "messages behind at the end of the cut", observer.countMessagesBehind(status)),
- Figure.create("mean disk use of a queue node by then, MB", cluster.getDiskBytes(Role.QUEUE) / 1e6 / cluster.getConfig().getQueueNodes().size()),
+        Figure.create(
+            "mean disk use of a queue node by then, MB",
+            cluster.getDiskBytes(Role.QUEUE) / 1e6 / cluster.getConfig().getQueueNodes().size()),
         Figure.createWithMax(
             "slowest refusal after 5 s of the cut, ms", refusalMillis, MAX_REFUSAL_MILLIS),
         Figure.createWithMax(

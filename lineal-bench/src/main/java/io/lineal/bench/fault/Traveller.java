@@ -43,7 +43,9 @@ final class Traveller {
     return List.of(
         Figure.create("arrivals with a token", visits.size()),
         Figure.createWithMax(
-            "  that failed", (double) visits.stream().filter(visit -> !visit.succeeded()).count(), 0),
+            "  that failed",
+            (double) visits.stream().filter(visit -> !visit.succeeded()).count(),
+            0),
         Figure.createWithMax("  that read an older version", staleReadCount.doubleValue(), 0),
         Figure.createWithMax("  slowest read, ms", computeMaxMillis(reads, period), limitMillis),
         Figure.createWithMax("  slowest write, ms", computeMaxMillis(writes, period), limitMillis));

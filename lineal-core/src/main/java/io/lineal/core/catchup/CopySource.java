@@ -102,10 +102,10 @@ public final class CopySource {
               SCAN_BYTES,
               (origin, sequence) -> !request.base().covers(origin, sequence),
               page -> {
- addRecords(from, page);
- activeScanCount--;
- startWaitingScans();
- });
+                addRecords(from, page);
+                activeScanCount--;
+                startWaitingScans();
+              });
     }
 
     private void addRecords(ScanPosition from, ScanPage page) {
