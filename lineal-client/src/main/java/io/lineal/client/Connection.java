@@ -53,6 +53,9 @@ final class Connection {
 
     void onReply(Frame reply);
 
+    /** Returns true if it consumed the next frame of {@code in}, which saves decoding it. */
+    boolean tryConsumeReply(ByteBuf in);
+
     /** {@link Connection#isUsable} may have changed. */
     void onUsabilityChanged();
 
@@ -223,9 +226,14 @@ final class Connection {
       boolean wasSilent = quietCheckCount >= SILENT_CHECK_COUNT;
       quietCheckCount = 0;
       receivedSinceCheck = true;
-      Frame frame;
-      while (context.channel().isOpen() && (frame = Frames.read(in, Frames.MAX_LENGTH)) != null) {
-        handleFrame(frame);
+      while (context.channel().isOpen()) {
+        if (!listener.tryConsumeReply(in)) {
+          Frame frame = Frames.read(in, Frames.MAX_LENGTH);
+          if (frame == null) {
+            break;
+          }
+          handleFrame(frame);
+        }
       }
       if (wasSilent) {
         listener.onUsabilityChanged();

@@ -2,12 +2,14 @@ package io.lineal.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusFrame;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +27,13 @@ final class Dispatcher {
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
   private static final int SUBMISSION_CHUNK_SIZE = 1024;
 
+  private static final int LENT_BUFFER_BYTES = 32 << 10;
+
   private final EventLoop eventLoop;
   private final Router router;
   private final InFlightLimiter limiter;
   private final CallTable calls = new CallTable();
+  private final byte[] lentBuffer = new byte[LENT_BUFFER_BYTES];
   private final WriteOrder writeOrder = new WriteOrder();
   private final WriteIdGenerator writeIds = new WriteIdGenerator();
 
@@ -77,6 +82,23 @@ final class Dispatcher {
 
   boolean isIdle() {
     return limiter.isIdle();
+  }
+
+  /** Consumes the next frame of {@code in} if it is the record of a borrowed read that fits. */
+  boolean tryLendRecord(ByteBuf in) {
+    int length = ReplyFrame.peekRecordLength(in);
+    if (length < RecordFormat.HEADER_BYTES
+        || length > lentBuffer.length
+        || !(calls.find(ReplyFrame.peekRequestId(in)) instanceof ReadCall read)
+        || !read.isBorrowed()) {
+      return false;
+    }
+    in.skipBytes(ReplyFrame.OVERHEAD_BYTES).readBytes(lentBuffer, 0, length);
+    VersionedRecord record = read.createRecord(lentBuffer, length);
+    removeCall(read);
+    read.complete(record);
+    record.release();
+    return true;
   }
 
   void handleReply(Frame reply) {

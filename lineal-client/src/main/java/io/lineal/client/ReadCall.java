@@ -42,7 +42,16 @@ final class ReadCall extends Call<VersionedRecord> {
     if (!(frame instanceof ReplyFrame reply) || reply.status() != Status.OK) {
       throw createRefusal(frame);
     }
-    VersionedRecord record = new VersionedRecord(key, getRecord(reply));
+    byte[] encoding = getRecord(reply);
+    return createRecord(encoding, encoding.length);
+  }
+
+  boolean isBorrowed() {
+    return options.borrowed();
+  }
+
+  VersionedRecord createRecord(byte[] buffer, int length) {
+    VersionedRecord record = new VersionedRecord(key, buffer, length);
     if (session != null && initialToken != null) {
       session.observeVersion(key, record.getVersion(), initialToken);
     }

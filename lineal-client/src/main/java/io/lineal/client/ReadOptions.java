@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param minVersion the lowest acceptable version, or 0
  * @param fieldNames the fields to return, or null for all
  * @param timeout null for the client's default
+ * @param borrowed see {@link #withBorrowedRecord}
  */
 public record ReadOptions(
     ReadLevel level,
     long minVersion,
     @Nullable List<byte[]> fieldNames,
-    @Nullable Duration timeout) {
+    @Nullable Duration timeout,
+    boolean borrowed) {
   public static final ReadOptions ANY = of(ReadLevel.ANY);
   public static final ReadOptions MONOTONIC = of(ReadLevel.MONOTONIC);
   public static final ReadOptions LATEST = of(ReadLevel.LATEST);
@@ -35,15 +37,15 @@ public record ReadOptions(
   }
 
   public static ReadOptions of(ReadLevel level) {
-    return new ReadOptions(level, 0, null, null);
+    return new ReadOptions(level, 0, null, null, false);
   }
 
   public ReadOptions withLevel(ReadLevel newLevel) {
-    return new ReadOptions(newLevel, minVersion, fieldNames, timeout);
+    return new ReadOptions(newLevel, minVersion, fieldNames, timeout, borrowed);
   }
 
   public ReadOptions withMinVersion(long version) {
-    return new ReadOptions(level, version, fieldNames, timeout);
+    return new ReadOptions(level, version, fieldNames, timeout, borrowed);
   }
 
   public ReadOptions withFields(String... names) {
@@ -51,10 +53,19 @@ public record ReadOptions(
   }
 
   public ReadOptions withFields(List<byte[]> names) {
-    return new ReadOptions(level, minVersion, List.copyOf(names), timeout);
+    return new ReadOptions(level, minVersion, List.copyOf(names), timeout, borrowed);
   }
 
   public ReadOptions withTimeout(Duration newTimeout) {
-    return new ReadOptions(level, minVersion, fieldNames, newTimeout);
+    return new ReadOptions(level, minVersion, fieldNames, newTimeout, borrowed);
+  }
+
+  /**
+   * Avoids allocating the record's bytes, for callers that run on {@link
+   * LinealClient#getIoExecutor} and decode at once. The record is then usable only in callbacks
+   * that run as the read completes; later it throws {@link IllegalStateException}.
+   */
+  public ReadOptions withBorrowedRecord() {
+    return new ReadOptions(level, minVersion, fieldNames, timeout, true);
   }
 }

@@ -31,10 +31,7 @@ public interface RecordOperations {
       throw new IllegalArgumentException(
           "key count is " + keys.size() + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
     }
-    List<CompletableFuture<ReadResult>> results =
-        keys.stream().map(key -> getResultAsync(key, options)).toList();
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> results.stream().map(CompletableFuture::join).toList());
+    return MultiRead.start(this, keys, options);
   }
 
   /** Reads all fields at the {@code MONOTONIC} level. */
@@ -76,14 +73,5 @@ public interface RecordOperations {
 
   default WriteResult move(String key, int site) {
     return write(key, Write.move(site));
-  }
-
-  private CompletableFuture<ReadResult> getResultAsync(Key key, ReadOptions options) {
-    return getAsync(key, options)
-        .handle(
-            (record, failure) ->
-                failure == null
-                    ? new ReadResult(key, record, null)
-                    : new ReadResult(key, null, (LinealException) LinealException.unwrap(failure)));
   }
 }

@@ -11,6 +11,7 @@ import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
@@ -110,6 +111,11 @@ final class SiteTransport implements Connection.Listener {
     router.updateView(connection, topology);
     dispatcher.rerouteCalls();
     connected.complete(requireNonNull(identity));
+  }
+
+  @Override
+  public boolean tryConsumeReply(ByteBuf in) {
+    return dispatcher.tryLendRecord(in);
   }
 
   @Override

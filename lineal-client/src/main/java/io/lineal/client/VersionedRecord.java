@@ -17,12 +17,23 @@ public final class VersionedRecord {
   private static final byte[] NO_FIELDS = new FieldsBuilder().build();
 
   private final Key key;
-  private final byte[] encoding;
+  private final int length;
+  private byte @Nullable [] encoding;
 
   /** Wraps a {@link RecordFormat} encoding, which the caller must not modify afterwards. */
   public VersionedRecord(Key key, byte[] encoding) {
+    this(key, encoding, encoding.length);
+  }
+
+  VersionedRecord(Key key, byte[] buffer, int length) {
     this.key = key;
-    this.encoding = encoding;
+    this.encoding = buffer;
+    this.length = length;
+  }
+
+  /** Ends the loan of a borrowed record, whose buffer is about to be reused. */
+  void release() {
+    encoding = null;
   }
 
   public Key getKey() {
@@ -31,26 +42,36 @@ public final class VersionedRecord {
 
   /** Returns the version: 0 if the key never existed, the tombstone's if it was deleted. */
   public long getVersion() {
-    return RecordFormat.getVersion(encoding, 0);
+    return RecordFormat.getVersion(getEncoding(), 0);
   }
 
   public int getMasterSite() {
-    return RecordFormat.getMasterSite(encoding, 0);
+    return RecordFormat.getMasterSite(getEncoding(), 0);
   }
 
   public boolean isPresent() {
-    return RecordFormat.isPresent(encoding, 0);
+    return RecordFormat.isPresent(getEncoding(), 0);
   }
 
   /** Returns the backing {@link RecordFormat} encoding, which the caller must not modify. */
   public byte[] getEncoding() {
+    if (encoding == null) {
+      throw new IllegalStateException("a borrowed record was used after its read completed");
+    }
     return encoding;
+  }
+
+  /**
+   * Returns the bytes of {@link #getEncoding} in use: all of them, unless the record is borrowed.
+   */
+  public int getEncodedLength() {
+    return length;
   }
 
   /** Returns a cursor over the fields in name order. It copies nothing. */
   public FieldCursor createCursor() {
     return isPresent()
-        ? new FieldCursor(encoding, RecordFormat.HEADER_BYTES)
+        ? new FieldCursor(getEncoding(), RecordFormat.HEADER_BYTES)
         : new FieldCursor(NO_FIELDS, 0);
   }
 
@@ -96,7 +117,7 @@ public final class VersionedRecord {
       }
     }
     byte[] fields = builder.build();
-    byte[] selection = Arrays.copyOf(encoding, RecordFormat.HEADER_BYTES + fields.length);
+    byte[] selection = Arrays.copyOf(getEncoding(), RecordFormat.HEADER_BYTES + fields.length);
     System.arraycopy(fields, 0, selection, RecordFormat.HEADER_BYTES, fields.length);
     return new VersionedRecord(key, selection);
   }

@@ -22,6 +22,7 @@ public interface Connection extends AutoCloseable {
   /** Returns the single thread that performs this connection's I/O. */
   ScheduledExecutorService getExecutor();
 
+  /** The record of a single read may be used only by callbacks that run as it completes. */
   CompletableFuture<VersionedRecord> readRecord(Key key, ReadLevel level);
 
   /** Reads as a user who has seen {@code seenVersion} of {@code key}. */

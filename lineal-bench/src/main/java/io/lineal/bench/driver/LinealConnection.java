@@ -15,6 +15,10 @@ import java.util.concurrent.ScheduledExecutorService;
 
 /** Sends the benchmark's requests through the shipped Java client. */
 final class LinealConnection implements Connection {
+  private static final ReadOptions BORROWED_ANY = ReadOptions.ANY.withBorrowedRecord();
+  private static final ReadOptions BORROWED_MONOTONIC = ReadOptions.MONOTONIC.withBorrowedRecord();
+  private static final ReadOptions BORROWED_LATEST = ReadOptions.LATEST.withBorrowedRecord();
+
   private final LinealClient client;
   private final SessionToken emptyToken;
 
@@ -33,9 +37,9 @@ final class LinealConnection implements Connection {
     return client.getAsync(
         key,
         switch (level) {
-          case ANY -> ReadOptions.ANY;
-          case MONOTONIC -> ReadOptions.MONOTONIC;
-          case LATEST -> ReadOptions.LATEST;
+          case ANY -> BORROWED_ANY;
+          case MONOTONIC -> BORROWED_MONOTONIC;
+          case LATEST -> BORROWED_LATEST;
         });
   }
 
@@ -44,7 +48,7 @@ final class LinealConnection implements Connection {
   public CompletableFuture<VersionedRecord> readInSession(Key key, long seenVersion) {
     return client
         .restoreSession(emptyToken.withVersion(key, seenVersion))
-        .getAsync(key, ReadOptions.ANY);
+        .getAsync(key, BORROWED_ANY);
   }
 
   @Override

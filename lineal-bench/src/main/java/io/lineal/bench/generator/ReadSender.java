@@ -118,7 +118,7 @@ final class ReadSender {
       OperationType type, long keyId, int minVersion, VersionedRecord record, Tally tally) {
     checker.checkRead(keyId, type, worker.getSite(), minVersion, record);
     tally.addCount(record.isPresent() ? Counter.RECORDS_READ : Counter.RECORDS_NOT_FOUND, 1);
-    tally.addCount(Counter.BYTES_READ, record.getEncoding().length);
+    tally.addCount(Counter.BYTES_READ, record.getEncodedLength());
   }
 
   private final class PendingRead implements Worker.OutcomeHandler<VersionedRecord> {

@@ -96,7 +96,8 @@ public final class ReadChecker {
 
   /** Returns the record's field count, or reports it and returns {@link RecordCodec#CORRUPT}. */
   int decodeRecord(long keyId, VersionedRecord record) {
-    int fieldCount = codec.decodeRecord(keyId, record.getEncoding(), writeIds);
+    int fieldCount =
+        codec.decodeRecord(keyId, record.getEncoding(), record.getEncodedLength(), writeIds);
     if (fieldCount == RecordCodec.CORRUPT) {
       violations.addViolation(
           Kind.CORRUPT_FIELD,

@@ -100,19 +100,19 @@ public final class RecordCodec {
    *
    * @return the number of fields, or {@link #CORRUPT}
    */
-  public int decodeRecord(long keyId, byte[] record, int[] writeIds) {
+  public int decodeRecord(long keyId, byte[] record, int length, int[] writeIds) {
     Arrays.fill(writeIds, ABSENT);
     if (!RecordFormat.isPresent(record, 0)) {
-      return record.length == RecordFormat.HEADER_BYTES ? 0 : CORRUPT;
+      return length == RecordFormat.HEADER_BYTES ? 0 : CORRUPT;
     }
     try {
-      return decodeFields(Hashes.computeHash(0, keyId), record, writeIds);
+      return decodeFields(Hashes.computeHash(0, keyId), record, length, writeIds);
     } catch (IndexOutOfBoundsException corruptDirectory) {
       return CORRUPT;
     }
   }
 
-  private int decodeFields(long keyHash, byte[] record, int[] writeIds) {
+  private int decodeFields(long keyHash, byte[] record, int length, int[] writeIds) {
     FieldCursor cursor = new FieldCursor(record, RecordFormat.HEADER_BYTES);
     int valuesOffset = cursor.getValueOffset();
     int count = 0;
@@ -132,8 +132,8 @@ public final class RecordCodec {
     }
     boolean valid =
         count > 0
-            && cursor.getValueOffset() + cursor.getValueLength() == record.length
-            && computeCrc(record, valuesOffset, record.length - valuesOffset) == 0;
+            && cursor.getValueOffset() + cursor.getValueLength() == length
+            && computeCrc(record, valuesOffset, length - valuesOffset) == 0;
     return valid ? count : CORRUPT;
   }
 

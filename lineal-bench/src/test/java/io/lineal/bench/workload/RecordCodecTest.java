@@ -27,10 +27,11 @@ class RecordCodecTest {
     int[] fields = codec.drawFields(count);
     byte[] record = createRecord(codec.encodeFields(keyId, WRITE_ID, fields));
 
-    assertThat(codec.decodeRecord(keyId, record, writeIds)).isEqualTo(count);
+    assertThat(codec.decodeRecord(keyId, record, record.length, writeIds)).isEqualTo(count);
     assertThat(IntStream.range(0, 16).filter(field -> writeIds[field] == WRITE_ID).toArray())
         .isEqualTo(fields);
-    assertThat(codec.decodeRecord(keyId + 1, record, writeIds)).isEqualTo(RecordCodec.CORRUPT);
+    assertThat(codec.decodeRecord(keyId + 1, record, record.length, writeIds))
+        .isEqualTo(RecordCodec.CORRUPT);
   }
 
   @Example
@@ -41,9 +42,10 @@ class RecordCodecTest {
       for (int bit = 0; bit < Byte.SIZE; bit++) {
         byte[] corrupt = record.clone();
         corrupt[index] ^= (byte) (1 << bit);
-        assertThat(codec.decodeRecord(1, corrupt, writeIds)).isEqualTo(RecordCodec.CORRUPT);
+        assertThat(codec.decodeRecord(1, corrupt, corrupt.length, writeIds))
+            .isEqualTo(RecordCodec.CORRUPT);
       }
-      assertThat(codec.decodeRecord(1, Arrays.copyOf(record, index), writeIds))
+      assertThat(codec.decodeRecord(1, Arrays.copyOf(record, index), index, writeIds))
           .isEqualTo(RecordCodec.CORRUPT);
     }
   }

@@ -82,7 +82,8 @@ record Parameters(Map<String, List<String>> values) {
         getChoice("consistency", ReadLevel.MONOTONIC),
         getNumber("min_version", 0, 0, Long.MAX_VALUE),
         getFieldNames(),
-        getTimeout());
+        getTimeout(),
+        /* borrowed= */ false);
   }
 
   private @Nullable List<byte[]> getFieldNames() {

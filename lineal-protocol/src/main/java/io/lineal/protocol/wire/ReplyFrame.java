@@ -34,6 +34,22 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
     out.writeBytes(record, 0, recordLength);
   }
 
+  /** Returns the record length if {@code in} starts with a whole {@code OK} reply, else -1. */
+  public static int peekRecordLength(ByteBuf in) {
+    int start = in.readerIndex();
+    if (in.readableBytes() < OVERHEAD_BYTES
+        || in.getByte(start + Integer.BYTES) != Encoding.getCode(FrameType.REPLY)
+        || in.getByte(start + Frames.HEADER_BYTES + Long.BYTES) != Encoding.getCode(Status.OK)) {
+      return -1;
+    }
+    int length = in.getIntLE(start) + Integer.BYTES - OVERHEAD_BYTES;
+    return length >= 0 && length <= in.readableBytes() - OVERHEAD_BYTES ? length : -1;
+  }
+
+  public static long peekRequestId(ByteBuf in) {
+    return in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES);
+  }
+
   private static void writeOutcome(ByteBuf out, long requestId, Status status, int affectedCount) {
     out.writeLongLE(requestId).writeByte(Encoding.getCode(status)).writeShortLE(affectedCount);
   }
