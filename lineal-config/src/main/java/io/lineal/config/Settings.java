@@ -60,7 +60,7 @@ public record Settings(
           Units.GIB,
           false,
           256 * Units.MIB,
-          Duration.ofMillis(4),
+          Duration.ofMillis(6),
           Duration.ofMillis(300),
           Duration.ofMillis(150),
           Duration.ofMinutes(1),
