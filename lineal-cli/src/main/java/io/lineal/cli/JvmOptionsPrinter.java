@@ -25,9 +25,14 @@ public final class JvmOptionsPrinter {
       if (runs && parser.getCommand() instanceof ServerCommand server) {
         return server.getJvmOptions();
       }
+      if (runs
+          && (parser.getCommand() instanceof BenchCommand
+              || parser.getCommand() instanceof DemoCommand)) {
+        return JvmOptions.forGenerator(Machine.detect());
+      }
     } catch (ParameterException | ConfigException reportedByTheCommand) {
       // The command meets the same error, and reports it with the right exit code.
     }
-    return JvmOptions.forGenerator(Machine.detect());
+    return JvmOptions.forTool(Machine.detect());
   }
 }

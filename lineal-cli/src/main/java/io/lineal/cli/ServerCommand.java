@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.Machine;
 import io.lineal.cluster.Ports;
+import io.lineal.cluster.ShardPinner;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
@@ -14,6 +15,7 @@ import io.lineal.server.QueueAddresses;
 import io.lineal.server.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,13 @@ final class ServerCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting.")
   private Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(
+      names = "--shard-cpus",
+      split = ",",
+      paramLabel = "CPU",
+      description = "Pins each shard thread of a storage node to one CPU (Linux).")
+  private List<Integer> shardCpus = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = readConfig();
@@ -63,8 +72,11 @@ final class ServerCommand implements Callable<Integer> {
     return ClusterConfig.read(configFile, insecure).withOverrides(overrides);
   }
 
-  private static void runStorageNode(ClusterConfig config, String name)
+  private void runStorageNode(ClusterConfig config, String name)
       throws IOException, InterruptedException {
+    if (!shardCpus.isEmpty()) {
+      ShardPinner.start(shardCpus, config.settings().storageThreads());
+    }
     StorageNode node = StorageNode.start(config, name);
     closeAtExit(node::close);
     node.awaitTermination();

@@ -58,16 +58,35 @@ public final class JvmOptions {
         List.of(
             "-Xmx" + heapBytes / Units.MIB + "m",
             "-XX:MaxDirectMemorySize=" + Math.max(2 * heapBytes, MIN_STORAGE_DIRECT_BYTES));
-    return concatenate(COMMON, logging, runtime, memory, minimal ? List.of() : getZgcOptions(2));
+    return concatenate(
+        COMMON,
+        logging,
+        runtime,
+        memory,
+        minimal ? List.of() : concatenate(getZgcOptions(1), getWorkingHeapOptions(heapBytes / 2)));
+  }
+
+  /** Returns the options of a command that runs for long, such as an import. */
+  public static List<String> forTool(Machine machine) {
+    List<String> heap = List.of("-Xmx" + computeToolHeapBytes(machine) / Units.MIB + "m");
+    return concatenate(COMMON, heap, machine.isSmall() ? MINIMAL_RUNTIME : getZgcOptions(2));
   }
 
   /** Returns the options of a load generator, whose pauses would count as latency. */
   public static List<String> forGenerator(Machine machine) {
-    long heapBytes = Math.clamp(machine.memoryBytes() / 8, Units.GIB, 12 * Units.GIB);
-    List<String> heap = List.of("-Xmx" + heapBytes / Units.MIB + "m");
-    return machine.isSmall()
-        ? concatenate(COMMON, heap, MINIMAL_RUNTIME)
-        : concatenate(COMMON, heap, List.of("-XX:+UseTransparentHugePages"), getZgcOptions(4));
+    return concatenate(
+        forTool(machine),
+        machine.isSmall() ? List.of() : getWorkingHeapOptions(computeToolHeapBytes(machine) / 3));
+  }
+
+  private static long computeToolHeapBytes(Machine machine) {
+    return Math.clamp(machine.memoryBytes() / 8, Units.GIB, 12 * Units.GIB);
+  }
+
+  /** Keeps ZGC in memory that is mapped already: in a virtual machine a first touch is slow. */
+  private static List<String> getWorkingHeapOptions(long bytes) {
+    String size = bytes / Units.MIB + "m";
+    return List.of("-Xms" + size, "-XX:SoftMaxHeapSize=" + size, "-XX:+AlwaysPreTouch");
   }
 
   static List<String> forProxy(Machine machine) {

@@ -4,6 +4,7 @@ import io.lineal.cluster.wan.WanProxy;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.StorageNodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,7 @@ record ProcessSpec(
   /** Returns the proxy, the queue nodes and the storage nodes, in that order. */
   static List<ProcessSpec> listProcesses(ClusterConfig config, ClusterDirectory directory) {
     Machine machine = Machine.detect();
+    CpuPlan cpuPlan = CpuPlan.forThisMachine(config);
     String configFile = directory.getConfigFile().toString();
     List<ProcessSpec> processes = new ArrayList<>();
     config
@@ -42,13 +44,19 @@ record ProcessSpec(
                             configFile,
                             directory.getWanStateFile().toString()))));
     for (NodeConfig node : config.getNodes()) {
+      List<String> arguments =
+          new ArrayList<>(List.of(SERVER_MAIN_CLASS, "server", "--config", configFile));
+      if (node instanceof StorageNodeConfig storageNode) {
+        cpuPlan.getShardCpus(storageNode).forEach(cpu -> arguments.add("--shard-cpus=" + cpu));
+      }
+      arguments.addAll(List.of("--node", node.name()));
       processes.add(
           new ProcessSpec(
               node.name(),
               Role.of(node),
               node.getAddresses(),
               JvmOptions.forNode(config, node, machine),
-              List.of(SERVER_MAIN_CLASS, "server", "--config", configFile, "--node", node.name())));
+              arguments));
     }
     return List.copyOf(processes);
   }

@@ -26,6 +26,9 @@ public interface Driver extends AutoCloseable {
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
 
+  /** Runs first on each of the generator's {@code threadCount} threads. */
+  default void prepareThread(int index, int threadCount) {}
+
   /** Opens {@code count} connections to {@code site} that share one thread. */
   List<Connection> connectGroup(int site, int count);
 

@@ -6,6 +6,8 @@ import io.lineal.client.Admin;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
+import io.lineal.cluster.CpuAffinity;
+import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.ClusterConfig;
@@ -100,6 +102,15 @@ public final class LinealDriver implements Driver {
   @Override
   public Connection connect(int site) {
     return new LinealConnection(createBuilder(site).connect());
+  }
+
+  @Override
+  public void prepareThread(int index, int threadCount) {
+    if (resources != null) {
+      CpuAffinity.setCpus(
+          CpuAffinity.CURRENT_THREAD,
+          CpuPlan.forThisMachine(config).getGeneratorCpus(index, threadCount));
+    }
   }
 
   @Override

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** The generator threads of all sites for one run. One thread controls it. */
 public final class Traffic implements AutoCloseable {
   /** The operations per second for which a site gets one thread. */
-  private static final double RATE_PER_THREAD = 200_000;
+  private static final double RATE_PER_THREAD = 220_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
   private static final long QUERY_TIMEOUT_SECONDS = 30;
@@ -53,6 +53,10 @@ public final class Traffic implements AutoCloseable {
                 index ->
                     new Generator(workers.get(index), workers, streams.get(index), driver, state))
             .toList();
+    IntStream.range(0, workers.size())
+        .forEach(
+            index ->
+                workers.get(index).submitTask(() -> driver.prepareThread(index, workers.size())));
     long startNanos = System.nanoTime();
     workers.forEach(worker -> worker.setStartNanos(startNanos));
     for (int index = 0; index < workers.size(); index++) {

@@ -1,0 +1,42 @@
+package io.lineal.cluster;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.util.List;
+
+/**
+ * Divides a machine's CPUs among the busy threads of a local cluster and its load generator. Left
+ * to itself, the kernel queues such threads behind each other while other CPUs idle
+ * (journal/cpu-placement.md). On a machine without enough CPUs, nothing is pinned.
+ */
+public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
+  /** What must be left for the generator, the queue nodes and the WAN proxy. */
+  private static final int MIN_SPARE_CPUS_PER_SITE = 2;
+
+  public static CpuPlan forThisMachine(ClusterConfig config) {
+    return new CpuPlan(config, CpuAffinity.getProcessCpus());
+  }
+
+  /** Returns the CPU of each shard of {@code node}, or nothing. */
+  List<Integer> getShardCpus(StorageNodeConfig node) {
+    int threadCount = config.settings().storageThreads();
+    return hasEnoughCpus()
+        ? cpus.subList(node.id() * threadCount, (node.id() + 1) * threadCount)
+        : List.of();
+  }
+
+  /** Returns the CPUs for thread {@code index} of a generator with {@code threadCount} threads. */
+  public List<Integer> getGeneratorCpus(int index, int threadCount) {
+    return hasEnoughCpus() && getShardCount() + threadCount <= cpus.size()
+        ? List.of(cpus.get(getShardCount() + index))
+        : cpus;
+  }
+
+  private boolean hasEnoughCpus() {
+    return cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size();
+  }
+
+  private int getShardCount() {
+    return config.getStorageNodes().size() * config.settings().storageThreads();
+  }
+}

@@ -1,0 +1,74 @@
+package io.lineal.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Gives each shard thread of this process a CPU of its own (journal/cpu-placement.md).
+ *
+ * <p>It works from outside the threads and repeats, because a thread that a shard starts, as pools
+ * do on demand, inherits the shard's CPU and has to be released again.
+ */
+public final class ShardPinner {
+  private static final Path THREADS = Path.of("/proc/self/task");
+  private static final Pattern SHARD_NAME = Pattern.compile("shard(\\d+)-.*", Pattern.DOTALL);
+  private static final long INTERVAL_MILLIS = 500;
+
+  private final List<Integer> shardCpus;
+  private final List<Integer> processCpus = CpuAffinity.getProcessCpus();
+  private Set<Path> knownThreads = Set.of();
+  private Set<Path> settledThreads = Set.of();
+
+  private ShardPinner(List<Integer> shardCpus) {
+    this.shardCpus = shardCpus;
+  }
+
+  /** Pins shard {@code i} to element {@code i} of {@code shardCpus}, from now on. */
+  public static void start(List<Integer> shardCpus, int shardCount) {
+    ShardPinner pinner = new ShardPinner(shardCpus);
+    if (shardCpus.size() != shardCount || !pinner.processCpus.containsAll(shardCpus)) {
+      throw new IllegalArgumentException(
+          "--shard-cpus is %s; expected %d (storage.threads) of the CPUs %s"
+              .formatted(shardCpus, shardCount, pinner.processCpus));
+    }
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("pinner").daemon().factory())
+            .scheduleWithFixedDelay(
+                pinner::placeNewThreads, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Places each thread twice, because for a moment a new one still has the name of its parent. */
+  private void placeNewThreads() {
+    Set<Path> threads = new HashSet<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(THREADS)) {
+      entries.forEach(threads::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    threads.stream().filter(thread -> !settledThreads.contains(thread)).forEach(this::placeThread);
+    settledThreads = knownThreads;
+    knownThreads = threads;
+  }
+
+  private void placeThread(Path thread) {
+    try {
+      Matcher shard = SHARD_NAME.matcher(Files.readString(thread.resolve("comm")));
+      CpuAffinity.setCpus(
+          Integer.parseInt(thread.getFileName().toString()),
+          shard.matches() ? List.of(shardCpus.get(Integer.parseInt(shard.group(1)))) : processCpus);
+    } catch (IOException _) {
+      // The thread has exited.
+    }
+  }
+}
