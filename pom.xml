@@ -20,6 +20,7 @@
     <module>lineal-client</module>
     <module>lineal-transfer</module>
     <module>lineal-config</module>
+    <module>lineal-security</module>
     <module>lineal-core</module>
     <module>lineal-queue</module>
     <module>lineal-store</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-config</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-security</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-protocol</artifactId>
     </dependency>

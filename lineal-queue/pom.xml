@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-security</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-core</artifactId>
     </dependency>
     <dependency>
@@ -18,6 +22,11 @@
       <artifactId>bookkeeper-server</artifactId>
       <version>4.18.2</version>
       <exclusions>
+        <!-- Only the stock TLS factory uses it, and its classes clash with Bouncy Castle's. -->
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
+          <artifactId>bc-fips</artifactId>
+        </exclusion>
         <!-- Only the stock ledger storage uses RocksDB. -->
         <exclusion>
           <groupId>org.rocksdb</groupId>
@@ -39,6 +48,13 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <!-- X509AuthenticationProvider, which ZooKeeperTls extends, has a method that refers to it. -->
+    <dependency>
+      <groupId>javax.servlet</groupId>
+      <artifactId>javax.servlet-api</artifactId>
+      <version>3.1.0</version>
+      <scope>provided</scope>
     </dependency>
     <!-- The ZooKeeper server needs these two and leaves them to the embedding program. -->
     <dependency>

@@ -162,7 +162,7 @@ final class CheckCommand implements Callable<Integer> {
   private ClusterOptions createClusterOptions(Scenario scenario) {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
-    return new ClusterOptions(null, true, null, null, null, null, basePort, allSettings);
+    return new ClusterOptions(null, true, null, null, null, null, basePort, allSettings, false);
   }
 
   private void checkRange(String option, int value, int max) {

@@ -1,18 +1,19 @@
 package io.lineal.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lineal.client.LinealClient;
+import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.security.SecurityDirectory;
 import io.lineal.transfer.Sites;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -57,6 +58,19 @@ final class ClusterSelector {
       description = "The timeout of each request, at most 10s. Default: ${DEFAULT-VALUE}.")
   private Duration timeout;
 
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      description = "The CAs to trust for TLS. Default: those of --directory or --config.")
+  private @Nullable Path caFile;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description =
+          "A file with a service identity's token. Default: the variable LINEAL_TOKEN, or else a local cluster's admin token.")
+  private @Nullable Path tokenFile;
+
   /** Returns the seed addresses of the selected site. */
   List<Address> readSeeds() throws IOException {
     if (Stream.of(directory != null, configFile != null, addresses != null)
@@ -79,17 +93,18 @@ final class ClusterSelector {
 
   /** Returns all sites of the cluster, or none if it was selected by address. */
   List<SiteConfig> readSites() throws IOException {
-    if (addresses != null) {
-      return List.of();
-    }
-    return (directory != null
-            ? LocalCluster.readConfig(directory)
-            : ClusterConfig.read(requireNonNull(configFile)))
-        .sites();
+    return readConfig().map(ClusterConfig::sites).orElse(List.of());
   }
 
-  LinealClient connect(List<Address> seeds) {
-    return LinealClient.builder()
+  private Optional<ClusterConfig> readConfig() throws IOException {
+    return directory != null
+        ? Optional.of(LocalCluster.readConfig(directory))
+        : Optional.ofNullable(configFile).map(ClusterConfig::read);
+  }
+
+  LinealClient connect(List<Address> seeds) throws IOException {
+    return ClientCredentials.createBuilder(
+            readConfig().flatMap(SecurityDirectory::find), caFile, tokenFile)
         .seeds(seeds.stream().map(Address::toString).toList())
         .timeout(timeout)
         .connect();

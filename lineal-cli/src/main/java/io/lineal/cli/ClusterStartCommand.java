@@ -53,6 +53,11 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "Changes a setting, such as storage.cache_size=512MB.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Option(
+      names = "--secure",
+      description = "Creates the cluster with TLS and authentication on every port.")
+  private boolean secure;
+
   @Override
   public Integer call() throws IOException {
     ClusterOptions options =
@@ -64,7 +69,8 @@ final class ClusterStartCommand implements Callable<Integer> {
             queueNodeCount,
             partitionCount,
             basePort,
-            settings);
+            settings,
+            secure);
     spec.commandLine().getErr().println("Starting the cluster in " + directory.getPath());
     printer.printStatus(spec.commandLine().getOut(), LocalCluster.start(options).getStatus());
     return ExitCode.OK;

@@ -36,6 +36,8 @@ import picocli.CommandLine.TypeConversionException;
       ExportCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      CertsCommand.class,
+      IdentityCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Lineal {

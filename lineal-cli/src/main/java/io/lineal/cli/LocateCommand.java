@@ -46,9 +46,10 @@ final class LocateCommand extends ClientCommand {
     int partition = Slots.getPartition(key.getSlot(), client.getAdmin().getPartitionCount());
     List<SiteConfig> sites = cluster.readSites();
     List<Replica> replicas =
-        sites.isEmpty()
-            ? readReplicas(client, key, partition)
-            : sites.stream().flatMap(site -> readSite(site, key, partition).stream()).toList();
+        sites.isEmpty() ? readReplicas(client, key, partition) : new ArrayList<>();
+    for (SiteConfig site : sites) {
+      replicas.addAll(readSite(site, key, partition));
+    }
     Copy newest =
         replicas.stream()
             .flatMap(replica -> Stream.ofNullable(replica.copy()))
@@ -68,7 +69,7 @@ final class LocateCommand extends ClientCommand {
     return newest == null ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
-  private List<Replica> readSite(SiteConfig site, Key key, int partition) {
+  private List<Replica> readSite(SiteConfig site, Key key, int partition) throws IOException {
     try (LinealClient client = cluster.connect(ClusterSelector.getSeeds(site))) {
       return readReplicas(client, key, partition);
     } catch (RefusedException e) {

@@ -11,6 +11,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeSettings;
+import io.lineal.security.SecurityLoader;
 import io.lineal.server.QueueAddresses;
 import io.lineal.server.StorageNode;
 import java.io.IOException;
@@ -58,7 +59,7 @@ final class ServerCommand implements Callable<Integer> {
     Ports.checkAvailable(node.name(), node.getAddresses());
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
-      case QueueNodeConfig queueNode -> runQueueNode(config.sites().get(node.site()), queueNode);
+      case QueueNodeConfig queueNode -> runQueueNode(config, queueNode);
     }
     return ExitCode.OK;
   }
@@ -82,16 +83,20 @@ final class ServerCommand implements Callable<Integer> {
     node.awaitTermination();
   }
 
-  private static void runQueueNode(SiteConfig site, QueueNodeConfig self)
+  private static void runQueueNode(ClusterConfig config, QueueNodeConfig self)
       throws IOException, InterruptedException {
-    QueueNode node =
-        QueueNode.start(
-            new QueueNodeSettings(
-                QueueAddresses.listForSite(site),
-                site.queueNodes().indexOf(self),
-                self.dataDirectory()));
-    closeAtExit(node::close);
-    node.awaitTermination();
+    SiteConfig site = config.sites().get(self.site());
+    try (SecurityLoader security = new SecurityLoader()) {
+      QueueNode node =
+          QueueNode.start(
+              new QueueNodeSettings(
+                  QueueAddresses.listForSite(site),
+                  site.queueNodes().indexOf(self),
+                  self.dataDirectory(),
+                  security.loadTls(config, self)));
+      closeAtExit(node::close);
+      node.awaitTermination();
+    }
   }
 
   private static void closeAtExit(Runnable closeAction) {

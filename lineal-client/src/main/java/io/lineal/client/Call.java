@@ -84,8 +84,9 @@ abstract class Call<T> extends GuardedFuture<T> {
 
   static RefusedException createRefusal(Frame frame) {
     ReplyFrame reply = (ReplyFrame) frame;
-    return reply.status() == Status.INVALID && reply.record().length > 0
-        ? new RefusedException(Status.INVALID, new String(reply.record(), UTF_8))
+    boolean hasCause = reply.status() == Status.INVALID || reply.status() == Status.FORBIDDEN;
+    return hasCause && reply.record().length > 0
+        ? new RefusedException(reply.status(), new String(reply.record(), UTF_8))
         : new RefusedException(reply.status());
   }
 }

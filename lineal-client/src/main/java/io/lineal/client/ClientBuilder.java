@@ -3,11 +3,16 @@ package io.lineal.client;
 import io.lineal.protocol.Limits;
 import io.netty.channel.IoEventLoop;
 import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Configures and connects a {@link LinealClient}. Only the seeds are required. */
@@ -18,6 +23,8 @@ public final class ClientBuilder {
   private int maxInFlightRequests = 65_536;
   private int maxInFlightBytes = 64 << 20;
   private @Nullable IoEventLoop eventLoop;
+  private @Nullable Supplier<SSLContext> tls;
+  private String token = "";
 
   ClientBuilder() {}
 
@@ -30,6 +37,33 @@ public final class ClientBuilder {
 
   public ClientBuilder seedAddresses(List<InetSocketAddress> addresses) {
     return seeds(addresses.stream().map(NetUtil::toSocketAddressString).toList());
+  }
+
+  /**
+   * Connects with TLS, and trusts only the CAs in the PEM file {@code caFile}. New connections
+   * follow changes of the file.
+   *
+   * @throws UncheckedIOException if the file cannot be read
+   */
+  public ClientBuilder tls(Path caFile) {
+    try {
+      tls = new TrustFile(caFile)::getContext;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
+  }
+
+  /** Connects with TLS as {@code context} configures it. Host names are always verified. */
+  public ClientBuilder tls(SSLContext context) {
+    tls = () -> context;
+    return this;
+  }
+
+  /** Sets the token of a service identity, without surrounding white space. It requires TLS. */
+  public ClientBuilder token(String value) {
+    token = value.strip();
+    return this;
   }
 
   /** Sets the timeout of operations that have none of their own. The default is 2 s. */
@@ -88,7 +122,8 @@ public final class ClientBuilder {
             connectTimeout,
             maxInFlightRequests,
             maxInFlightBytes,
-            eventLoop);
+            eventLoop,
+            new ClientSecurity(tls, token));
     return NativeClient.connect(settings);
   }
 }

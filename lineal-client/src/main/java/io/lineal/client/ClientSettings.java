@@ -12,4 +12,5 @@ record ClientSettings(
     Duration connectTimeout,
     int maxInFlightRequests,
     int maxInFlightBytes,
-    @Nullable IoEventLoop eventLoop) {}
+    @Nullable IoEventLoop eventLoop,
+    ClientSecurity security) {}

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
-import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
 import io.lineal.protocol.wire.Topology;
@@ -18,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +66,7 @@ final class Connection {
   final String address;
   private final int shard;
   private final Bootstrap bootstrap;
+  private final ClientSecurity security;
   private final Listener listener;
   private final Runnable flushTask = this::flush;
 
@@ -79,10 +80,12 @@ final class Connection {
   private boolean receivedSinceCheck;
   private String lastFailure = "no answer";
 
-  Connection(String address, int shard, Bootstrap bootstrap, Listener listener) {
+  Connection(
+      String address, int shard, Bootstrap bootstrap, ClientSecurity security, Listener listener) {
     this.address = address;
     this.shard = shard;
     this.bootstrap = bootstrap;
+    this.security = security;
     this.listener = listener;
   }
 
@@ -148,8 +151,12 @@ final class Connection {
     pingNanos = nowNanos;
     awaitingAnswer = true;
     quietCheckCount = 0;
+    InetSocketAddress target = Arguments.parseAddress(address);
     ChannelFuture future =
-        bootstrap.clone().handler(new FrameHandler()).connect(Arguments.parseAddress(address));
+        bootstrap
+            .clone()
+            .handler(security.createHandler(target, new FrameHandler()))
+            .connect(target);
     channel = future.channel();
     future.addListener(
         unused -> {
@@ -215,7 +222,7 @@ final class Connection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       channel = context.channel();
-      send(HelloFrame.forClient(shard));
+      send(security.createHello(shard));
       if (shard == 0) {
         send(new TopologyRequestFrame());
       }

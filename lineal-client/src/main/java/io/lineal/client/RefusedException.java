@@ -31,6 +31,7 @@ public final class RefusedException extends LinealException {
       case DEADLINE_EXCEEDED -> "the timeout expired before the request was served";
       case VERSION_NOT_FOUND -> "the minimum version has not been committed";
       case TOO_LARGE -> "the record would exceed a size limit";
+      case FORBIDDEN -> "the identity may not make the request";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

@@ -70,7 +70,10 @@ final class SiteTransport implements Connection.Listener {
                 new AdaptiveRecvByteBufAllocator(
                         MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_PASS));
-    this.router = new Router((address, shard) -> new Connection(address, shard, bootstrap, this));
+    this.router =
+        new Router(
+            (address, shard) ->
+                new Connection(address, shard, bootstrap, settings.security(), this));
     this.dispatcher = new Dispatcher(eventLoop, router, settings);
     this.terminated = eventLoop.newPromise();
   }

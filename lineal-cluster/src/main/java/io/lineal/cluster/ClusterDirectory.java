@@ -39,6 +39,10 @@ record ClusterDirectory(Path root) {
     return ClusterConfig.read(getConfigFile());
   }
 
+  Path getSecurityDirectory() {
+    return root.resolve("security");
+  }
+
   Path getWanStateFile() {
     return root.resolve("wan.json");
   }

@@ -1,6 +1,7 @@
 package io.lineal.cluster;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.security.SecurityAdmin;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,10 +44,20 @@ final class ClusterLauncher {
     }
     ClusterLauncher launcher = new ClusterLauncher(config, directory, processes);
     List<ProcessSpec> specs = launcher.findStartableProcesses();
+    if (existing == null && options.secure()) {
+      createSecurityFiles(config);
+    }
     if (changed) {
       config.write(configFile);
     }
     launcher.startProcesses(specs, LocalCluster.START_TIMEOUT);
+  }
+
+  private static void createSecurityFiles(ClusterConfig config) throws IOException {
+    try (SecurityAdmin admin = new SecurityAdmin(config)) {
+      admin.createMissingFiles(Duration.ofDays(SecurityAdmin.DEFAULT_VALIDITY_DAYS));
+      admin.addLocalAdmin();
+    }
   }
 
   private static ClusterConfig planCluster(ClusterOptions options, ClusterDirectory directory)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param storageNodeCount per site
  * @param queueNodeCount per site
  * @param settings overrides of the configuration's settings, by key
+ * @param secure true if a new cluster gets TLS and authentication on every port
  */
 public record ClusterOptions(
     @Nullable Path directory,
@@ -23,7 +24,8 @@ public record ClusterOptions(
     @Nullable Integer queueNodeCount,
     @Nullable Integer partitionCount,
     @Nullable Integer basePort,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean secure) {
 
   public ClusterOptions {
     if (directory == null && !owned) {
@@ -33,12 +35,12 @@ public record ClusterOptions(
   }
 
   public static ClusterOptions forDirectory(Path directory) {
-    return new ClusterOptions(directory, false, null, null, null, null, null, Map.of());
+    return new ClusterOptions(directory, false, null, null, null, null, null, Map.of(), false);
   }
 
   /** Without a base port, the cluster takes the first free range of ports. */
   public static ClusterOptions forTemporaryDirectory() {
-    return new ClusterOptions(null, true, null, null, null, null, null, Map.of());
+    return new ClusterOptions(null, true, null, null, null, null, null, Map.of(), false);
   }
 
   public ClusterOptions withOwned(boolean value) {
@@ -50,7 +52,8 @@ public record ClusterOptions(
         queueNodeCount,
         partitionCount,
         basePort,
-        settings);
+        settings,
+        secure);
   }
 
   public ClusterOptions withSiteCount(int value) {
@@ -62,22 +65,47 @@ public record ClusterOptions(
         queueNodeCount,
         partitionCount,
         basePort,
-        settings);
+        settings,
+        secure);
   }
 
   public ClusterOptions withStorageNodeCount(int value) {
     return new ClusterOptions(
-        directory, owned, siteCount, value, queueNodeCount, partitionCount, basePort, settings);
+        directory,
+        owned,
+        siteCount,
+        value,
+        queueNodeCount,
+        partitionCount,
+        basePort,
+        settings,
+        secure);
   }
 
   public ClusterOptions withQueueNodeCount(int value) {
     return new ClusterOptions(
-        directory, owned, siteCount, storageNodeCount, value, partitionCount, basePort, settings);
+        directory,
+        owned,
+        siteCount,
+        storageNodeCount,
+        value,
+        partitionCount,
+        basePort,
+        settings,
+        secure);
   }
 
   public ClusterOptions withPartitionCount(int value) {
     return new ClusterOptions(
-        directory, owned, siteCount, storageNodeCount, queueNodeCount, value, basePort, settings);
+        directory,
+        owned,
+        siteCount,
+        storageNodeCount,
+        queueNodeCount,
+        value,
+        basePort,
+        settings,
+        secure);
   }
 
   public ClusterOptions withBasePort(int value) {
@@ -89,7 +117,21 @@ public record ClusterOptions(
         queueNodeCount,
         partitionCount,
         value,
-        settings);
+        settings,
+        secure);
+  }
+
+  public ClusterOptions withSecure(boolean value) {
+    return new ClusterOptions(
+        directory,
+        owned,
+        siteCount,
+        storageNodeCount,
+        queueNodeCount,
+        partitionCount,
+        basePort,
+        settings,
+        value);
   }
 
   public ClusterOptions withSetting(String key, String value) {
@@ -103,6 +145,7 @@ public record ClusterOptions(
         queueNodeCount,
         partitionCount,
         basePort,
-        merged);
+        merged,
+        secure);
   }
 }

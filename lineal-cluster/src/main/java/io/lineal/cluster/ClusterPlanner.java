@@ -81,6 +81,7 @@ final class ClusterPlanner {
         requireNonNullElse(options.partitionCount(), storageNodeCount * settings.storageThreads()),
         Math.min(ClusterConfig.DEFAULT_REPLICA_COUNT, storageNodeCount),
         false,
+        options.secure() ? Optional.of(directory.getSecurityDirectory()) : Optional.empty(),
         Optional.of(new Address(HOST, basePort + PROXY_PORT_OFFSET)),
         settings,
         IntStream.range(0, siteCount).mapToObj(this::createSite).toList());
@@ -94,6 +95,9 @@ final class ClusterPlanner {
     checkUnchanged("--queue-nodes", options.queueNodeCount(), site.queueNodes().size());
     checkUnchanged("--partitions", options.partitionCount(), config.partitionCount());
     checkUnchanged("--base-port", options.basePort(), site.storageNodes().getFirst().nativePort());
+    if (options.secure() && config.securityDirectory().isEmpty()) {
+      throw new ConfigException("the directory holds a cluster that was created without --secure");
+    }
     return config.withOverrides(options.settings());
   }
 

@@ -3,10 +3,14 @@ package io.lineal.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.queue.QueueNode;
+import io.lineal.security.NodeTls;
+import io.lineal.security.SecurityDirectory;
 import io.lineal.server.QueueAddresses;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +20,8 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 
 /** Asks one node for its state. A node that does not answer in time counts as not ready. */
 final class NodeProbe {
@@ -48,10 +54,17 @@ final class NodeProbe {
 
   private NodeProbe() {}
 
-  static Optional<StorageReport> fetchReport(StorageNodeConfig node) {
+  static Optional<StorageReport> fetchReport(ClusterConfig config, StorageNodeConfig node) {
     try {
-      URI uri = URI.create("http://" + node.getHttpAddress() + "/v1/status");
+      NodeTls tls = loadTls(config, node);
+      URI uri =
+          URI.create((tls == null ? "http://" : "https://") + node.getHttpAddress() + "/v1/status");
       URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
+      if (tls != null) {
+        ((HttpsURLConnection) connection).setSSLSocketFactory(tls.getContext().getSocketFactory());
+        // No later request has this socket factory, so none could reuse the connection.
+        connection.setRequestProperty("Connection", "close");
+      }
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {
@@ -62,8 +75,22 @@ final class NodeProbe {
     }
   }
 
-  static boolean isReady(SiteConfig site, QueueNodeConfig node) {
-    return QueueNode.isReady(QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)));
+  static boolean isReady(ClusterConfig config, QueueNodeConfig node) {
+    SiteConfig site = config.sites().get(node.site());
+    try {
+      return QueueNode.isReady(
+          QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)),
+          loadTls(config, node));
+    } catch (IOException invalidCertificate) {
+      return false;
+    }
+  }
+
+  /** A local cluster's directory has the key of every node, so a probe presents its target's. */
+  private static @Nullable NodeTls loadTls(ClusterConfig config, NodeConfig node)
+      throws IOException {
+    Optional<SecurityDirectory> directory = SecurityDirectory.find(config);
+    return directory.isEmpty() ? null : new NodeTls(directory.get(), node.name());
   }
 
   static boolean isZooKeeperLeader(QueueNodeConfig node) {

@@ -101,10 +101,9 @@ final class StatusCollector {
   private void probeNode(NodeConfig node) {
     boolean ready =
         switch (node) {
-          case QueueNodeConfig queueNode ->
-              NodeProbe.isReady(config.sites().get(node.site()), queueNode);
+          case QueueNodeConfig queueNode -> NodeProbe.isReady(config, queueNode);
           case StorageNodeConfig storageNode -> {
-            Optional<StorageReport> report = NodeProbe.fetchReport(storageNode);
+            Optional<StorageReport> report = NodeProbe.fetchReport(config, storageNode);
             report.ifPresent(value -> reports.put(node.name(), value));
             yield report.map(StorageReport::ready).orElse(false);
           }

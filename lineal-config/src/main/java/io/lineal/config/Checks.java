@@ -11,7 +11,7 @@ public final class Checks {
 
   private Checks() {}
 
-  static String checkName(String name) {
+  public static String checkName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new ConfigException(
           "name '%s' must be 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit"

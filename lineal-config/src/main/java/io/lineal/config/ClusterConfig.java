@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * The configuration that all nodes share, and the static placement that follows from it.
  *
  * @param replicaCount the replicas of each partition at each site
- * @param insecure true if nodes may listen on addresses other than loopback
+ * @param insecure true if nodes may listen on addresses other than loopback without security
+ * @param securityDirectory the certificates and identities; if present, every port requires TLS
  * @param wanProxy the SOCKS5 proxy for connections between sites; the user name is the source site
  */
 public record ClusterConfig(
@@ -22,6 +23,7 @@ public record ClusterConfig(
     int partitionCount,
     int replicaCount,
     boolean insecure,
+    Optional<Path> securityDirectory,
     Optional<Address> wanProxy,
     Settings settings,
     List<SiteConfig> sites) {
@@ -46,8 +48,21 @@ public record ClusterConfig(
                   Settings.MAX_SIZE,
                   Units.formatSize(settings.maxLogBytes())));
     }
-    TopologyValidator validator = new TopologyValidator(replicaCount, insecure);
+    TopologyValidator validator =
+        new TopologyValidator(replicaCount, insecure || securityDirectory.isPresent());
     sites.forEach(validator::addSiteWithNodes);
+  }
+
+  /** Creates the configuration of a cluster without security. */
+  public ClusterConfig(
+      String name,
+      int partitionCount,
+      int replicaCount,
+      boolean insecure,
+      Optional<Address> wanProxy,
+      Settings settings,
+      List<SiteConfig> sites) {
+    this(name, partitionCount, replicaCount, insecure, Optional.empty(), wanProxy, settings, sites);
   }
 
   /** Reads {@code file}. A {@link ConfigException} names the file, the line and the cause. */
@@ -72,6 +87,7 @@ public record ClusterConfig(
         partitionCount,
         replicaCount,
         insecure,
+        securityDirectory,
         wanProxy,
         settings.withOverrides(overrides),
         sites);

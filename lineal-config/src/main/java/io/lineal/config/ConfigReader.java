@@ -34,6 +34,7 @@ final class ConfigReader {
                 "partitions",
                 "replicas",
                 "insecure",
+                "security_directory",
                 "wan_proxy",
                 "storage",
                 "replication",
@@ -50,19 +51,32 @@ final class ConfigReader {
             .orElse(ClusterConfig.DEFAULT_REPLICA_COUNT);
     boolean insecure =
         root.findValue("insecure", Units::parseBoolean).orElse(false) || forceInsecure;
+    var securityDirectory =
+        root.findValue("security_directory", text -> resolveDirectory(file, text));
     var wanProxy = root.findValue("wan_proxy", Address::parse);
     Settings settings = readSettings(root);
 
     List<TomlSection> siteSections = root.getSections("sites");
     List<String> siteNames =
         siteSections.stream().map(site -> site.getValue("name", Checks::checkName)).toList();
-    var reader = new ConfigReader(file, new TopologyValidator(replicaCount, insecure), siteNames);
+    var reader =
+        new ConfigReader(
+            file,
+            new TopologyValidator(replicaCount, insecure || securityDirectory.isPresent()),
+            siteNames);
     List<SiteConfig> sites = siteSections.stream().map(reader::readSite).toList();
     return root.getSection("queue")
         .createValidated(
             () ->
                 new ClusterConfig(
-                    name, partitionCount, replicaCount, insecure, wanProxy, settings, sites));
+                    name,
+                    partitionCount,
+                    replicaCount,
+                    insecure,
+                    securityDirectory,
+                    wanProxy,
+                    settings,
+                    sites));
   }
 
   private static Settings readSettings(TomlSection root) {
@@ -110,7 +124,7 @@ final class ConfigReader {
             readPort(section, "native_port"),
             readPort(section, "http_port"),
             readPort(section, "resp_port"),
-            section.getValue("data_directory", this::resolveDirectory));
+            section.getValue("data_directory", text -> resolveDirectory(file, text)));
     return section.createValidated(() -> validator.addNode(node));
   }
 
@@ -134,11 +148,11 @@ final class ConfigReader {
             readPort(section, "quorum_port"),
             readPort(section, "election_port"),
             readPort(section, "repair_port"),
-            section.getValue("data_directory", this::resolveDirectory));
+            section.getValue("data_directory", text -> resolveDirectory(file, text)));
     return section.createValidated(() -> validator.addNode(node));
   }
 
-  private Path resolveDirectory(String text) {
+  private static Path resolveDirectory(Path file, String text) {
     if (text.isBlank() || text.startsWith("~")) {
       throw new ConfigException(
           "expected an absolute path or one relative to this file, but found '%s'".formatted(text));

@@ -21,6 +21,7 @@ final class ConfigWriter {
     writer.appendValue("partitions", config.partitionCount());
     writer.appendValue("replicas", config.replicaCount());
     writer.appendValue("insecure", config.insecure());
+    config.securityDirectory().ifPresent(path -> writer.appendPath("security_directory", path));
     config.wanProxy().ifPresent(proxy -> writer.appendString("wan_proxy", proxy.toString()));
     writer.text.append('\n');
     config.settings().toMap().forEach(writer::appendString);
@@ -52,12 +53,17 @@ final class ConfigWriter {
   }
 
   private void appendNode(String table, NodeConfig node) {
-    Path directory = node.dataDirectory().toAbsolutePath();
+
     text.append("\n[[sites.").append(table).append("]]\n");
     appendString("name", node.name());
     appendString("host", node.host());
+    appendPath("data_directory", node.dataDirectory());
+  }
+
+  private void appendPath(String key, Path path) {
+    Path directory = path.toAbsolutePath();
     appendString(
-        "data_directory",
+        key,
         (directory.startsWith(baseDirectory) ? baseDirectory.relativize(directory) : directory)
             .toString());
   }

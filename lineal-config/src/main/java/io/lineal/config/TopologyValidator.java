@@ -7,14 +7,14 @@ import java.util.Map;
 /** Checks sites and nodes against each other, one at a time, so that an error has a line. */
 final class TopologyValidator {
   private final int replicaCount;
-  private final boolean insecure;
+  private final boolean anyHostAllowed;
   private final Map<String, String> ownerByResource = new HashMap<>();
   private int siteCount;
   private int storageNodeCount;
 
-  TopologyValidator(int replicaCount, boolean insecure) {
+  TopologyValidator(int replicaCount, boolean anyHostAllowed) {
     this.replicaCount = replicaCount;
-    this.insecure = insecure;
+    this.anyHostAllowed = anyHostAllowed;
   }
 
   int getSiteCount() {
@@ -53,9 +53,9 @@ final class TopologyValidator {
     claimResource("data_directory %s on %s".formatted(node.dataDirectory(), node.host()), owner);
     for (Address address : node.getAddresses()) {
       claimResource("address " + address, owner);
-      if (!insecure && !address.isLoopback()) {
+      if (!anyHostAllowed && !address.isLoopback()) {
         throw new ConfigException(
-            ("host %s of %s is not a loopback address, and no port has TLS or authentication;"
+            ("host %s of %s is not a loopback address; set security_directory or,"
                     + " on a trusted network, set insecure = true or pass --insecure")
                 .formatted(node.host(), owner));
       }

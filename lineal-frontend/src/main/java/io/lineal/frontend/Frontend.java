@@ -10,16 +10,18 @@ import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.redis.RedisProtocol;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.security.NodeTls;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
   private final Listener http;
   private final Listener redis;
 
-  private Frontend(ConnectionLimits limits) {
-    this.http = new Listener(limits);
-    this.redis = new Listener(limits);
+  private Frontend(ConnectionLimits limits, @Nullable NodeTls tls) {
+    this.http = new Listener(limits, tls);
+    this.redis = new Listener(limits, tls);
   }
 
   /**
@@ -27,7 +29,7 @@ public final class Frontend implements AutoCloseable {
    */
   public static Frontend start(NodeContext node, EventLoops loops, ConnectionLimits limits)
       throws IOException {
-    Frontend frontend = new Frontend(limits);
+    Frontend frontend = new Frontend(limits, node.getTls());
     ClusterConfig config = node.config();
     StorageNodeConfig self = node.self();
     NodeMetrics metrics = new NodeMetrics(node);
@@ -39,7 +41,8 @@ public final class Frontend implements AutoCloseable {
             new RecordService(node, metrics.createRequestTimers("http")),
             metrics,
             new ClusterMonitor(
-                config, new PeerClient(config, self, loops.http(), loops.channelClass())));
+                config,
+                new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())));
     RedisProtocol redisProtocol =
         new RedisProtocol(
             node,

@@ -3,10 +3,26 @@ package io.lineal.frontend;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.NodeTls;
+import org.jspecify.annotations.Nullable;
 
-/** The storage node that hosts the front ends, and a client of its site. */
+/**
+ * The storage node that hosts the front ends, and a client of its site.
+ *
+ * @param security null if the cluster has none
+ */
 public record NodeContext(
-    ClusterConfig config, StorageNodeConfig self, LinealClient client, NodeView view) {
+    ClusterConfig config,
+    StorageNodeConfig self,
+    LinealClient client,
+    NodeView view,
+    @Nullable NodeSecurity security) {
+
+  public @Nullable NodeTls getTls() {
+    return security == null ? null : security.tls();
+  }
+
   public String getSiteName(int site) {
     return config.sites().get(site).name();
   }

@@ -64,7 +64,8 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   private Frontend startFrontend(ClusterConfig cluster, ConnectionLimits limits) {
     try {
-      NodeContext node = new NodeContext(cluster, cluster.getStorageNodes().getFirst(), site, this);
+      NodeContext node =
+          new NodeContext(cluster, cluster.getStorageNodes().getFirst(), site, this, null);
       return Frontend.start(
           node,
           new EventLoops(group, group, NioSocketChannel.class, NioServerSocketChannel.class),

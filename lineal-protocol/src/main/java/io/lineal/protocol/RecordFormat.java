@@ -1,5 +1,7 @@
 package io.lineal.protocol;
 
+import java.util.function.Predicate;
+
 /**
  * The encoding of a record, the same in the cache, on disk, in the log and on the wire.
  *
@@ -63,6 +65,33 @@ public final class RecordFormat {
     byte[] header = new byte[HEADER_BYTES];
     setState(header, version, masterSite, false);
     return header;
+  }
+
+  /**
+   * Returns a copy of the present record at index 0, with only the fields that match {@code
+   * filter}.
+   */
+  public static byte[] selectFields(byte[] record, Predicate<FieldCursor> filter) {
+    int fieldCount = 0;
+    int nameBytes = 0;
+    long valueBytes = 0;
+    for (FieldCursor field = new FieldCursor(record, HEADER_BYTES); field.next(); ) {
+      if (filter.test(field)) {
+        fieldCount++;
+        nameBytes += field.getNameLength();
+        valueBytes += field.getValueLength();
+      }
+    }
+    int fieldsLength = (int) FieldsWriter.computeLength(fieldCount, nameBytes + valueBytes);
+    byte[] selection = new byte[HEADER_BYTES + fieldsLength];
+    System.arraycopy(record, 0, selection, 0, HEADER_BYTES);
+    FieldsWriter writer = new FieldsWriter(selection, HEADER_BYTES, fieldCount, nameBytes);
+    for (FieldCursor field = new FieldCursor(record, HEADER_BYTES); field.next(); ) {
+      if (filter.test(field)) {
+        writer.add(field);
+      }
+    }
+    return selection;
   }
 
   public static void setState(byte[] record, long version, int masterSite, boolean present) {

@@ -28,5 +28,7 @@ public enum Status {
   /** The request is malformed. */
   INVALID,
   /** This attempt may have been applied, or may be until its deadline. Retry with the same ID. */
-  UNKNOWN
+  UNKNOWN,
+  /** The identity lacks a right, has expired or was removed. */
+  FORBIDDEN
 }

@@ -96,7 +96,7 @@ final class CatchUp {
       if (index == settings.nodeIndex()) {
         continue;
       }
-      RepairClient peer = new RepairClient(settings.nodes().get(index));
+      RepairClient peer = new RepairClient(settings.nodes().get(index), settings.tls());
       try {
         copied.add(copyFrom(peer));
       } catch (IOException e) {

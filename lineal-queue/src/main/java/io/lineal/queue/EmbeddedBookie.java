@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import io.lineal.security.NodeTls;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,16 +9,18 @@ import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.jspecify.annotations.Nullable;
 
 /** BookKeeper's network server, in front of a {@link Bookie}. */
 final class EmbeddedBookie implements Closeable {
   private final BookieServer server;
 
-  EmbeddedBookie(QueueNodeAddress address, Bookie bookie) throws IOException {
+  EmbeddedBookie(QueueNodeAddress address, @Nullable NodeTls tls, Bookie bookie)
+      throws IOException {
     try {
       server =
           new BookieServer(
-              createConfiguration(address),
+              createConfiguration(address, tls),
               bookie,
               NullStatsLogger.INSTANCE,
               PooledByteBufAllocator.DEFAULT,
@@ -30,7 +33,8 @@ final class EmbeddedBookie implements Closeable {
     }
   }
 
-  private static ServerConfiguration createConfiguration(QueueNodeAddress address) {
+  private static ServerConfiguration createConfiguration(
+      QueueNodeAddress address, @Nullable NodeTls tls) {
     ServerConfiguration configuration = new ServerConfiguration();
     configuration.setBookiePort(address.bookiePort());
     configuration.setAdvertisedAddress(address.host());
@@ -45,6 +49,9 @@ final class EmbeddedBookie implements Closeable {
     configuration.setNumReadWorkerThreads(2);
     configuration.setNumHighPriorityWorkerThreads(4);
     configuration.setStatisticsEnabled(false);
+    if (tls != null) {
+      BookKeeperTls.configureServer(configuration, tls);
+    }
     return configuration;
   }
 

@@ -1,6 +1,7 @@
 package io.lineal.queue;
 
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.security.NodeTls;
 import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
@@ -36,6 +37,7 @@ final class EmbeddedZooKeeper implements Closeable {
   private static final int INIT_LIMIT_TICKS = 30;
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int UNLIMITED_CONNECTIONS = 0;
+  private static final int DEFAULT_BACKLOG = -1;
 
   /** ZooKeeper takes these only as system properties, and reads them when its classes load. */
   private static final Map<String, String> PROPERTIES =
@@ -57,16 +59,23 @@ final class EmbeddedZooKeeper implements Closeable {
   private volatile byte @Nullable [] masterKey;
 
   /** Must precede any use of ZooKeeper's server classes. */
-  static void setProperties() {
+  static void setProperties(@Nullable NodeTls tls) {
+    if (tls != null) {
+      ZooKeeperTls.configureServer(tls);
+    }
     PROPERTIES.forEach(System.getProperties()::putIfAbsent);
   }
 
   EmbeddedZooKeeper(QueueNodeSettings settings, Path directory) throws IOException {
     QueueNodeAddress address = settings.getAddress();
+    boolean secure = settings.tls() != null;
     ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
     try {
       connections.configure(
-          new InetSocketAddress(address.host(), address.zooKeeperPort()), UNLIMITED_CONNECTIONS);
+          new InetSocketAddress(address.host(), address.zooKeeperPort()),
+          UNLIMITED_CONNECTIONS,
+          DEFAULT_BACKLOG,
+          secure);
     } catch (IOException e) {
       throw new IOException(
           "cannot listen on " + address.host() + ":" + address.zooKeeperPort() + ": " + e, e);
@@ -78,6 +87,7 @@ final class EmbeddedZooKeeper implements Closeable {
     peer.setTxnFactory(files);
     peer.setZKDatabase(database);
     peer.setCnxnFactory(connections);
+    peer.setSslQuorum(secure);
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MILLIS);
     peer.setInitLimit(INIT_LIMIT_TICKS);

@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.bookkeeper.client.api.LedgerEntry;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.conf.ClientConfiguration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * BookKeeper's client, configured for a fixed ensemble. Methods block. Handles have no state
@@ -29,16 +31,17 @@ final class LedgerClient implements AutoCloseable {
   private final BookKeeper bookKeeper;
   private final int nodeCount;
 
-  LedgerClient(List<QueueNodeAddress> nodes) throws IOException {
+  LedgerClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
     nodeCount = nodes.size();
     try {
-      bookKeeper = new BookKeeper(createConfiguration(nodes));
+      bookKeeper = new BookKeeper(createConfiguration(nodes, tls));
     } catch (BKException | InterruptedException e) {
       throw new IOException("cannot start the BookKeeper client", e);
     }
   }
 
-  private static ClientConfiguration createConfiguration(List<QueueNodeAddress> nodes) {
+  private static ClientConfiguration createConfiguration(
+      List<QueueNodeAddress> nodes, @Nullable NodeTls tls) {
     ClientConfiguration configuration = new ClientConfiguration();
     FixedEnsembleDriver.configure(configuration, nodes);
     configuration.setEnsemblePlacementPolicy(DefaultEnsemblePlacementPolicy.class);
@@ -64,6 +67,9 @@ final class LedgerClient implements AutoCloseable {
     configuration.setRecoveryReadBatchSize(1);
     configuration.setFirstSpeculativeReadTimeout(15);
     configuration.setMaxSpeculativeReadTimeout(15);
+    if (tls != null) {
+      BookKeeperTls.configureClient(configuration, tls);
+    }
     return configuration;
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Versioned values in the site's ZooKeeper. Methods block. There is a session with every peer, and
@@ -37,8 +39,8 @@ final class MetadataStore implements AutoCloseable {
   private final List<ZooKeeperSession> sessions;
   private volatile int preferredIndex;
 
-  MetadataStore(List<QueueNodeAddress> nodes) {
-    sessions = nodes.stream().map(ZooKeeperSession::new).toList();
+  MetadataStore(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) {
+    sessions = nodes.stream().map(node -> new ZooKeeperSession(node, tls)).toList();
   }
 
   /** Reads a value from a peer that has first caught up with its leader. */

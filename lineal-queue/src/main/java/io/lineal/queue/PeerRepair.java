@@ -34,7 +34,7 @@ final class PeerRepair {
   void repairFromPeers() throws InterruptedException {
     for (int index = 0; index < settings.nodes().size(); index++) {
       if (index != settings.nodeIndex()) {
-        RepairClient peer = new RepairClient(settings.nodes().get(index));
+        RepairClient peer = new RepairClient(settings.nodes().get(index), settings.tls());
         try {
           repairFrom(index, peer);
         } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.lineal.queue;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.queue.MetadataStore.Value;
+import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,10 +26,12 @@ public final class QueueClient implements AutoCloseable {
   private final LedgerClient ledgers;
   private volatile @Nullable SiteRecord site;
 
-  /** Does not wait for the queue nodes, which may start later. */
-  public QueueClient(List<QueueNodeAddress> nodes) throws IOException {
-    ledgers = new LedgerClient(nodes);
-    metadata = new MetadataStore(nodes);
+  /**
+   * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
+   */
+  public QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
+    ledgers = new LedgerClient(nodes, tls);
+    metadata = new MetadataStore(nodes, tls);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.lineal.queue;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -43,16 +44,16 @@ public final class QueueNode implements AutoCloseable {
 
   /** Returns at once. The node catches up with its peers in the background, and then serves. */
   public static QueueNode start(QueueNodeSettings settings) throws IOException {
-    EmbeddedZooKeeper.setProperties();
+    EmbeddedZooKeeper.setProperties(settings.tls());
     QueueNode node = new QueueNode(settings);
     node.mainThread.start();
     return node;
   }
 
   /** Returns whether the node at {@code address} has caught up and is part of a quorum. */
-  public static boolean isReady(QueueNodeAddress address) {
+  public static boolean isReady(QueueNodeAddress address, @Nullable NodeTls tls) {
     try {
-      return new RepairClient(address).fetchReady();
+      return new RepairClient(address, tls).fetchReady();
     } catch (IOException unreachable) {
       return false;
     }
@@ -77,7 +78,11 @@ public final class QueueNode implements AutoCloseable {
     PeerRepair repair = new PeerRepair(settings, store);
     RepairServer repairServer =
         new RepairServer(
-            store, zooKeeperFiles, () -> getStatus(directory, store, repair), this::isServing);
+            store,
+            zooKeeperFiles,
+            () -> getStatus(directory, store, repair),
+            this::isServing,
+            settings.tls());
     resources.register(listener);
     createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
     catchUp.run();
@@ -85,7 +90,7 @@ public final class QueueNode implements AutoCloseable {
     EmbeddedZooKeeper zooKeeper =
         resources.register(new EmbeddedZooKeeper(settings, directory.getZooKeeperDirectory()));
     JournalBookie bookie = new JournalBookie(store, zooKeeper::findMasterKey);
-    resources.register(new EmbeddedBookie(settings.getAddress(), bookie));
+    resources.register(new EmbeddedBookie(settings.getAddress(), settings.tls(), bookie));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 

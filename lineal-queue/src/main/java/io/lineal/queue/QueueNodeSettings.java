@@ -1,15 +1,19 @@
 package io.lineal.queue;
 
+import io.lineal.security.NodeTls;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of one queue node.
  *
  * @param nodes the site's queue nodes, in the same order on every node
  * @param nodeIndex this node's index in {@code nodes}
+ * @param tls the mutual TLS of every port, or null for plaintext
  */
-public record QueueNodeSettings(List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
+public record QueueNodeSettings(
+    List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory, @Nullable NodeTls tls) {
   public QueueNodeSettings {
     nodes = List.copyOf(nodes);
     if (!List.of(1, 3, 5).contains(nodes.size())) {
@@ -19,6 +23,11 @@ public record QueueNodeSettings(List<QueueNodeAddress> nodes, int nodeIndex, Pat
       throw new IllegalArgumentException(
           "nodeIndex " + nodeIndex + " is outside 0.." + (nodes.size() - 1));
     }
+  }
+
+  /** Creates the settings of a node without TLS. */
+  public QueueNodeSettings(List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
+    this(nodes, nodeIndex, dataDirectory, null);
   }
 
   /** Returns this node's address. */

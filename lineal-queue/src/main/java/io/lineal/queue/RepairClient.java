@@ -5,6 +5,7 @@ import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.security.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -14,6 +15,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from one queue node's {@link RepairServer}. Methods block. */
 final class RepairClient {
@@ -23,8 +25,10 @@ final class RepairClient {
   private static final int COPY_STEP_BYTES = 2 << 20;
 
   private final QueueNodeAddress node;
+  private final @Nullable NodeTls tls;
 
-  RepairClient(QueueNodeAddress node) {
+  RepairClient(QueueNodeAddress node, @Nullable NodeTls tls) {
+    this.tls = tls;
     this.node = node;
   }
 
@@ -92,9 +96,10 @@ final class RepairClient {
       socket.connect(
           new InetSocketAddress(node.host(), node.repairPort()), RepairServer.TIMEOUT_MILLIS);
       socket.setSoTimeout(RepairServer.TIMEOUT_MILLIS);
-      socket.getOutputStream().write(request);
+      Socket stream = tls == null ? socket : tls.wrapClientSocket(socket, node.host());
+      stream.getOutputStream().write(request);
       return decoder.read(
-          new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10)));
+          new DataInputStream(new BufferedInputStream(stream.getInputStream(), 64 << 10)));
     }
   }
 

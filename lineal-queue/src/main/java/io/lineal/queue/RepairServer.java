@@ -3,6 +3,7 @@ package io.lineal.queue;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.security.NodeTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,17 +38,20 @@ final class RepairServer {
   private final ZooKeeperFiles zooKeeperFiles;
   private final Supplier<NodeStatus> status;
   private final BooleanSupplier ready;
+  private final @Nullable NodeTls tls;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
   RepairServer(
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles,
       Supplier<NodeStatus> status,
-      BooleanSupplier ready) {
+      BooleanSupplier ready,
+      @Nullable NodeTls tls) {
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     this.status = status;
     this.ready = ready;
+    this.tls = tls;
   }
 
   /** Serves until {@code listener} is closed, which ends this method with an exception. */
@@ -58,8 +63,9 @@ final class RepairServer {
     }
   }
 
-  private void serveConnection(Socket socket) {
-    try (socket) {
+  private void serveConnection(Socket accepted) {
+    try (accepted;
+        Socket socket = tls == null ? accepted : tls.wrapServerSocket(accepted)) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output =

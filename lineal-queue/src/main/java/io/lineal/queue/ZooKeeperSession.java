@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.WatchedEvent;
@@ -18,10 +19,12 @@ final class ZooKeeperSession implements AutoCloseable {
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final String connectString;
+  private final @Nullable NodeTls tls;
   private @Nullable Connection connection;
   private boolean closed;
 
-  ZooKeeperSession(QueueNodeAddress node) {
+  ZooKeeperSession(QueueNodeAddress node, @Nullable NodeTls tls) {
+    this.tls = tls;
     connectString = node.host() + ":" + node.zooKeeperPort();
   }
 
@@ -38,7 +41,7 @@ final class ZooKeeperSession implements AutoCloseable {
       connection = null;
     }
     if (connection == null) {
-      connection = new Connection(connectString);
+      connection = new Connection(connectString, tls);
     }
     return connection.handle;
   }
@@ -63,9 +66,12 @@ final class ZooKeeperSession implements AutoCloseable {
     final ZooKeeper handle;
     volatile boolean failed;
 
-    Connection(String connectString) throws IOException {
+    Connection(String connectString, @Nullable NodeTls tls) throws IOException {
       ZKClientConfig config = new ZKClientConfig();
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+      if (tls != null) {
+        ZooKeeperTls.configureClient(config, tls);
+      }
       handle = new ZooKeeper(connectString, TIMEOUT_MILLIS, this::onEvent, config);
     }
 

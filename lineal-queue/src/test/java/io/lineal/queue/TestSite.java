@@ -102,7 +102,7 @@ class TestSite implements AutoCloseable {
   }
 
   boolean isReady(int index) {
-    return QueueNode.isReady(addresses.get(index));
+    return QueueNode.isReady(addresses.get(index), null);
   }
 
   void awaitReady(int... indexes) {
@@ -113,7 +113,7 @@ class TestSite implements AutoCloseable {
   }
 
   NodeStatus fetchStatus(int index) throws IOException {
-    return new RepairClient(addresses.get(index)).fetchStatus();
+    return new RepairClient(addresses.get(index), null).fetchStatus();
   }
 
   /** Waits until every node stores the same entries. */
@@ -132,7 +132,7 @@ class TestSite implements AutoCloseable {
   }
 
   QueueClient createClient() throws IOException {
-    clients.add(new QueueClient(addresses));
+    clients.add(new QueueClient(addresses, null));
     return clients.getLast();
   }
 

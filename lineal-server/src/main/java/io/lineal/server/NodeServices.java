@@ -1,5 +1,7 @@
 package io.lineal.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Responder;
@@ -14,6 +16,10 @@ import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.queue.QueueClient;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.NodeTls;
+import io.lineal.security.Principal;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
 import io.lineal.server.net.FramedConnection;
@@ -31,6 +37,7 @@ import io.lineal.server.replica.ReplicaManager;
 import io.lineal.server.replica.ReplicaReport;
 import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.store.StoreEngine;
+import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +49,7 @@ final class NodeServices
   private final StorageNodeConfig self;
   private final List<Integer> configuredPartitions;
   private final NodeIdentity identity;
+  private final @Nullable NodeSecurity security;
   private final Shard controlShard;
   private final List<Shard> shards;
   private final PeerNetwork network;
@@ -55,14 +63,18 @@ final class NodeServices
       NodeThreads threads,
       DataDirectory directory,
       StoreEngine stores,
-      QueueClient queue) {
+      QueueClient queue,
+      @Nullable NodeSecurity security) {
+    this.security = security;
     this.config = config;
     this.self = self;
     this.configuredPartitions = config.getPartitions(self);
     this.identity = NodeIdentity.of(config, self);
     this.controlShard = threads.controlShard();
     this.shards = threads.shards();
-    this.network = new PeerNetwork(config, identity, this::handleProcessExit);
+    this.network =
+        new PeerNetwork(
+            config, identity, security == null ? null : security.tls(), this::handleProcessExit);
     this.monitor =
         new SiteMonitor(config, self, controlShard, new PeerLinks(controlShard, network), this);
     List<PeerLinks> links = shards.stream().map(shard -> new PeerLinks(shard, network)).toList();
@@ -84,14 +96,28 @@ final class NodeServices
   }
 
   @Override
-  public FramedConnection createConnection(HelloFrame hello) {
+  public FramedConnection createConnection(HelloFrame hello, Channel channel) {
     int shardIndex = hello.shard() % shards.size();
     if (hello.node() == HelloFrame.CLIENT) {
-      return clientsByShard.get(shardIndex).createConnection();
+      return clientsByShard.get(shardIndex).createConnection(authenticateClient(hello, channel));
     }
-    network.validateHello(hello);
+    network.validateHello(hello, channel);
     Shard shard = hello.shard() == HelloFrame.CONTROL_SHARD ? controlShard : shards.get(shardIndex);
     return new InboundConnection(shard, identity, hello.node(), this::handlePeerMessage);
+  }
+
+  private Principal authenticateClient(HelloFrame hello, Channel channel) {
+    if (security == null || NodeTls.isNode(channel)) {
+      return Principal.UNRESTRICTED;
+    }
+    if (hello.token().isEmpty()) {
+      throw new MalformedFrameException("the token of a service identity is required");
+    }
+    try {
+      return security.authenticator().authenticate(hello.token());
+    } catch (AuthenticationException e) {
+      throw new MalformedFrameException(requireNonNull(e.getMessage()));
+    }
   }
 
   private void handlePeerMessage(int node, PeerFrame frame) {

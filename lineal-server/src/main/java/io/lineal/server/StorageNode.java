@@ -3,6 +3,7 @@ package io.lineal.server;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
@@ -15,6 +16,9 @@ import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.queue.ClusterIdentity;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMismatchException;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.NodeTls;
+import io.lineal.security.SecurityLoader;
 import io.lineal.server.net.Listener;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
@@ -94,17 +98,21 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void startComponents() throws IOException {
+    NodeSecurity security = resources.add(new SecurityLoader()).loadSecurity(config, self);
+    NodeTls tls = security == null ? null : security.tls();
     DataDirectory directory = resources.add(DataDirectory.open(config, self));
     StoreEngine stores =
         resources.add(
             new StoreEngine(directory.getStoreDirectory(), config.settings().cacheBytes()));
     QueueClient queue =
-        resources.add(new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site()))));
+        resources.add(
+            new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site())), tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
-    NodeServices services = new NodeServices(config, self, threads, directory, stores, queue);
-    resources.add(Listener.bind(self.getNativeAddress(), threads.controlShard(), services));
+    NodeServices services =
+        new NodeServices(config, self, threads, directory, stores, queue, security);
+    resources.add(Listener.bind(self.getNativeAddress(), tls, threads.controlShard(), services));
     services.getMonitor().start();
-    startFrontend(services, threads.shards());
+    startFrontend(services, threads.shards(), security);
     resources.add(() -> services.getReplicas().stop(STOP_TIMEOUT));
     Thread starter =
         Thread.ofPlatform()
@@ -119,14 +127,22 @@ public final class StorageNode implements AutoCloseable {
     LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
   }
 
-  private void startFrontend(NodeView view, List<Shard> shards) throws IOException {
+  private void startFrontend(NodeView view, List<Shard> shards, @Nullable NodeSecurity security)
+      throws IOException {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             config.settings().storageThreads(),
             new DefaultThreadFactory("http"),
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
-    LinealClient client = resources.add(LinealClient.connect(self.getNativeAddress().toString()));
+    ClientBuilder builder =
+        LinealClient.builder().seeds(List.of(self.getNativeAddress().toString()));
+    if (security != null) {
+      // This client has a node's rights. The front ends apply each caller's policy before they use
+      // it.
+      builder.tls(security.tls().getContext());
+    }
+    LinealClient client = resources.add(builder.connect());
     EventLoops loops =
         new EventLoops(
             group,
@@ -135,7 +151,9 @@ public final class StorageNode implements AutoCloseable {
             Sockets.getServerChannelClass());
     resources.add(
         Frontend.start(
-            new NodeContext(config, self, client, view), loops, ConnectionLimits.DEFAULT));
+            new NodeContext(config, self, client, view, security),
+            loops,
+            ConnectionLimits.DEFAULT));
   }
 
   private void startReplicas(QueueClient queue, DataDirectory directory, ReplicaManager replicas) {

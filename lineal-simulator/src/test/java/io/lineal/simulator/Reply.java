@@ -12,7 +12,8 @@ record Reply(Status status, int affectedCount, byte[] record) {
   /** Returns true if the client has its answer, and false if it retries. */
   boolean isFinal() {
     return switch (status) {
-      case OK, UNCHANGED, CONDITION_FAILED, VERSION_NOT_FOUND, TOO_LARGE, INVALID -> true;
+      case OK, UNCHANGED, CONDITION_FAILED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, FORBIDDEN ->
+          true;
       case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN -> false;
     };
   }

@@ -6,6 +6,7 @@ import io.lineal.client.Admin;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
+import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.CpuAffinity;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.Json;
@@ -166,7 +167,7 @@ public final class LinealDriver implements Driver {
   }
 
   private ClientBuilder createBuilder(int site) {
-    return LinealClient.builder()
+    return ClientCredentials.createBuilder(config)
         .seeds(
             config.sites().get(site).storageNodes().stream()
                 .map(node -> node.getNativeAddress().toString())

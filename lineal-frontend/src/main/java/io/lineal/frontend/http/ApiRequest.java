@@ -3,6 +3,7 @@ package io.lineal.frontend.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.Session;
+import io.lineal.frontend.service.Caller;
 import io.lineal.protocol.Key;
 import java.util.concurrent.Executor;
 
@@ -13,7 +14,12 @@ import java.util.concurrent.Executor;
  * @param eventLoop the thread of the connection, on which records are formatted
  */
 record ApiRequest(
-    Message message, String keyText, Parameters parameters, Session session, Executor eventLoop) {
+    Message message,
+    String keyText,
+    Parameters parameters,
+    Session session,
+    Caller caller,
+    Executor eventLoop) {
   Key getKey() {
     return Key.wrap(keyText.getBytes(ISO_8859_1));
   }

@@ -11,6 +11,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.service.Caller;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -44,11 +45,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     for (Key key : readKeys(request.message().body(), json.nameEncoding())) {
       results.add(
           records
-              .read(key, options, request.session())
+              .read(request.caller(), key, options, request.session())
               .thenApply(record -> admitRecord(record, resultBytes))
               .thenApplyAsync(
-                  record -> Json.writeObject(generator -> json.writeRecord(generator, record)),
-                  request.eventLoop())
+                  record -> formatRecord(record, json, request.caller()), request.eventLoop())
               .exceptionally(failure -> formatFailure(key, failure)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
@@ -98,6 +98,13 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     return record;
   }
 
+  /** The text is retained until every key has its result, and can be larger than the record. */
+  private static byte[] formatRecord(VersionedRecord record, RecordJson json, Caller caller) {
+    byte[] text = Json.writeObject(generator -> json.writeRecord(generator, record));
+    caller.results().reserveBytes(Math.max(text.length - record.getEncoding().length, 0));
+    return text;
+  }
+
   private static byte[] formatFailure(Key key, Throwable failure) {
     return Json.writeObject(
         generator -> {
@@ -114,7 +121,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     String cursor = parameters.getText("cursor");
     long limit = parameters.getNumber("limit", DEFAULT_SCAN_LIMIT, 1, Limits.MAX_MULTI_READ_KEYS);
     return records
-        .scan(cursor == null ? ScanPosition.atSlot(0) : ScanCursor.parse(cursor), (int) limit)
+        .scan(
+            request.caller(),
+            cursor == null ? ScanPosition.atSlot(0) : ScanCursor.parse(cursor),
+            (int) limit)
         .thenApplyAsync(
             page -> Response.ofJson(generator -> writePage(generator, page, json)),
             request.eventLoop());

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
+import io.lineal.frontend.net.ResultBudget;
 import io.lineal.protocol.Bytes;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -16,22 +17,22 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
 final class HttpHandler extends PipeliningHandler<Message, Response> {
   private final Router router;
-  private final Executor eventLoop;
+  private final HttpConnection connection;
 
-  HttpHandler(ConnectionGuard guard, Router router, Executor eventLoop) {
+  HttpHandler(ConnectionGuard guard, Router router, HttpConnection connection) {
     super(guard, /* windowSize= */ 1);
     this.router = router;
-    this.eventLoop = eventLoop;
+    this.connection = connection;
   }
 
   @Override
-  protected CompletableFuture<Response> execute(Message message, long sequence) {
-    return router.dispatch(message, eventLoop);
+  protected CompletableFuture<Response> execute(
+      Message message, long sequence, ResultBudget results) {
+    return router.dispatch(message, connection, results);
   }
 
   @Override

@@ -6,10 +6,12 @@ import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.security.NodeSecurity;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. docs/http-api.md describes it. */
 public final class HttpProtocol implements Listener.Protocol {
@@ -17,9 +19,11 @@ public final class HttpProtocol implements Listener.Protocol {
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
   private final Router router;
+  private final @Nullable NodeSecurity security;
 
   public HttpProtocol(
       NodeContext node, RecordService records, NodeMetrics metrics, ClusterMonitor monitor) {
+    security = node.security();
     router = new Router(node);
     new RecordEndpoints(node, records).addRoutes(router);
     new BatchEndpoints(node, records).addRoutes(router);
@@ -36,6 +40,6 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpRequestDecoder(decoding),
         new HttpResponseEncoder(),
         new RequestAssembler(),
-        new HttpHandler(guard, router, pipeline.channel().eventLoop()));
+        new HttpHandler(guard, router, new HttpConnection(pipeline.channel(), security)));
   }
 }

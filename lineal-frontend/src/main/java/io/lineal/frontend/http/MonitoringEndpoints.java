@@ -14,6 +14,7 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.protocol.Key;
+import io.lineal.security.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,6 +74,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   }
 
   private CompletableFuture<Response> locateKey(ApiRequest request) {
+    request.caller().policy().checkRight(Right.READ);
     Key key = request.getKey();
     return monitor
         .locate(key)
@@ -86,6 +88,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   }
 
   private CompletableFuture<Response> getReplicaVersion(ApiRequest request) {
+    request.caller().policy().checkRight(Right.READ);
     return node.client()
         .getAdmin()
         .getFromNodeAsync(node.self().id(), request.getKey())

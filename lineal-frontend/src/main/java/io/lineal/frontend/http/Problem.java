@@ -12,6 +12,8 @@ import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.protocol.RecordTooLargeException;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.AuthorizationException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Locale;
@@ -41,6 +43,10 @@ final class Problem extends RuntimeException {
     String detail = String.valueOf(cause.getMessage());
     return switch (cause) {
       case Problem problem -> problem;
+      case AuthenticationException _ ->
+          new Problem(HttpResponseStatus.UNAUTHORIZED, "unauthenticated", detail);
+      case AuthorizationException _ ->
+          new Problem(HttpResponseStatus.FORBIDDEN, "forbidden", detail);
       case RefusedException refusal -> fromRefusal(refusal, detail);
       case UnknownOutcomeException _ -> new Problem(GATEWAY_TIMEOUT, "unknown_outcome", detail);
       case RecordTooLargeException _ -> new Problem(REQUEST_ENTITY_TOO_LARGE, "too_large", detail);
@@ -74,7 +80,11 @@ final class Problem extends RuntimeException {
               writeMembers(generator);
               extraMembers.writeTo(generator);
             });
-    return Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
+    Response response =
+        Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
+    return response.status().equals(HttpResponseStatus.UNAUTHORIZED)
+        ? response.setHeader("www-authenticate", HttpConnection.CHALLENGE)
+        : response;
   }
 
   void writeMembers(JsonGenerator generator) throws IOException {

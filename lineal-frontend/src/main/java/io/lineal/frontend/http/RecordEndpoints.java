@@ -52,7 +52,11 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     RecordJson json = new RecordJson(node, request.parameters());
     Conditions conditions = Conditions.parse(request.message().head().headers());
     return records
-        .read(request.getKey(), request.parameters().getReadOptions(), request.session())
+        .read(
+            request.caller(),
+            request.getKey(),
+            request.parameters().getReadOptions(),
+            request.session())
         .thenApplyAsync(
             record -> describeRead(record, conditions, json).setVersion(record.getVersion()),
             request.eventLoop());
@@ -101,7 +105,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
             .withSiteCount((int) parameters.getNumber("sites", 1, 1, node.config().sites().size()))
             .withTimeout(parameters.getTimeout());
     return records
-        .write(key, write, request.session())
+        .write(request.caller(), key, write, request.session())
         .thenApply(
             result ->
                 Response.ofJson(json.describeVersion(key, result.version(), result.masterSite()))

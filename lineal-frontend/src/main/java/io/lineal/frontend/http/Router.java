@@ -9,15 +9,18 @@ import io.lineal.client.InvalidTokenException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Session;
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.net.ResultBudget;
+import io.lineal.frontend.service.Caller;
+import io.lineal.security.AccessPolicy;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Checks a request, restores its session and passes it to its endpoint. */
 final class Router {
@@ -26,6 +29,9 @@ final class Router {
 
   private static final String SESSION_HEADER = "Lineal-Session";
   private static final String API_PREFIX = "/v1/";
+
+  /** The paths that need no credential, because a load balancer's probes have none. */
+  private static final Set<String> PUBLIC_PATHS = Set.of("/health/live", "/health/ready");
 
   /** Answers a request. It may throw, or fail with, whatever {@link Problem#from} accepts. */
   @FunctionalInterface
@@ -41,7 +47,7 @@ final class Router {
 
   Router(NodeContext node) {
     this.client = node.client();
-    this.originPolicy = new OriginPolicy(node.config().insecure());
+    this.originPolicy = new OriginPolicy(node.config().insecure() || node.security() != null);
   }
 
   /** Adds a route, before the first request. A route for GET also serves HEAD. */
@@ -54,7 +60,8 @@ final class Router {
     }
   }
 
-  CompletableFuture<Response> dispatch(Message message, Executor eventLoop) {
+  CompletableFuture<Response> dispatch(
+      Message message, HttpConnection connection, ResultBudget results) {
     String token = message.head().headers().get(SESSION_HEADER, "");
     Session session;
     try {
@@ -64,13 +71,13 @@ final class Router {
       return completedFuture(Problem.from(exception).toResponse());
     }
     return completedFuture(message)
-        .thenCompose(_ -> callEndpoint(message, session, eventLoop))
+        .thenCompose(_ -> callEndpoint(message, session, connection, results))
         .exceptionally(failure -> Problem.from(failure).toResponse())
         .thenApply(response -> response.setHeader(SESSION_HEADER, session.getToken().encode()));
   }
 
   private CompletableFuture<Response> callEndpoint(
-      Message message, Session session, Executor eventLoop) {
+      Message message, Session session, HttpConnection connection, ResultBudget results) {
     if (message.failure() != null) {
       throw message.failure();
     }
@@ -83,6 +90,10 @@ final class Router {
             .maxParams(Integer.MAX_VALUE)
             .build(message.head().uri());
     String path = uri.path();
+    AccessPolicy policy =
+        PUBLIC_PATHS.contains(path)
+            ? AccessPolicy.ANONYMOUS
+            : connection.authenticateRequest(message.head().headers());
     int keyIndex = path.startsWith(API_PREFIX) ? path.indexOf('/', API_PREFIX.length()) + 1 : 0;
     Map<HttpMethod, Route> methods =
         routes.get(keyIndex == 0 ? path : path.substring(0, keyIndex) + KEY);
@@ -101,6 +112,13 @@ final class Router {
     parameters.checkNames(route.parameterNames());
     return route
         .endpoint()
-        .handle(new ApiRequest(message, path.substring(keyIndex), parameters, session, eventLoop));
+        .handle(
+            new ApiRequest(
+                message,
+                path.substring(keyIndex),
+                parameters,
+                session,
+                new Caller(policy, results),
+                connection.getEventLoop()));
   }
 }

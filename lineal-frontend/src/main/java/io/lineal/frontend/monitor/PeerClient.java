@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,6 +27,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Sends diagnostic GET requests to storage nodes, through the WAN proxy if there is one. */
 public final class PeerClient {
@@ -34,15 +36,18 @@ public final class PeerClient {
 
   private final ClusterConfig config;
   private final StorageNodeConfig self;
+  private final @Nullable NodeTls tls;
   private final Bootstrap bootstrap;
 
   public PeerClient(
       ClusterConfig config,
       StorageNodeConfig self,
+      @Nullable NodeTls tls,
       EventLoopGroup group,
       Class<? extends SocketChannel> channelClass) {
     this.config = config;
     this.self = self;
+    this.tls = tls;
     this.bootstrap = new Bootstrap().group(group).channel(channelClass);
   }
 
@@ -94,6 +99,9 @@ public final class PeerClient {
           .addLast(
               new Socks5ProxyHandler(
                   config.wanProxy().get().toSocketAddress(), siteName, siteName));
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createClientHandler(peer.getHttpAddress()));
     }
     channel
         .pipeline()

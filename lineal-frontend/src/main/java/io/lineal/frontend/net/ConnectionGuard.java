@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Enforces {@link ConnectionLimits} on one connection. It precedes the decoder, so it also accounts
- * for requests that are still incomplete. Confined to the connection's event loop.
+ * for requests that are still incomplete. Confined to the connection's event loop, except for
+ * {@link #charge} and {@link #release}.
  */
 public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** Small requests never need the shared budget, so large ones cannot starve them. */
@@ -24,7 +25,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   private final ConnectionLimits limits;
   private final AtomicLong sharedUsage;
-  private long heldBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
   private long unclaimedBytes;
   private long progressNanos = System.nanoTime();
   private boolean discarding;
@@ -52,7 +53,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
       input.release();
       return;
     }
-    if (heldBytes == 0) {
+    if (heldBytes.get() == 0) {
       recordProgress();
     }
     unclaimedBytes += input.readableBytes();
@@ -82,10 +83,14 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   /** Accounts for {@code bytes} in any case, and returns false if they exceed the budget. */
   boolean charge(long bytes) {
-    long excessBefore = Math.max(heldBytes - ALLOWANCE_BYTES, 0);
-    heldBytes += bytes;
-    long excessChange = Math.max(heldBytes - ALLOWANCE_BYTES, 0) - excessBefore;
+    long excess = heldBytes.addAndGet(bytes) - ALLOWANCE_BYTES;
+    long excessChange = Math.max(excess, 0) - Math.max(excess - bytes, 0);
     return excessChange == 0 || sharedUsage.addAndGet(excessChange) <= limits.sharedBytes();
+  }
+
+  /** Returns true if this connection draws on the shared budget, and half of that is in use. */
+  boolean isBudgetLow() {
+    return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;
   }
 
   String describeBudget() {
@@ -105,7 +110,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   }
 
   private void closeIfExpired(ChannelHandlerContext context) {
-    boolean idle = heldBytes == 0 && !discarding;
+    boolean idle = heldBytes.get() == 0 && !discarding;
     long timeout = (idle ? limits.idleTimeout() : limits.stallTimeout()).toNanos();
     if (System.nanoTime() - progressNanos > timeout) {
       var _ = context.close();

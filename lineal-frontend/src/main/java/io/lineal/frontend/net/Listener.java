@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import io.lineal.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,6 +15,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A server socket whose connections share one set of {@link ConnectionLimits}. */
 public final class Listener implements AutoCloseable {
@@ -27,12 +29,15 @@ public final class Listener implements AutoCloseable {
   private static final int REFUSAL_MARGIN = 64;
 
   private final ConnectionLimits limits;
+  private final @Nullable NodeTls tls;
   private final AtomicLong sharedUsage = new AtomicLong();
   private final ChannelGroup connections =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private final ChannelGroup serverChannels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
 
-  public Listener(ConnectionLimits limits) {
+  /** Creates a listener whose connections use {@code tls}, or plaintext if it is null. */
+  public Listener(ConnectionLimits limits, @Nullable NodeTls tls) {
+    this.tls = tls;
     this.limits = limits;
   }
 
@@ -69,6 +74,9 @@ public final class Listener implements AutoCloseable {
     if (excessCount > REFUSAL_MARGIN) {
       var _ = channel.close();
       return;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createServerHandler());
     }
     ConnectionGuard guard = new ConnectionGuard(limits, sharedUsage);
     channel.pipeline().addLast(guard);

@@ -1,15 +1,18 @@
 package io.lineal.frontend.net;
 
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private final class Exchange {
     final Q request;
     final long sequence = ++receivedCount;
+    final ResultBudget results = new ResultBudget(guard);
     long chargedBytes = guard.claimInput() + EXCHANGE_BYTES;
     @Nullable Object reply;
 
@@ -55,7 +59,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
-  protected abstract CompletableFuture<R> execute(Q request, long sequence);
+  protected abstract CompletableFuture<R> execute(Q request, long sequence, ResultBudget results);
 
   protected abstract Encoded encode(Q request, R reply);
 
@@ -110,6 +114,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     running.addAll(waiting);
     for (Exchange exchange : running) {
       guard.release(exchange.chargedBytes);
+      exchange.results.releaseAll();
       ReferenceCountUtil.release(exchange.reply);
     }
     waiting.clear();
@@ -118,7 +123,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOGGER.warn("Closing the connection from {}", context.channel().remoteAddress(), cause);
     }
     var _ = context.close();
@@ -151,15 +156,20 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   private boolean startRequests(ChannelHandlerContext context) {
     boolean started = false;
-    while (!waiting.isEmpty() && running.size() < windowSize && context.channel().isWritable()) {
+    while (!waiting.isEmpty() && hasWindowRoom() && context.channel().isWritable()) {
       Exchange exchange = waiting.remove();
       running.add(exchange);
       started = true;
       var _ =
-          execute(exchange.request, exchange.sequence)
+          execute(exchange.request, exchange.sequence, exchange.results)
               .thenAccept(reply -> deliver(context, exchange, reply));
     }
     return started;
+  }
+
+  /** While memory is scarce, a connection runs one request at a time. */
+  private boolean hasWindowRoom() {
+    return running.isEmpty() || (running.size() < windowSize && !guard.isBudgetLow());
   }
 
   private void deliver(ChannelHandlerContext context, Exchange exchange, R reply) {
@@ -167,6 +177,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       context.executor().execute(() -> deliver(context, exchange, reply));
     } else if (context.channel().isActive()) {
       Encoded encoded = encode(exchange.request, reply);
+      exchange.results.releaseAll();
       exchange.reply = encoded.message();
       exchange.chargedBytes += encoded.byteCount();
       if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {
@@ -203,10 +214,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
             : _ -> {
               var _ = channel.shutdownOutput();
             };
-    context
-        .pipeline()
-        .firstContext()
-        .writeAndFlush(context.alloc().buffer(0))
-        .addListener(finisher);
+    ChannelFuture flushed =
+        context.pipeline().context(guard).writeAndFlush(context.alloc().buffer(0));
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    flushed.addListener(tls == null ? finisher : _ -> tls.closeOutbound().addListener(finisher));
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.frontend.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.ReadOptions;
+import io.lineal.frontend.service.Caller;
 import io.lineal.protocol.Key;
 import java.math.BigInteger;
 import java.util.List;
@@ -16,7 +17,11 @@ import java.util.regex.Pattern;
  * @param readOptions those of the connection when the command arrived
  */
 record Call(
-    List<byte[]> words, List<Key> keys, ReadOptions readOptions, ConnectionState connection) {
+    List<byte[]> words,
+    List<Key> keys,
+    ReadOptions readOptions,
+    Caller caller,
+    ConnectionState connection) {
   private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
   private static final int MAX_KEYWORD_BYTES = 64;
 

@@ -78,8 +78,8 @@ final class ConditionalCommands {
           new Reply.Refusal("TRYAGAIN the timeout expired while other clients wrote the record"));
     }
     return records
-        .read(call.getKey(), ReadOptions.LATEST, null)
-        .thenCompose(record -> writeField(record, call.getBytes(2), update))
+        .read(call.caller(), call.getKey(), ReadOptions.LATEST, null)
+        .thenCompose(record -> writeField(call, record, update))
         .exceptionallyCompose(
             failure ->
                 LinealException.unwrap(failure) instanceof ConditionFailedException
@@ -88,7 +88,8 @@ final class ConditionalCommands {
   }
 
   private CompletableFuture<Reply> writeField(
-      VersionedRecord record, byte[] name, FieldUpdate update) {
+      Call call, VersionedRecord record, FieldUpdate update) {
+    byte[] name = call.getBytes(2);
     Outcome outcome = update.apply(record.getBytes(name));
     byte[] value = outcome.value();
     if (value == null) {
@@ -96,6 +97,8 @@ final class ConditionalCommands {
     }
     Write write =
         Write.update(new FieldsBuilder().set(name, value).build()).ifVersion(record.getVersion());
-    return records.write(record.getKey(), write, null).thenApply(_ -> outcome.reply());
+    return records
+        .write(call.caller(), record.getKey(), write, null)
+        .thenApply(_ -> outcome.reply());
   }
 }

@@ -12,7 +12,8 @@ record ConnectionCommands(IntSupplier connectionCount) {
   /** Clients select features by this number; 7.0 has RESP3 and {@code CLUSTER SHARDS}. */
   private static final String REDIS_VERSION = "7.0.0";
 
-  private static final String NO_AUTHENTICATION = "this node has no authentication configured";
+  private static final Reply WRONG_TOKEN =
+      Reply.error("WRONGPASS the token is unknown, has expired or is another identity's");
 
   /** What benchmark tools print before a run. Every write is in a durable log. */
   private static final Map<String, String> SETTINGS = Map.of("SAVE", "", "APPENDONLY", "yes");
@@ -31,7 +32,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
     table.addLocal("READWRITE", 1, call -> setReadOnly(call, false));
     table.addLocal("ASKING", 1, _ -> Reply.OK);
     table.addLocal("QUIT", 1, _ -> Reply.OK);
-    table.addLocal("AUTH", -2, _ -> Reply.error("ERR " + NO_AUTHENTICATION));
+    table.addLocal("AUTH", -2, ConnectionCommands::authenticate);
     table.addLocal(
         "SELECT",
         2,
@@ -45,13 +46,21 @@ record ConnectionCommands(IntSupplier connectionCount) {
       if (!version.equals("2") && !version.equals("3")) {
         return Reply.error("NOPROTO unsupported protocol version; expected 2 or 3");
       }
+      String name = connection.getName();
       for (int index = 2; index < call.getWordCount(); index += 2) {
         switch (call.getKeyword(index)) {
-          case "SETNAME" -> connection.setName(call.getText(index + 1));
-          case "AUTH" -> throw new IllegalArgumentException(NO_AUTHENTICATION);
+          case "SETNAME" -> name = call.getText(index + 1);
+          case "AUTH" -> {
+            if (!connection.authenticate(call.getText(index + 1), call.getText(index + 2))) {
+              return WRONG_TOKEN;
+            }
+            index++;
+          }
           default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
         }
       }
+      var _ = connection.getPolicy(); // Refuses a connection that is still unauthenticated.
+      connection.setName(name);
       connection.setResp3(version.equals("3"));
     }
     return Reply.map(
@@ -63,6 +72,16 @@ record ConnectionCommands(IntSupplier connectionCount) {
             Map.entry("mode", bulk("cluster")),
             Map.entry("role", bulk("master")),
             Map.entry("modules", Reply.array())));
+  }
+
+  private static Reply authenticate(Call call) {
+    if (call.getWordCount() > 3) {
+      throw Call.createArityError("AUTH");
+    }
+    String user = call.getWordCount() == 3 ? call.getText(1) : ConnectionState.DEFAULT_USER;
+    return call.connection().authenticate(user, call.getText(call.getWordCount() - 1))
+        ? Reply.OK
+        : WRONG_TOKEN;
   }
 
   private static Reply runClientSubcommand(Call call) {

@@ -1,19 +1,37 @@
 package io.lineal.frontend.redis;
 
 import io.lineal.client.ReadOptions;
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.Authenticator;
+import io.lineal.security.Principal;
+import org.jspecify.annotations.Nullable;
 
 /** What handshake commands have set on one connection. Confined to its event loop. */
 final class ConnectionState {
   /** Every stock client can name its connections, but few can send a command on each of them. */
   private static final String LATEST_NAME_SUFFIX = ":latest";
 
+  /** The user name that clients send when they were given only a password. */
+  static final String DEFAULT_USER = "default";
+
+  private static final Principal UNAUTHENTICATED =
+      () -> {
+        throw new AuthenticationException("Authentication required; send AUTH with a token");
+      };
+
   private final long id;
   private final ReadOptions defaultReadOptions;
+  private final @Nullable Authenticator authenticator;
+  private Principal principal;
   private String name = "";
   private boolean resp3;
   private boolean readOnly;
 
-  ConnectionState(long id, ReadOptions defaultReadOptions) {
+  /** Creates a state that needs {@link #authenticate}, unless {@code authenticator} is null. */
+  ConnectionState(long id, ReadOptions defaultReadOptions, @Nullable Authenticator authenticator) {
+    this.authenticator = authenticator;
+    this.principal = authenticator == null ? Principal.UNRESTRICTED : UNAUTHENTICATED;
     this.id = id;
     this.defaultReadOptions = defaultReadOptions;
   }
@@ -46,10 +64,37 @@ final class ConnectionState {
     readOnly = enabled;
   }
 
-  ReadOptions getReadOptions() {
+  /** Throws {@link AuthenticationException} unless the connection has a valid identity. */
+  AccessPolicy getPolicy() {
+    return principal.getPolicy();
+  }
+
+  /**
+   * Returns false, and keeps the previous identity, if {@code token} is not that of {@code user}.
+   */
+  boolean authenticate(String user, String token) {
+    if (authenticator == null) {
+      throw new IllegalArgumentException("this node has no authentication configured");
+    }
+    try {
+      Principal candidate = authenticator.authenticate(token);
+      if (!user.equals(DEFAULT_USER) && !user.equalsIgnoreCase(candidate.getPolicy().getName())) {
+        return false;
+      }
+      principal = candidate;
+      return true;
+    } catch (AuthenticationException _) {
+      return false;
+    }
+  }
+
+  ReadOptions getReadOptions(AccessPolicy policy) {
     if (name.endsWith(LATEST_NAME_SUFFIX)) {
       return ReadOptions.LATEST;
     }
-    return readOnly ? ReadOptions.ANY : defaultReadOptions;
+    if (readOnly) {
+      return ReadOptions.ANY;
+    }
+    return policy.isReadingLatest() ? ReadOptions.LATEST : defaultReadOptions;
   }
 }

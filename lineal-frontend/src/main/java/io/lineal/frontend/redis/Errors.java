@@ -4,6 +4,8 @@ import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.AuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,8 @@ final class Errors {
     return switch (cause) {
       case ConditionFailedException mismatch -> Reply.error("MISMATCH " + mismatch.getVersion());
       case UnknownOutcomeException _ -> Reply.error("UNKNOWN " + cause.getMessage());
+      case AuthenticationException _ -> Reply.error("NOAUTH " + cause.getMessage());
+      case AuthorizationException _ -> Reply.error("NOPERM " + cause.getMessage());
       case IllegalArgumentException _ -> Reply.error("ERR " + cause.getMessage());
       case RefusedException refusal ->
           switch (refusal.getStatus()) {

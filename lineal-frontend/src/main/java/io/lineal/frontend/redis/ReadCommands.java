@@ -48,14 +48,18 @@ record ReadCommands(RecordService records) {
         FIRST,
         call ->
             records
-                .read(call.getKey(), call.readOptions(), null)
+                .read(call.caller(), call.getKey(), call.readOptions(), null)
                 .thenApply(record -> format.apply(call, record)));
   }
 
   private CompletableFuture<Reply> countExisting(Call call) {
     ReadOptions options = call.readOptions();
     return call.keys().stream()
-        .map(key -> records.read(key, options, null).thenApply(record -> hasFields(record) ? 1 : 0))
+        .map(
+            key ->
+                records
+                    .read(call.caller(), key, options, null)
+                    .thenApply(record -> hasFields(record) ? 1 : 0))
         .reduce((first, second) -> first.thenCombine(second, Integer::sum))
         .orElseThrow()
         .thenApply(Reply::integer);
@@ -63,7 +67,7 @@ record ReadCommands(RecordService records) {
 
   private CompletableFuture<Reply> getRecord(Call call) {
     return records
-        .read(call.getKey(), parseReadOptions(call), null)
+        .read(call.caller(), call.getKey(), parseReadOptions(call), null)
         .thenApply(
             record ->
                 Reply.array(

@@ -4,9 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
+import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.CommandTable.Command;
+import io.lineal.frontend.service.Caller;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.security.AccessException;
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.Right;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,25 +44,31 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   @Override
-  protected CompletableFuture<Result> execute(RedisRequest request, long sequence) {
+  protected CompletableFuture<Result> execute(
+      RedisRequest request, long sequence, ResultBudget results) {
     CompletableFuture<Reply> reply;
     try {
       reply =
           switch (request) {
-            case RedisRequest.Command command -> submitCommand(command.words(), sequence);
+            case RedisRequest.Command command -> submitCommand(command.words(), sequence, results);
             case RedisRequest.Rejected rejected -> completedFuture(Reply.error(rejected.error()));
           };
-    } catch (IllegalArgumentException exception) {
+    } catch (IllegalArgumentException | AccessException exception) {
       reply = completedFuture(Errors.toReply(exception));
     }
     boolean resp3 = state.isResp3();
     return reply.thenApply(value -> new Result(value, resp3));
   }
 
-  private CompletableFuture<Reply> submitCommand(List<byte[]> words, long sequence) {
+  private CompletableFuture<Reply> submitCommand(
+      List<byte[]> words, long sequence, ResultBudget results) {
     Command command = commands.getCommand(words.getFirst());
     if (!command.acceptsWordCount(words.size())) {
       throw Call.createArityError(command.name());
+    }
+    AccessPolicy policy = isHandshake(command, words) ? AccessPolicy.ANONYMOUS : state.getPolicy();
+    if (command.write()) {
+      policy.checkRight(Right.WRITE);
     }
     List<Key> keys = command.keys().extract(words);
     for (Key key : keys) {
@@ -65,10 +76,20 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
         return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
       }
     }
-    Call call = new Call(words, keys, state.getReadOptions(), state);
+    Call call =
+        new Call(words, keys, state.getReadOptions(policy), new Caller(policy, results), state);
     return queue.submit(
         keys,
         () -> command.write() ? runWrite(command, call, sequence) : runOrRedirect(command, call));
+  }
+
+  /** Returns true for the commands that may precede authentication. */
+  private static boolean isHandshake(Command command, List<byte[]> words) {
+    return switch (command.name()) {
+      case "AUTH", "QUIT" -> true;
+      case "HELLO" -> words.size() > 1;
+      default -> false;
+    };
   }
 
   private CompletableFuture<Reply> runWrite(Command command, Call call, long sequence) {

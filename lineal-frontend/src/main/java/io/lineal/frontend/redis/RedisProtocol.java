@@ -5,19 +5,23 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.security.Authenticator;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a site as a Redis Cluster of hashes. docs/redis.md describes it. */
 public final class RedisProtocol implements Listener.Protocol {
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final SlotMap slots;
+  private final @Nullable Authenticator authenticator;
   private final ReadOptions defaultReadOptions;
 
   public RedisProtocol(NodeContext node, RecordService records, IntSupplier connectionCount) {
     slots = new SlotMap(node);
+    authenticator = node.security() == null ? null : node.security().authenticator();
     defaultReadOptions =
         node.config().settings().redisReadsLatest() ? ReadOptions.LATEST : ReadOptions.MONOTONIC;
     new ReadCommands(records).addTo(commands);
@@ -31,7 +35,7 @@ public final class RedisProtocol implements Listener.Protocol {
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
     ConnectionState state =
-        new ConnectionState(lastConnectionId.incrementAndGet(), defaultReadOptions);
+        new ConnectionState(lastConnectionId.incrementAndGet(), defaultReadOptions, authenticator);
     pipeline.addLast(
         new RespDecoder(),
         new RedisHandler(guard, commands, slots, state, pipeline.channel().eventLoop()));

@@ -48,7 +48,9 @@ final class ScanCommand {
     }
     GlobPattern filter = pattern;
     // Matching is quadratic in the worst case, so it stays off the threads that serve records.
-    return records.scan(position, count).thenApplyAsync(page -> formatPage(page, filter));
+    return records
+        .scan(call.caller(), position, count)
+        .thenApplyAsync(page -> formatPage(page, filter));
   }
 
   private static int parseCount(long count) {

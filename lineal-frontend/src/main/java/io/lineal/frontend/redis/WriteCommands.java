@@ -10,6 +10,7 @@ import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.security.Right;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,7 +32,7 @@ record WriteCommands(RecordService records, int siteCount) {
   }
 
   private CompletableFuture<WriteResult> setFields(Call call) {
-    return records.write(call.getKey(), parseUpdate(call, 2), null);
+    return records.write(call.caller(), call.getKey(), parseUpdate(call, 2), null);
   }
 
   /** Parses the names and values that start at {@code startIndex}. */
@@ -70,7 +71,7 @@ record WriteCommands(RecordService records, int siteCount) {
           };
     }
     return records
-        .write(call.getKey(), write, null)
+        .write(call.caller(), call.getKey(), write, null)
         .thenApply(result -> Reply.integer(result.version()));
   }
 
@@ -87,13 +88,13 @@ record WriteCommands(RecordService records, int siteCount) {
     FieldsBuilder fields = new FieldsBuilder();
     call.getWordsFrom(2).forEach(fields::remove);
     return records
-        .write(call.getKey(), Write.update(fields.build()), null)
+        .write(call.caller(), call.getKey(), Write.update(fields.build()), null)
         .thenCompose(
             result -> {
               Reply reply = Reply.integer(result.affectedCount());
-              return result.affectedCount() == 0
+              return result.affectedCount() == 0 || !call.caller().policy().hasRight(Right.READ)
                   ? completedFuture(reply)
-                  : deleteIfEmpty(call.getKey(), result.version()).handle((_, _) -> reply);
+                  : deleteIfEmpty(call, result.version()).handle((_, _) -> reply);
             });
   }
 
@@ -101,13 +102,14 @@ record WriteCommands(RecordService records, int siteCount) {
    * Redis deletes a hash with its last field. If this fails, the empty record remains, which the
    * read commands treat as absent too.
    */
-  private CompletableFuture<?> deleteIfEmpty(Key key, long version) {
+  private CompletableFuture<?> deleteIfEmpty(Call call, long version) {
+    Key key = call.getKey();
     return records
-        .read(key, ReadOptions.MONOTONIC.withMinVersion(version), null)
+        .read(call.caller(), key, ReadOptions.MONOTONIC.withMinVersion(version), null)
         .thenCompose(
             record ->
                 record.getVersion() == version && !ReadCommands.hasFields(record)
-                    ? records.write(key, Write.delete().ifVersion(version), null)
+                    ? records.write(call.caller(), key, Write.delete().ifVersion(version), null)
                     : completedFuture(null));
   }
 
@@ -116,7 +118,7 @@ record WriteCommands(RecordService records, int siteCount) {
     List<CompletableFuture<WriteResult>> deletes =
         call.keys().stream()
             .distinct()
-            .map(key -> records.write(key, Write.delete(), null))
+            .map(key -> records.write(call.caller(), key, Write.delete(), null))
             .toList();
     return CompletableFuture.allOf(deletes.toArray(CompletableFuture<?>[]::new))
         .handle(

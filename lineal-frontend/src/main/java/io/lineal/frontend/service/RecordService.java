@@ -11,10 +11,14 @@ import io.lineal.frontend.monitor.RequestTimers;
 import io.lineal.frontend.monitor.RequestTimers.Operation;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.security.Right;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The record operations of one front end, with their metrics. Thread-safe. */
+/**
+ * The record operations of one front end, with their access checks and metrics. Each throws {@link
+ * io.lineal.security.AuthorizationException} if its caller lacks a right. Thread-safe.
+ */
 public final class RecordService {
   private final NodeContext node;
   private final RequestTimers timers;
@@ -26,22 +30,36 @@ public final class RecordService {
 
   /** Reads a record. The result may complete on a replica's thread, so callbacks must be short. */
   public CompletableFuture<VersionedRecord> read(
-      Key key, ReadOptions options, @Nullable Session session) {
+      Caller caller, Key key, ReadOptions options, @Nullable Session session) {
+    caller.policy().checkRight(Right.READ);
     long now = System.nanoTime();
-    return timers.measure(Operation.READ, now, LocalRead.start(node, key, options, session, now));
+    return timers.measure(
+        Operation.READ,
+        now,
+        LocalRead.start(node, key, options, session, now).thenApply(caller::admitRecord));
   }
 
   /**
    * Writes through {@code session}. Without one, all users of this node would share the client's
    * per-key queue (T4), so a new session is used; a connection orders its own writes.
    */
-  public CompletableFuture<WriteResult> write(Key key, Write write, @Nullable Session session) {
+  public CompletableFuture<WriteResult> write(
+      Caller caller, Key key, Write write, @Nullable Session session) {
+    caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
     return timers.measure(Operation.WRITE, System.nanoTime(), writer.writeAsync(key, write));
   }
 
-  public CompletableFuture<RecordPage> scan(ScanPosition position, int limit) {
+  public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {
+    caller.policy().checkRight(Right.READ);
     return timers.measure(
-        Operation.SCAN, System.nanoTime(), node.client().scanAsync(position, limit));
+        Operation.SCAN,
+        System.nanoTime(),
+        node.client()
+            .scanAsync(position, limit)
+            .thenApply(
+                page ->
+                    new RecordPage(
+                        page.records().stream().map(caller::admitRecord).toList(), page.next())));
   }
 }

@@ -8,6 +8,9 @@ info:
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: /
+security:
+  - token: []
+  - {}
 paths:
   /v1/records/{key}:
     parameters:
@@ -207,6 +210,13 @@ paths:
             text/plain:
               schema: {type: string}
 components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: >-
+        Required by a secured cluster, except under /health. The answer is 401 without a valid
+        token, and 403 if its identity lacks a right.
   parameters:
     Key:
       name: key

@@ -95,6 +95,36 @@ final class ConnectionLimitsTest {
   }
 
   @Test
+  void chargesReadResultsToTheBudget() throws IOException {
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket redis = connectToRedis(node);
+        TestSocket http = new TestSocket(node.getConfig(0).httpPort())) {
+      node.getSite().update("b", Map.of("f", "x".repeat(400_000)));
+
+      assertThat(redis.call("EXISTS b b")).isEqualTo(":2");
+      assertThat(redis.call("EXISTS b b b")).startsWith("-TRYAGAIN connection buffers exceed");
+      String body = "{\"keys\":[\"b\",\"b\",\"b\"]}";
+      http.send(
+          "POST /v1/multi-get HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+      assertThat(http.readToEnd()).containsOnlyOnce("overloaded").hasSizeBetween(800_000, 900_000);
+      await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  @Test
+  void slowsAPipelineOfLargeReadsInsteadOfRefusingIt() throws IOException {
+    String value = "x".repeat(400_000);
+    try (TestNode node = startNode(8, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      node.getSite().update("b", Map.of("f", value));
+
+      socket.send("HGET b f\r\n".repeat(100));
+
+      assertThat(socket.readReplies(100)).allMatch(value::equals);
+    }
+  }
+
+  @Test
   void pausesAClientThatDoesNotReadAndLosesNoReply() throws IOException {
     String value = "x".repeat(50_000);
     int commandCount = 4000;

@@ -10,8 +10,10 @@ import io.netty.buffer.ByteBuf;
  * @param node the cluster-wide ID of the connecting storage node, or {@link #CLIENT}
  * @param clusterIdentity a storage node's cluster name, sites and partition count; empty for a
  *     client
+ * @param token the secret of a client's service identity, or empty
  */
-public record HelloFrame(int shard, int node, String clusterIdentity) implements Frame {
+public record HelloFrame(int shard, int node, String clusterIdentity, String token)
+    implements Frame {
   public static final int CLIENT = -1;
 
   /** The shard for messages between nodes that concern no partition. */
@@ -23,8 +25,23 @@ public record HelloFrame(int shard, int node, String clusterIdentity) implements
   private static final int MAGIC = 0x4c4e494c; // "LINL"
   private static final int VERSION = 1;
 
+  /** Creates a frame without a token. */
+  public HelloFrame(int shard, int node, String clusterIdentity) {
+    this(shard, node, clusterIdentity, "");
+  }
+
   public static HelloFrame forClient(int shard) {
-    return new HelloFrame(shard, CLIENT, "");
+    return forClient(shard, "");
+  }
+
+  public static HelloFrame forClient(int shard, String token) {
+    return new HelloFrame(shard, CLIENT, "", token);
+  }
+
+  /** Omits the token, so that it cannot reach a log. */
+  @Override
+  public String toString() {
+    return "HelloFrame[shard=" + shard + ", node=" + node + "]";
   }
 
   @Override
@@ -36,6 +53,7 @@ public record HelloFrame(int shard, int node, String clusterIdentity) implements
   public void writeBody(ByteBuf out) {
     out.writeIntLE(MAGIC).writeShortLE(VERSION).writeShortLE(shard).writeIntLE(node);
     Encoding.writeString(out, clusterIdentity);
+    Encoding.writeString(out, token);
   }
 
   static HelloFrame read(ByteBuf in) {
@@ -47,6 +65,7 @@ public record HelloFrame(int shard, int node, String clusterIdentity) implements
       throw new IllegalArgumentException(
           "protocol version is " + version + "; expected " + VERSION);
     }
-    return new HelloFrame(in.readUnsignedShortLE(), in.readIntLE(), Encoding.readString(in));
+    return new HelloFrame(
+        in.readUnsignedShortLE(), in.readIntLE(), Encoding.readString(in), Encoding.readString(in));
   }
 }

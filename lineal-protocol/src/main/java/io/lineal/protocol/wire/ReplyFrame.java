@@ -8,7 +8,7 @@ import io.netty.buffer.ByteBuf;
  * Answers a read or a write, or refuses a scan.
  *
  * @param record a record, a record header or nothing, as {@link Status} describes; for {@code
- *     INVALID} the cause in UTF-8
+ *     INVALID} and {@code FORBIDDEN} the cause in UTF-8
  */
 public record ReplyFrame(long requestId, Status status, int affectedCount, byte[] record)
     implements Frame {

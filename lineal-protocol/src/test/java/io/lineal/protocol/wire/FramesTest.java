@@ -32,6 +32,7 @@ class FramesTest {
   private static final List<Frame> SAMPLES =
       List.of(
           new HelloFrame(HelloFrame.CONTROL_SHARD, 7, "cluster"),
+          HelloFrame.forClient(1, "token"),
           new ErrorFrame("größe"),
           new WelcomeFrame(-5, 15, 199, Long.MIN_VALUE),
           new PingFrame(1),
@@ -108,11 +109,11 @@ class FramesTest {
             "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER");
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
-            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN");
+            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN");
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
     assertThat(Arrays.toString(Operation.values())).startsWith("[UPDATE, REPLACE, DELETE, MOVE");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))
-        .isEqualTo("11000000004c494e4c01000200ffffffff00000000");
+        .isEqualTo("15000000004c494e4c01000200ffffffff0000000000000000");
   }
 
   @Test

@@ -21,6 +21,8 @@ import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
+import io.lineal.security.AccessException;
+import io.lineal.security.Principal;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
@@ -31,6 +33,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
 final class ClientConnection extends AcceptedConnection implements Responder {
@@ -42,6 +46,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final ClientService service;
   private final Set<ClientConnection> openConnections;
   private final int siteCount;
+
+  /** Null if nothing is restricted, so that requests then pay for no check. */
+  private final @Nullable RequestAuthorizer authorizer;
+
   private long batchStartNanos;
   private long bytesToSkip;
   private long handOffBytes;
@@ -52,9 +60,12 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       Shard shard,
       NodeIdentity identity,
       ClientService service,
+      Principal principal,
       Set<ClientConnection> openConnections) {
     super(shard, SILENCE_TIMEOUT, identity);
     this.service = service;
+    this.authorizer =
+        principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
     this.openConnections = openConnections;
     this.siteCount = service.getTopology().siteNames().size();
   }
@@ -126,25 +137,31 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private void handleRead(ReadFrame read) {
     ReadRequest request;
+    Responder responder;
     try {
       request = RequestValidator.validateRead(read.request(), batchStartNanos);
-    } catch (IllegalArgumentException e) {
-      refuseInvalid(read.request().requestId(), e);
+      responder = authorizer == null ? this : authorizer.authorizeRead(this);
+    } catch (IllegalArgumentException | AccessException e) {
+      refuseWithCause(read.request().requestId(), e);
       return;
     }
     List<byte[]> fieldNames = read.fieldNames();
-    submitRequest(request, fieldNames == null ? this : new FieldSelector(fieldNames, this));
+    submitRequest(
+        request, fieldNames == null ? responder : new FieldSelector(fieldNames, responder));
   }
 
   private void handleWrite(WriteRequest write) {
     WriteRequest request;
     try {
       request = RequestValidator.validateWrite(write, siteCount, batchStartNanos);
+      if (authorizer != null) {
+        authorizer.authorizeWrite(request);
+      }
     } catch (RecordTooLargeException e) {
       refuse(write.requestId(), Status.TOO_LARGE);
       return;
-    } catch (IllegalArgumentException e) {
-      refuseInvalid(write.requestId(), e);
+    } catch (IllegalArgumentException | AccessException e) {
+      refuseWithCause(write.requestId(), e);
       return;
     }
     submitRequest(request, this);
@@ -179,21 +196,33 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   private void handleScan(ScanFrame scan) {
+    Consumer<Frame> sender = this::sendFromAnyThread;
     try {
       RequestValidator.validateScan(scan);
-    } catch (IllegalArgumentException e) {
-      refuseInvalid(scan.requestId(), e);
+      if (authorizer != null) {
+        sender = authorizer.authorizeScan(sender);
+      }
+    } catch (IllegalArgumentException | AccessException e) {
+      refuseWithCause(scan.requestId(), e);
       return;
     }
     ReplicaRunner replica = service.findReplica(scan.from().slot());
     if (replica == null) {
       refuse(scan.requestId(), Status.NOT_LEADER);
     } else {
-      replica.submitScan(scan, this::sendFromAnyThread);
+      replica.submitScan(scan, sender);
     }
   }
 
   private void handleStatusRequest(long requestId) {
+    try {
+      if (authorizer != null) {
+        authorizer.authorizeStatus();
+      }
+    } catch (AccessException e) {
+      refuseWithCause(requestId, e);
+      return;
+    }
     if (pendingStatusCount == MAX_PENDING_STATUS_COUNT) {
       refuse(requestId, Status.OVERLOADED);
       return;
@@ -245,10 +274,9 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     send(ReplyFrame.createRefusal(requestId, status));
   }
 
-  private void refuseInvalid(long requestId, IllegalArgumentException cause) {
-    send(
-        new ReplyFrame(
-            requestId, Status.INVALID, 0, requireNonNull(cause.getMessage()).getBytes(UTF_8)));
+  private void refuseWithCause(long requestId, RuntimeException cause) {
+    Status status = cause instanceof AccessException ? Status.FORBIDDEN : Status.INVALID;
+    send(new ReplyFrame(requestId, status, 0, requireNonNull(cause.getMessage()).getBytes(UTF_8)));
   }
 
   private void sendFromAnyThread(Frame frame) {

@@ -1,5 +1,6 @@
 package io.lineal.server.client;
 
+import io.lineal.security.Principal;
 import io.lineal.server.net.FramedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
@@ -27,8 +28,8 @@ public final class ClientConnections {
   }
 
   /** May be called on any thread. */
-  public FramedConnection createConnection() {
-    return new ClientConnection(shard, identity, service, connections);
+  public FramedConnection createConnection(Principal principal) {
+    return new ClientConnection(shard, identity, service, principal, connections);
   }
 
   /**

@@ -2,7 +2,6 @@ package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FieldCursor;
-import io.lineal.protocol.FieldsWriter;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
@@ -26,54 +25,26 @@ final class FieldSelector implements Responder {
     if (recordLength <= RecordFormat.HEADER_BYTES) {
       target.respond(requestId, status, affectedCount, record, recordLength);
     } else {
-      byte[] selection = selectFields(record);
+      byte[] selection = RecordFormat.selectFields(record, this::isSelected);
       target.respond(requestId, status, affectedCount, selection, selection.length);
     }
   }
 
-  private byte[] selectFields(byte[] record) {
-    int fieldCount = 0;
-    int nameBytes = 0;
-    long valueBytes = 0;
-    for (Matches matches = new Matches(record); matches.next(); ) {
-      fieldCount++;
-      nameBytes += matches.field.getNameLength();
-      valueBytes += matches.field.getValueLength();
-    }
-    int fieldsLength = (int) FieldsWriter.computeLength(fieldCount, nameBytes + valueBytes);
-    byte[] selection = new byte[RecordFormat.HEADER_BYTES + fieldsLength];
-    System.arraycopy(record, 0, selection, 0, RecordFormat.HEADER_BYTES);
-    FieldsWriter writer =
-        new FieldsWriter(selection, RecordFormat.HEADER_BYTES, fieldCount, nameBytes);
-    for (Matches matches = new Matches(record); matches.next(); ) {
-      writer.add(matches.field);
-    }
-    return selection;
-  }
-
-  /** A merge join of the record's fields and the names, which are both sorted. */
-  private final class Matches {
-    private final FieldCursor field;
-    private int nameIndex;
-
-    Matches(byte[] record) {
-      field = new FieldCursor(record, RecordFormat.HEADER_BYTES);
-    }
-
-    boolean next() {
-      boolean hasField = field.next();
-      while (hasField && nameIndex < sortedNames.size()) {
-        byte[] name = sortedNames.get(nameIndex);
-        int order = field.compareName(name, 0, name.length);
-        if (order == 0) {
-          return true;
-        } else if (order < 0) {
-          hasField = field.next();
-        } else {
-          nameIndex++;
-        }
+  private boolean isSelected(FieldCursor field) {
+    int low = 0;
+    int high = sortedNames.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      byte[] name = sortedNames.get(middle);
+      int order = field.compareName(name, 0, name.length);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        high = middle - 1;
+      } else {
+        low = middle + 1;
       }
-      return false;
     }
+    return false;
   }
 }

@@ -7,6 +7,9 @@ import io.lineal.protocol.wire.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,7 @@ final class Handshake extends FramedConnection {
       throw new MalformedFrameException(
           "the first frame is " + frame.getType() + "; expected HELLO");
     }
-    moveChannel(acceptor.createConnection(hello));
+    moveChannel(acceptor.createConnection(hello, getChannel()));
     return true;
   }
 
@@ -46,13 +49,15 @@ final class Handshake extends FramedConnection {
 
   private void moveChannel(FramedConnection connection) {
     Channel channel = getChannel();
-    ByteBuf unreadInput = releaseChannel();
+    UnreadInput unread = new UnreadInput(releaseChannel());
+    channel.pipeline().addLast(unread);
     ChannelFutureListener adopt =
         registration -> {
           if (registration.isSuccess() && channel.isActive()) {
-            connection.adoptChannel(channel, unreadInput);
+            channel.pipeline().remove(unread);
+            connection.adoptChannel(channel, unread.bytes);
           } else {
-            unreadInput.release();
+            unread.bytes.release();
           }
         };
     channel
@@ -61,5 +66,22 @@ final class Handshake extends FramedConnection {
             _ ->
                 connection.shard.execute(
                     () -> connection.shard.register(channel).addListener(adopt)));
+  }
+
+  /**
+   * Collects the input during a move: TLS goes on delivering the records that it has already read.
+   */
+  private static final class UnreadInput extends ChannelInboundHandlerAdapter {
+    ByteBuf bytes;
+
+    UnreadInput(ByteBuf bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      bytes =
+          ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), bytes, (ByteBuf) message);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.server.net;
 import io.lineal.config.Address;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The native port of a storage node. */
 public final class Listener implements AutoCloseable {
@@ -23,7 +25,7 @@ public final class Listener implements AutoCloseable {
      *
      * @throws MalformedFrameException to refuse the connection
      */
-    FramedConnection createConnection(HelloFrame hello);
+    FramedConnection createConnection(HelloFrame hello, Channel channel);
   }
 
   private final Channel serverChannel;
@@ -32,14 +34,18 @@ public final class Listener implements AutoCloseable {
     this.serverChannel = serverChannel;
   }
 
-  /** Listens on {@code address}. Handshakes run on {@code shard}. */
-  public static Listener bind(Address address, Shard shard, Acceptor acceptor) throws IOException {
+  /**
+   * Listens on {@code address}. Handshakes run on {@code shard}. A null {@code tls} means
+   * plaintext.
+   */
+  public static Listener bind(
+      Address address, @Nullable NodeTls tls, Shard shard, Acceptor acceptor) throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(shard)
             .channel(Sockets.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(new Initializer(shard, acceptor))
+            .childHandler(new Initializer(tls, shard, acceptor))
             .bind(address.toSocketAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -57,10 +63,12 @@ public final class Listener implements AutoCloseable {
 
   private static final class Initializer extends ChannelInitializer<Channel> {
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final @Nullable NodeTls tls;
     private final Shard shard;
     private final Acceptor acceptor;
 
-    Initializer(Shard shard, Acceptor acceptor) {
+    Initializer(@Nullable NodeTls tls, Shard shard, Acceptor acceptor) {
+      this.tls = tls;
       this.shard = shard;
       this.acceptor = acceptor;
     }
@@ -70,12 +78,15 @@ public final class Listener implements AutoCloseable {
       Sockets.configureChannel(channel);
       channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
       boolean withinLimit = connectionCount.incrementAndGet() <= MAX_CONNECTION_COUNT;
+      if (tls != null) {
+        channel.pipeline().addLast(tls.createServerHandler());
+      }
       channel
           .pipeline()
           .addLast(new Handshake(shard, withinLimit ? acceptor : Initializer::refuseConnection));
     }
 
-    private static FramedConnection refuseConnection(HelloFrame hello) {
+    private static FramedConnection refuseConnection(HelloFrame hello, Channel channel) {
       throw new MalformedFrameException(
           "the node is at its limit of " + MAX_CONNECTION_COUNT + " connections");
     }

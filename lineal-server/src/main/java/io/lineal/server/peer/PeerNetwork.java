@@ -6,6 +6,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.security.NodeTls;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.Sockets;
@@ -20,12 +21,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Knows how to reach the other storage nodes. Thread-safe. */
 public final class PeerNetwork {
   private final ClusterConfig config;
   private final List<StorageNodeConfig> nodes;
   private final NodeIdentity identity;
+  private final @Nullable NodeTls tls;
   private final IntConsumer onProcessExit;
   private final LongAdder crossSiteBytes = new LongAdder();
 
@@ -33,10 +36,15 @@ public final class PeerNetwork {
    * Creates a network that calls {@code onProcessExit} when a node of this site refuses a
    * connection.
    */
-  public PeerNetwork(ClusterConfig config, NodeIdentity identity, IntConsumer onProcessExit) {
+  public PeerNetwork(
+      ClusterConfig config,
+      NodeIdentity identity,
+      @Nullable NodeTls tls,
+      IntConsumer onProcessExit) {
     this.config = config;
     this.nodes = config.getStorageNodes();
     this.identity = identity;
+    this.tls = tls;
     this.onProcessExit = onProcessExit;
   }
 
@@ -45,7 +53,10 @@ public final class PeerNetwork {
    *
    * @throws MalformedFrameException if it is not
    */
-  public void validateHello(HelloFrame hello) {
+  public void validateHello(HelloFrame hello, Channel channel) {
+    if (tls != null && !NodeTls.isNode(channel)) {
+      throw new MalformedFrameException("a peer must present a node certificate");
+    }
     if (!hello.clusterIdentity().equals(identity.cluster())) {
       throw new MalformedFrameException(
           "the peer belongs to another cluster; this one has " + identity.cluster());
@@ -111,6 +122,9 @@ public final class PeerNetwork {
             Sockets.configureChannel(channel);
             proxy.ifPresent(
                 proxyAddress -> channel.pipeline().addLast(createProxyHandler(proxyAddress)));
+            if (tls != null) {
+              channel.pipeline().addLast(tls.createClientHandler(target.getNativeAddress()));
+            }
             channel.pipeline().addLast(connection);
           }
         };

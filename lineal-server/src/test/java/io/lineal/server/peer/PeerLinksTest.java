@@ -42,6 +42,7 @@ class PeerLinksTest {
           new PeerNetwork(
               config,
               NodeIdentity.of(config, config.getStorageNodes().getFirst()),
+              null,
               exitedNodes::add));
 
   @AfterEach
@@ -107,8 +108,9 @@ class PeerLinksTest {
     NodeIdentity identity = NodeIdentity.of(config, target);
     return Listener.bind(
         target.getNativeAddress(),
+        null,
         receiverShard,
-        hello ->
+        (hello, _) ->
             new InboundConnection(
                 receiverShard,
                 identity,

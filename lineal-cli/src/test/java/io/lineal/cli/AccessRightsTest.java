@@ -1,0 +1,334 @@
+package io.lineal.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RefusedException;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
+import io.lineal.config.Address;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.security.SecurityDirectory;
+import io.lineal.security.Tokens;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tokens and rights on the native, HTTP and Redis interfaces of two secured sites. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class AccessRightsTest {
+  private static final String SECRET = "stored-hash";
+  private static final Key KEY = Key.of("user");
+
+  private final SecuredCluster secured = new SecuredCluster(2, 1, 1);
+  private final String reader = secured.addIdentity("reader", "--rights", "read");
+  private final String writer = secured.addIdentity("writer", "--rights", "write");
+  private final String profile =
+      secured.addIdentity("profile", "--rights", "read,write", "--exclude-fields", "password");
+
+  AccessRightsTest() throws IOException {}
+
+  @BeforeEach
+  void storeUser() {
+    secured
+        .runCommand("set", "user", "name=Ada", "password=" + SECRET, "--timeout", "10s")
+        .assertSuccess();
+    secured
+        .runCommand("get", "user", "--consistency", "latest", "--timeout", "10s")
+        .assertSuccess();
+  }
+
+  @AfterAll
+  void closeCluster() throws IOException {
+    secured.close();
+  }
+
+  @Test
+  void refusesMissingForeignAndExpiredTokens() throws IOException {
+    String expired =
+        secured
+            .runCommand("identity", "add", "expired", "--rights", "read", "--valid-for", "0")
+            .assertSuccess()
+            .output()
+            .strip();
+    secured.addIdentity("after-expired");
+    for (String token : List.of("", Tokens.generateToken(), expired)) {
+      assertThatThrownBy(
+              secured.createBuilder(token).connectTimeout(Duration.ofSeconds(2))::connect)
+          .hasMessageContaining("token");
+      for (String path : List.of("/v1/records/user", "/metrics", "/v1/cluster", "/")) {
+        assertThat(secured.sendHttp(token.isEmpty() ? "" : "Bearer " + token, "GET " + path, ""))
+            .startsWith("HTTP/1.1 401")
+            .contains("www-authenticate");
+      }
+      assertThat(
+              secured.sendRedis(
+                  "AUTH '" + token + "'",
+                  "HELLO 3 AUTH default '" + token + "'",
+                  "HELLO 3",
+                  "HGETALL user",
+                  "CLUSTER SLOTS"))
+          .extracting(line -> line.substring(0, line.indexOf(' ')))
+          .containsExactly("-WRONGPASS", "-WRONGPASS", "-NOAUTH", "-NOAUTH", "-NOAUTH");
+    }
+    assertThat(secured.sendHttp("", "GET /health/ready", "")).startsWith("HTTP/1.1 200");
+    assertThat(secured.sendRedis("AUTH writer " + reader).getFirst()).startsWith("-WRONGPASS");
+  }
+
+  @Test
+  void answersNoPlaintextRequest() throws IOException {
+    for (Address address : secured.getNode().getAddresses()) {
+      try (Socket socket = SecuredCluster.connectPlain(address.port())) {
+        socket.getOutputStream().write("GET /health/live HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .doesNotContain("HTTP", "ERR", "Lineal");
+      }
+    }
+  }
+
+  @Test
+  void enforcesRightsOnTheNativePort() {
+    try (LinealClient readOnly = secured.createBuilder(reader).connect();
+        LinealClient writeOnly = secured.createBuilder(writer).connect()) {
+      assertThat(readUser(readOnly).join().getString("password")).isEqualTo(SECRET);
+      assertForbidden(writeUser(readOnly, Write.update(Map.of("name", "x"))), "write right");
+      assertForbidden(writeUser(readOnly, Write.delete()), "write right");
+      assertThat(writeUser(writeOnly, Write.update(Map.of("name", "x"))).join().changed()).isTrue();
+      assertForbidden(readUser(writeOnly), "read right");
+      assertForbidden(writeOnly.scanAsync(ScanPosition.atSlot(0), 10), "read right");
+      assertForbidden(writeUser(writeOnly, Write.move(1)), "admin right");
+      assertForbidden(
+          writeUser(writeOnly, Write.update(Map.of("name", "x")).withMasterSite(1)), "admin right");
+    }
+  }
+
+  @Test
+  void excludesFieldsOnTheNativePort() {
+    try (LinealClient client = secured.createBuilder(profile).connect()) {
+      assertThat(readUser(client).join().toMap()).containsOnlyKeys("name");
+      assertForbidden(writeUser(client, Write.update(Map.of("password", "x"))), "password");
+      assertForbidden(writeUser(client, Write.update(Map.of(), List.of("password"))), "password");
+      assertForbidden(writeUser(client, Write.replace(Map.of("name", "x"))), "erase");
+      assertForbidden(writeUser(client, Write.delete()), "erase");
+      assertThat(writeUser(client, Write.update(Map.of("name", "Grace"))).join().changed())
+          .isTrue();
+      assertThat(
+              client
+                  .writeAsync(
+                      Key.of("created"), Write.replace(Map.of("name", "x")).ifAbsent(), null)
+                  .join()
+                  .changed())
+          .isTrue();
+    }
+    assertThat(secured.runCommand("get", "user", "--consistency", "latest").output())
+        .contains(SECRET, "Grace");
+  }
+
+  @Test
+  void excludesFieldsFromRecordCommands(@TempDir Path directory) throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), profile + "\r\n");
+    Path exportFile = directory.resolve("users.jsonl");
+    secured.runCommand("export", exportFile, "--token-file", tokenFile).assertSuccess();
+    assertThat(Files.readString(exportFile)).contains("Ada").doesNotContain(SECRET);
+    assertThat(
+            secured
+                .runCommand("scan", "--json", "--token-file", tokenFile)
+                .assertSuccess()
+                .output())
+        .contains("Ada")
+        .doesNotContain(SECRET);
+    assertThat(
+            secured
+                .runCommand("get", "user", "--fields", "name,password", "--token-file", tokenFile)
+                .assertSuccess()
+                .output())
+        .contains("Ada")
+        .doesNotContain(SECRET);
+    Files.writeString(tokenFile, writer);
+    assertThat(secured.runCommand("locate", "user", "--token-file", tokenFile).output())
+        .contains("lacks the read right")
+        .doesNotContain("version");
+  }
+
+  @Test
+  void enforcesRightsAndExcludesFieldsOnHttp() throws IOException {
+    assertStatus(200, reader, "GET /v1/records/user", "");
+    assertStatus(403, reader, "PATCH /v1/records/user", "{\"name\":\"Ada\"}");
+    assertStatus(200, writer, "PATCH /v1/records/user", "{\"name\":\"Ada\"}");
+    for (String path :
+        List.of("/v1/records/user", "/v1/records", "/v1/locate/user", "/v1/replica/user")) {
+      assertStatus(403, writer, "GET " + path, "");
+    }
+    assertStatus(403, writer, "POST /v1/multi-get", "{\"keys\":[\"user\"]}");
+    assertStatus(403, writer, "POST /v1/move/user?site=us-east", "");
+    assertStatus(403, profile, "PATCH /v1/records/user", "{\"password\":null}");
+    assertStatus(403, profile, "PUT /v1/records/user", "{\"name\":\"x\"}");
+    assertStatus(403, profile, "DELETE /v1/records/user", "");
+    for (String query : List.of("", "?consistency=latest", "?fields=name,password")) {
+      assertThat(secured.sendHttp("Bearer " + profile, "GET /v1/records/user" + query, ""))
+          .contains("Ada")
+          .doesNotContain(SECRET);
+    }
+    assertThat(secured.sendHttp("Bearer " + profile, "POST /v1/multi-get", "{\"keys\":[\"user\"]}"))
+        .contains("Ada")
+        .doesNotContain(SECRET);
+    assertThat(scanOverHttp(profile)).contains("Ada").doesNotContain(SECRET);
+  }
+
+  private String scanOverHttp(String token) throws IOException {
+    StringBuilder pages = new StringBuilder();
+    String query = "";
+    while (true) {
+      String response = secured.sendHttp("Bearer " + token, "GET /v1/records" + query, "");
+      pages.append(response);
+      JsonNode page = new ObjectMapper().readTree(response.substring(response.indexOf('{')));
+      if (!page.hasNonNull("next_cursor")) {
+        return pages.toString();
+      }
+      query = "?cursor=" + page.get("next_cursor").asText();
+    }
+  }
+
+  @Test
+  void statusPageReachesOtherSitesWithBasicAuthentication() throws IOException {
+    String authorization =
+        "Basic " + Base64.getEncoder().encodeToString(("any:" + reader).getBytes(UTF_8));
+    await()
+        .atMost(SecuredCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(secured.sendHttp(authorization, "GET /v1/cluster", ""))
+                    .contains("us-east-storage-1")
+                    .doesNotContain("\"error\""));
+  }
+
+  @Test
+  void enforcesRightsAndExcludesFieldsOnRedis() throws IOException {
+    assertThat(secured.sendRedis("AUTH reader " + reader, "HGET user password")).contains(SECRET);
+    assertRedisRefusals(
+        reader, "HSET user name x", "HSETNX user name x", "HDEL user name", "DEL user");
+    assertRedisRefusals(
+        writer, "HGETALL user", "EXISTS user", "SCAN 0", "RECORD.GET user", "HINCRBY user count 1");
+    assertRedisRefusals(
+        profile,
+        "HSET user password x",
+        "HSETNX user password x",
+        "HINCRBY user password 1",
+        "HDEL user password",
+        "RECORD.SET user FIELDS password x",
+        "DEL user",
+        "UNLINK user");
+    assertThat(
+            secured.sendRedis(
+                "HELLO 3 AUTH profile " + profile,
+                "HGETALL user",
+                "HKEYS user",
+                "HVALS user",
+                "HMGET user name password",
+                "RECORD.GET user LATEST"))
+        .contains("Ada")
+        .doesNotContain(SECRET, "password");
+
+    // Removing the last visible field must not delete the record, as HDEL otherwise does.
+    assertThat(secured.sendRedis("AUTH " + profile, "HDEL user name")).containsExactly("+OK", ":1");
+    assertThat(secured.runCommand("get", "user", "--consistency", "latest").output())
+        .contains(SECRET);
+  }
+
+  @Test
+  void removalReachesOpenConnections() throws IOException {
+    String token = secured.addIdentity("temporary", "--rights", "read");
+    try (LinealClient client = secured.createBuilder(token).connect();
+        Socket redis =
+            SecuredCluster.startTls(
+                secured.createContext(null),
+                SecuredCluster.connectPlain(secured.getNode().respPort()))) {
+      BufferedReader replies =
+          new BufferedReader(new InputStreamReader(redis.getInputStream(), UTF_8));
+      redis.getOutputStream().write(("AUTH " + token + "\r\n").getBytes(UTF_8));
+      assertThat(replies.readLine()).isEqualTo("+OK");
+      assertThat(readUser(client).join().isPresent()).isTrue();
+
+      secured.runCommand("identity", "remove", "temporary").assertSuccess();
+
+      await()
+          .atMost(SecuredCluster.TIMEOUT)
+          .untilAsserted(() -> assertForbidden(readUser(client), "removed"));
+      redis.getOutputStream().write("HGETALL user\r\n".getBytes(UTF_8));
+      assertThat(replies.readLine()).startsWith("-NOAUTH");
+    }
+  }
+
+  @Test
+  void logsAdminActionsAndStoresNoToken() throws IOException {
+    secured.runCommand("set", "moved", "name=Ada").assertSuccess();
+    secured.runCommand("move", "moved", "us-east").assertSuccess();
+    assertStatus(200, secured.readAdminToken(), "POST /v1/move/moved?site=us-west", "");
+    assertThat(secured.readLog(secured.getNode()))
+        .contains(
+            "identity=admin operation=MOVE key=moved master_site=1 allowed=true",
+            "identity=admin operation=MOVE key=moved master_site=0 allowed=true")
+        .doesNotContain(reader, SECRET);
+    SecurityDirectory directory = secured.getSecurityDirectory();
+    assertThat(Files.readString(directory.root().resolve("audit.log")))
+        .contains("added identity reader")
+        .doesNotContain(reader);
+    assertThat(Files.readString(directory.getIdentityFile())).doesNotContain(reader);
+  }
+
+  private static CompletableFuture<VersionedRecord> readUser(LinealClient client) {
+    return client.getAsync(KEY, ReadOptions.LATEST, null);
+  }
+
+  private static CompletableFuture<WriteResult> writeUser(LinealClient client, Write write) {
+    return client.writeAsync(KEY, write, null);
+  }
+
+  private static void assertForbidden(CompletableFuture<?> result, String expectedCause) {
+    assertThatThrownBy(result::join)
+        .isInstanceOf(CompletionException.class)
+        .cause()
+        .hasMessageContaining(expectedCause)
+        .isInstanceOfSatisfying(
+            RefusedException.class,
+            refusal -> assertThat(refusal.getStatus()).isEqualTo(Status.FORBIDDEN));
+  }
+
+  private void assertStatus(int expectedStatus, String token, String request, String body)
+      throws IOException {
+    assertThat(secured.sendHttp("Bearer " + token, request, body))
+        .as(request)
+        .startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  private void assertRedisRefusals(String token, String... commands) throws IOException {
+    for (String command : commands) {
+      assertThat(secured.sendRedis("AUTH " + token, command).getLast())
+          .as(command)
+          .startsWith("-NOPERM");
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package io.lineal.cli;
+
+import static io.lineal.cli.SecuredCluster.connectPlain;
+import static io.lineal.cli.SecuredCluster.exchangeText;
+import static io.lineal.cli.SecuredCluster.startTls;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.client.ClientBuilder;
+import io.lineal.client.LinealClient;
+import io.lineal.client.Write;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.wire.ErrorFrame;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.Frames;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.WelcomeFrame;
+import io.lineal.security.CertificateAuthority;
+import io.lineal.security.Credential;
+import io.lineal.server.net.NodeIdentity;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.OperationType;
+import org.apache.bookkeeper.proto.ProtocolVersion;
+import org.apache.bookkeeper.proto.Request;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every port serves a node's certificate and no other, also after the CA has been replaced. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class SecuredPortsTest {
+  enum Port {
+    PEER,
+    NATIVE,
+    HTTP,
+    BOOKIE,
+    ZOOKEEPER,
+    QUORUM,
+    ELECTION,
+    REPAIR
+  }
+
+  private static final int ERROR_CODE_OFFSET = 4;
+
+  private final SecuredCluster secured = new SecuredCluster(1, 2, 3);
+  private final QueueNodeConfig queueNode = secured.getSite().queueNodes().getFirst();
+
+  SecuredPortsTest() throws IOException {}
+
+  @AfterAll
+  void closeCluster() throws IOException {
+    secured.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Port.class)
+  void refusesMissingForeignAndExpiredCertificates(Port port) throws IOException {
+    CertificateAuthority authority = secured.readAuthority();
+    // With the same name, the client offers its certificate, and the signature must be checked.
+    CertificateAuthority foreign =
+        CertificateAuthority.create(
+            authority.credential().certificate().getSubjectX500Principal(),
+            Instant.now().plusSeconds(3600));
+
+    assertThat(isServed(port, null)).as("missing").isFalse();
+    assertThat(isServed(port, issueCredential(foreign, 3600))).as("foreign").isFalse();
+    assertThat(isServed(port, issueCredential(authority, -60))).as("expired").isFalse();
+    assertThat(isServed(port, issueCredential(authority, 3600))).as("valid").isTrue();
+  }
+
+  @Test
+  void bookieRefusesAClientThatSkipsStartTls() throws IOException {
+    try (Socket socket = connectPlain(queueNode.bookiePort())) {
+      assertThat(readLedgerEntry(socket)).isEqualTo(BookieProtocol.EUA);
+    }
+  }
+
+  @Test
+  void adminTokenDoesNotMakeAPeer() throws IOException {
+    HelloFrame hello = new HelloFrame(0, 1, getClusterIdentity(), secured.readAdminToken());
+    assertThat(sendHello(secured.createContext(null), hello))
+        .isEqualTo(new ErrorFrame("a peer must present a node certificate"));
+  }
+
+  @Test
+  void clientRefusesAForeignCaAndAnotherHostName(@TempDir Path directory) throws IOException {
+    Path otherConfig =
+        Files.copy(
+            secured.getCluster().getDirectory().resolve("cluster.toml"),
+            directory.resolve("other.toml"));
+    CommandResult.runCommand("certs", "create", "--config", otherConfig).assertSuccess();
+    ClientBuilder foreign =
+        secured
+            .createBuilder(secured.readAdminToken())
+            .tls(directory.resolve("security/ca.pem"))
+            .connectTimeout(Duration.ofSeconds(3));
+    assertThatThrownBy(foreign::connect).hasMessageContaining("certification path");
+
+    ClientBuilder misnamed =
+        LinealClient.builder()
+            .seeds(List.of("localhost:" + secured.getNode().nativePort()))
+            .tls(secured.createContext(null))
+            .connectTimeout(Duration.ofSeconds(3));
+    assertThatThrownBy(misnamed::connect).hasMessageContaining("matching localhost");
+  }
+
+  @Test
+  void replacesTheCaUnderLoadWithoutAFailedWrite() throws IOException {
+    Credential previous = issueCredential(secured.readAuthority(), 3600);
+    try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
+      runRotationStep(client, "add-ca");
+      secured.runCommand("certs", "retire-ca").assertFailure(1, "is from an earlier CA");
+      runRotationStep(client, "renew");
+      runRotationStep(client, "retire-ca");
+
+      for (Port port : Port.values()) {
+        assertThat(isServed(port, previous)).as("retired CA at %s", port).isFalse();
+      }
+      // Restarts make the other processes, and the client, open new connections of every kind.
+      restartNode(secured.getNode());
+      for (QueueNodeConfig node : secured.getSite().queueNodes()) {
+        restartNode(node);
+        writeRecords(client);
+      }
+    }
+  }
+
+  private void runRotationStep(LinealClient client, String step) throws IOException {
+    Map<NodeConfig, Long> previousCounts = new HashMap<>();
+    for (NodeConfig node : secured.getCluster().getConfig().getNodes()) {
+      previousCounts.put(node, countReloads(node));
+    }
+    secured.runCommand("certs", step).assertSuccess();
+    previousCounts.forEach(
+        (node, count) ->
+            await()
+                .atMost(SecuredCluster.TIMEOUT)
+                .until(
+                    () -> {
+                      writeRecords(client);
+                      return countReloads(node) > count;
+                    }));
+  }
+
+  private long countReloads(NodeConfig node) throws IOException {
+    return secured.readLog(node).lines().filter(line -> line.contains("trusted_ca_count")).count();
+  }
+
+  private void restartNode(NodeConfig node) throws IOException {
+    secured.getCluster().stopNode(node.name());
+    secured.getCluster().startNode(node.name());
+    secured.getCluster().waitUntilReady(SecuredCluster.TIMEOUT);
+  }
+
+  private static void writeRecords(LinealClient client) {
+    for (int index = 0; index < 8; index++) {
+      assertThat(
+              client
+                  .writeAsync(Key.of("key" + index), Write.update(Map.of("field", "value")), null)
+                  .join()
+                  .version())
+          .isPositive();
+    }
+  }
+
+  private static Credential issueCredential(CertificateAuthority authority, long validSeconds)
+      throws IOException {
+    return authority.issueCredential("test", "127.0.0.1", Instant.now().plusSeconds(validSeconds));
+  }
+
+  private boolean isServed(Port port, @Nullable Credential credential) throws IOException {
+    SSLContext context = secured.createContext(credential);
+    try {
+      return switch (port) {
+        case PEER ->
+            sendHello(context, new HelloFrame(0, 1, getClusterIdentity())) instanceof WelcomeFrame;
+        case NATIVE -> sendHello(context, HelloFrame.forClient(0)) instanceof WelcomeFrame;
+        case HTTP ->
+            exchangeText(context, secured.getNode().httpPort(), "GET /v1/status HTTP/1.0\r\n\r\n")
+                .startsWith("HTTP/1.1 200");
+        case BOOKIE -> isServedByBookie(context);
+        case ZOOKEEPER ->
+            exchangeText(context, queueNode.zookeeperPort(), "srvr").contains("Zookeeper version");
+        // Only the leader listens on its quorum port.
+        case QUORUM ->
+            secured.getSite().queueNodes().stream()
+                .anyMatch(node -> completesHandshake(context, node.quorumPort()));
+        case ELECTION -> completesHandshake(context, queueNode.electionPort());
+        case REPAIR -> exchangeText(context, queueNode.repairPort(), "\1\1").equals("\1");
+      };
+    } catch (SocketTimeoutException e) {
+      throw e;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  /** In TLS 1.2, a client's handshake ends only after the server has accepted its certificate. */
+  private static boolean completesHandshake(SSLContext context, int port) {
+    try (SSLSocket socket = startTls(context, connectPlain(port))) {
+      socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+      socket.startHandshake();
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
+  }
+
+  private String getClusterIdentity() {
+    return NodeIdentity.of(secured.getCluster().getConfig(), secured.getNode()).cluster();
+  }
+
+  private Frame sendHello(SSLContext context, HelloFrame hello) throws IOException {
+    try (Socket socket = startTls(context, connectPlain(secured.getNode().nativePort()))) {
+      ByteBuf request = Unpooled.buffer();
+      Frames.write(request, hello);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(request));
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      int length = Integer.reverseBytes(input.readInt());
+      return requireNonNull(
+          Frames.read(
+              Unpooled.buffer().writeIntLE(length).writeBytes(input.readNBytes(length)),
+              Frames.MAX_LENGTH));
+    }
+  }
+
+  private boolean isServedByBookie(SSLContext context) throws IOException {
+    Request upgrade = new Request();
+    upgrade
+        .setHeader()
+        .setVersion(ProtocolVersion.VERSION_THREE)
+        .setOperation(OperationType.START_TLS)
+        .setTxnId(1);
+    upgrade.setStartTLSRequest();
+    try (Socket socket = connectPlain(queueNode.bookiePort())) {
+      var _ = callBookie(socket, upgrade.toByteArray());
+      return readLedgerEntry(startTls(context, socket)) != BookieProtocol.EUA;
+    }
+  }
+
+  /** Returns the error code of a read in BookKeeper's protocol version 2. */
+  private static int readLedgerEntry(Socket socket) throws IOException {
+    byte[] request =
+        ByteBuffer.allocate(20)
+            .put((byte) 2)
+            .put(BookieProtocol.READENTRY)
+            .putShort((short) 0)
+            .putLong(1)
+            .putLong(0)
+            .array();
+    return ByteBuffer.wrap(callBookie(socket, request)).getInt(ERROR_CODE_OFFSET);
+  }
+
+  private static byte[] callBookie(Socket socket, byte[] request) throws IOException {
+    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+    output.writeInt(request.length);
+    output.write(request);
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return input.readNBytes(input.readInt());
+  }
+}

@@ -1,0 +1,51 @@
+package io.lineal.client;
+
+import io.lineal.protocol.wire.HelloFrame;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** How a client verifies nodes, and the token that it presents to them, which may be empty. */
+final class ClientSecurity {
+  private final @Nullable Supplier<SSLContext> tls;
+  private final String token;
+
+  ClientSecurity(@Nullable Supplier<SSLContext> tls, String token) {
+    if (tls == null && !token.isEmpty()) {
+      throw new IllegalArgumentException("a token is sent only over TLS, but no CA file is set");
+    }
+    this.tls = tls;
+    this.token = token;
+  }
+
+  HelloFrame createHello(int shard) {
+    return HelloFrame.forClient(shard, token);
+  }
+
+  /** Returns the handler of a new channel to {@code address}: {@code frames}, behind TLS if set. */
+  ChannelHandler createHandler(InetSocketAddress address, ChannelHandler frames) {
+    Supplier<SSLContext> contexts = tls;
+    if (contexts == null) {
+      return frames;
+    }
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        SSLEngine engine =
+            contexts.get().createSSLEngine(address.getHostString(), address.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        channel.pipeline().addLast(new SslHandler(engine), frames);
+      }
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package io.lineal.frontend.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.NodeTls;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Base64;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authenticates the requests of one connection.
+ *
+ * @param security null if the cluster has none
+ */
+record HttpConnection(Channel channel, @Nullable NodeSecurity security) {
+  /**
+   * The value of {@code WWW-Authenticate}. Basic makes a browser ask for the status page's token.
+   */
+  static final String CHALLENGE = "Basic realm=\"Lineal\", Bearer realm=\"Lineal\"";
+
+  Executor getEventLoop() {
+    return channel.eventLoop();
+  }
+
+  /**
+   * Returns the policy of the token in {@code headers}, or else that of a node certificate.
+   *
+   * @throws AuthenticationException if the request has neither
+   */
+  AccessPolicy authenticateRequest(HttpHeaders headers) {
+    if (security == null) {
+      return AccessPolicy.UNRESTRICTED;
+    }
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    if (authorization != null) {
+      return security.authenticator().authenticate(parseToken(authorization)).getPolicy();
+    }
+    if (NodeTls.isNode(channel)) {
+      return AccessPolicy.UNRESTRICTED;
+    }
+    throw createSyntaxFailure();
+  }
+
+  /** With Basic, the password is the token, and the user name is ignored. */
+  private static String parseToken(String authorization) {
+    String[] parts = authorization.split(" +", 2);
+    if (parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")) {
+      return parts[1];
+    }
+    if (parts.length == 2 && parts[0].equalsIgnoreCase("Basic")) {
+      try {
+        String credentials = new String(Base64.getDecoder().decode(parts[1]), UTF_8);
+        return credentials.substring(credentials.indexOf(':') + 1);
+      } catch (IllegalArgumentException _) {
+        throw createSyntaxFailure();
+      }
+    }
+    throw createSyntaxFailure();
+  }
+
+  private static AuthenticationException createSyntaxFailure() {
+    return new AuthenticationException("expected the header Authorization: Bearer TOKEN");
+  }
+}

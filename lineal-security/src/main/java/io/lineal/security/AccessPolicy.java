@@ -1,0 +1,142 @@
+package io.lineal.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.WriteRequest;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides what one identity may do, on the native, HTTP and Redis interfaces alike, and logs its
+ * admin actions. Each check throws {@link AuthorizationException}. Thread-safe.
+ */
+public final class AccessPolicy {
+  /** For nodes, and for every client of a cluster without security. It logs nothing. */
+  public static final AccessPolicy UNRESTRICTED =
+      new AccessPolicy("node", EnumSet.allOf(Right.class), List.of(), false);
+
+  /** For a request that has not been authenticated. */
+  public static final AccessPolicy ANONYMOUS =
+      new AccessPolicy("anonymous", Set.of(), List.of(), false);
+
+  private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
+
+  /** A bulk load names the master site in each of its writes. */
+  private static final long BULK_AUDIT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final String name;
+  private final Set<Right> rights = EnumSet.noneOf(Right.class);
+  private final List<byte[]> excludedNames;
+  private final boolean readsLatest;
+  private volatile long bulkAuditNanos = System.nanoTime() - BULK_AUDIT_INTERVAL_NANOS;
+
+  AccessPolicy(String name, Set<Right> rights, List<String> excludedFields, boolean readsLatest) {
+    this.name = name;
+    this.rights.addAll(rights);
+    this.excludedNames = excludedFields.stream().map(field -> field.getBytes(UTF_8)).toList();
+    this.readsLatest = readsLatest;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public boolean isReadingLatest() {
+    return readsLatest;
+  }
+
+  public boolean hasExcludedFields() {
+    return !excludedNames.isEmpty();
+  }
+
+  public boolean hasRight(Right right) {
+    return rights.contains(right);
+  }
+
+  public void checkRight(Right right) {
+    if (!hasRight(right)) {
+      throw createRefusal("lacks the " + right + " right");
+    }
+  }
+
+  /** Checks a write whose fields have been validated. */
+  public void checkWrite(WriteRequest write) {
+    if (this == UNRESTRICTED) {
+      return;
+    }
+    if (write.operation() != Operation.MOVE) {
+      checkRight(Right.WRITE);
+      if (hasExcludedFields()) {
+        checkFields(write);
+      }
+    }
+    if (write.masterSite() != WriteRequest.AUTOMATIC_MASTER) {
+      auditMasterChange(write);
+      checkRight(Right.ADMIN);
+    }
+  }
+
+  /**
+   * Returns a copy of the {@link RecordFormat} encoding at index 0, without the excluded fields.
+   */
+  public byte[] removeExcludedFields(byte[] record, int recordLength) {
+    if (recordLength <= RecordFormat.HEADER_BYTES) {
+      return Arrays.copyOf(record, recordLength);
+    }
+    return RecordFormat.selectFields(record, field -> !isExcluded(field));
+  }
+
+  /** The decision never depends on the stored record, so a refusal reveals nothing about it. */
+  private void checkFields(WriteRequest write) {
+    boolean createsOnly = write.condition() == WriteRequest.IF_ABSENT || write.condition() == 0;
+    if (write.operation() == Operation.DELETE
+        || (write.operation() == Operation.REPLACE && !createsOnly)) {
+      throw createRefusal("cannot replace or delete a record, which would erase excluded fields");
+    }
+    for (FieldCursor field = new FieldCursor(write.fields(), 0); field.next(); ) {
+      if (isExcluded(field)) {
+        throw createRefusal("cannot change the field " + new String(field.copyName(), UTF_8));
+      }
+    }
+  }
+
+  private boolean isExcluded(FieldCursor field) {
+    for (byte[] excludedName : excludedNames) {
+      if (field.compareName(excludedName, 0, excludedName.length) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void auditMasterChange(WriteRequest write) {
+    if (write.operation() != Operation.MOVE) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - bulkAuditNanos < BULK_AUDIT_INTERVAL_NANOS) {
+        return;
+      }
+      bulkAuditNanos = nowNanos;
+    }
+    AUDIT.info(
+        "identity={} operation={} key={} master_site={} allowed={}",
+        name,
+        write.operation(),
+        URLEncoder.encode(new String(write.key().getBytes(), ISO_8859_1), ISO_8859_1),
+        write.masterSite(),
+        hasRight(Right.ADMIN));
+  }
+
+  private AuthorizationException createRefusal(String cause) {
+    return new AuthorizationException("identity " + name + " " + cause);
+  }
+}

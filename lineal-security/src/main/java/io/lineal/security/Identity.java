@@ -1,0 +1,49 @@
+package io.lineal.security;
+
+import io.lineal.config.Checks;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service identity.
+ *
+ * @param excludedFields the fields that it can neither read nor change
+ * @param readsLatest true if its Redis reads default to {@code LATEST}
+ * @param tokenHash from {@link Tokens#computeHash}
+ * @param expiry the time from which the token is refused, or null for never
+ */
+public record Identity(
+    String name,
+    Set<Right> rights,
+    List<String> excludedFields,
+    boolean readsLatest,
+    String tokenHash,
+    @Nullable Instant expiry) {
+
+  public Identity {
+    Checks.checkName(name);
+    rights = Set.copyOf(rights);
+    excludedFields = List.copyOf(excludedFields);
+    for (String field : excludedFields) {
+      // "a, b" would otherwise exclude " b", and leave b readable.
+      if (field.isEmpty() || !field.equals(field.strip())) {
+        throw new IllegalArgumentException(
+            "excluded field '%s' is empty, or starts or ends with white space".formatted(field));
+      }
+    }
+    if (!tokenHash.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("token_sha256 is not 64 hexadecimal digits");
+    }
+  }
+
+  /** Returns the names of the rights, in a fixed order. */
+  public List<String> listRightNames() {
+    return rights.stream().sorted().map(Right::toString).toList();
+  }
+
+  boolean isExpired(Instant now) {
+    return expiry != null && !now.isBefore(expiry);
+  }
+}

@@ -1,0 +1,109 @@
+package io.lineal.security;
+
+import static java.util.stream.Collectors.joining;
+
+import io.lineal.config.Checks;
+import io.lineal.config.TomlSection;
+import io.lineal.config.Units;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.tomlj.Toml;
+
+/** The TOML file of service identities. */
+final class IdentityFile {
+  private static final String FORMAT_VERSION = "1";
+
+  private IdentityFile() {}
+
+  static List<Identity> readIdentities(Path file) {
+    TomlSection root = TomlSection.read(file).checkKeys("format", "identities");
+    var _ = root.getValue("format", IdentityFile::parseFormatVersion);
+    List<Identity> identities = new ArrayList<>();
+    for (TomlSection section : root.getSections("identities")) {
+      Identity identity = readIdentity(section);
+      identities.add(section.createValidated(() -> checkUnique(identity, identities)));
+    }
+    return identities;
+  }
+
+  static String formatIdentities(List<Identity> identities) {
+    StringBuilder text = new StringBuilder("format = " + FORMAT_VERSION + "\n");
+    for (Identity identity : identities) {
+      text.append("\n[[identities]]")
+          .append("\nname = ")
+          .append(quoteText(identity.name()))
+          .append("\nrights = ")
+          .append(formatArray(identity.listRightNames()))
+          .append("\nexcluded_fields = ")
+          .append(formatArray(identity.excludedFields()))
+          .append("\nreads_latest = ")
+          .append(identity.readsLatest())
+          .append("\ntoken_sha256 = ")
+          .append(quoteText(identity.tokenHash()));
+      if (identity.expiry() != null) {
+        text.append("\nexpires = ").append(quoteText(identity.expiry().toString()));
+      }
+      text.append('\n');
+    }
+    return text.toString();
+  }
+
+  static Identity checkUnique(Identity identity, List<Identity> others) {
+    for (Identity other : others) {
+      if (other.name().equalsIgnoreCase(identity.name())) {
+        throw new IllegalArgumentException("identity " + other.name() + " already exists");
+      }
+      if (other.tokenHash().equals(identity.tokenHash())) {
+        throw new IllegalArgumentException("identity " + other.name() + " has the same token");
+      }
+    }
+    return identity;
+  }
+
+  private static Identity readIdentity(TomlSection section) {
+    section.checkKeys(
+        "name", "rights", "excluded_fields", "reads_latest", "token_sha256", "expires");
+    String name = section.getValue("name", Checks::checkName);
+    List<Right> rights = section.findValues("rights", Right::parse).orElse(List.of());
+    List<String> fields = section.findValues("excluded_fields", text -> text).orElse(List.of());
+    boolean readsLatest = section.findValue("reads_latest", Units::parseBoolean).orElse(false);
+    String tokenHash = section.getValue("token_sha256", text -> text.toLowerCase(Locale.ROOT));
+    Optional<Instant> expiry = section.findValue("expires", IdentityFile::parseInstant);
+    return section.createValidated(
+        () ->
+            new Identity(
+                name, Set.copyOf(rights), fields, readsLatest, tokenHash, expiry.orElse(null)));
+  }
+
+  private static Instant parseInstant(String text) {
+    try {
+      return OffsetDateTime.parse(text).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "expected a time such as 2030-01-31T12:00:00Z, but found '%s'".formatted(text), e);
+    }
+  }
+
+  private static String parseFormatVersion(String text) {
+    if (!text.equals(FORMAT_VERSION)) {
+      throw new IllegalArgumentException(
+          "this release reads format %s, but found %s".formatted(FORMAT_VERSION, text));
+    }
+    return text;
+  }
+
+  private static String formatArray(List<String> elements) {
+    return elements.stream().map(IdentityFile::quoteText).collect(joining(", ", "[", "]"));
+  }
+
+  private static String quoteText(String text) {
+    return "\"" + Toml.tomlEscape(text) + "\"";
+  }
+}

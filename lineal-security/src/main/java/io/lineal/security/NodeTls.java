@@ -1,0 +1,138 @@
+package io.lineal.security;
+
+import io.lineal.config.Address;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.X509KeyManager;
+import javax.net.ssl.X509TrustManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The TLS endpoints of one node. A new connection uses the files as last loaded. Thread-safe. */
+public final class NodeTls {
+  private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
+
+  private final Path credentialFile;
+  private final Path trustFile;
+  private volatile TlsMaterial material;
+
+  public NodeTls(SecurityDirectory directory, String nodeName) throws IOException {
+    credentialFile = directory.getNodeFile(nodeName);
+    trustFile = directory.getTrustFile();
+    if (!Files.exists(credentialFile)) {
+      throw new IOException(
+          credentialFile + " does not exist; create it with 'lineal certs create'");
+    }
+    material = createMaterial(Pem.readCredential(credentialFile), Pem.readCertificates(trustFile));
+  }
+
+  public Path getCredentialFile() {
+    return credentialFile;
+  }
+
+  public Path getTrustFile() {
+    return trustFile;
+  }
+
+  /** Returns a context that follows every later rotation. */
+  public SSLContext getContext() {
+    return new DelegatingContext(() -> material.context());
+  }
+
+  public X509KeyManager getKeyManager() {
+    return material.keyManager();
+  }
+
+  public X509TrustManager getTrustManager() {
+    return material.trustManager();
+  }
+
+  /** Creates the handler for a port that clients share with nodes; see {@link #isNode}. */
+  public SslHandler createServerHandler() {
+    SSLEngine engine = material.context().createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setWantClientAuth(true);
+    // The signatures of many handshakes must not delay the requests of an event loop.
+    return new SslHandler(engine, ForkJoinPool.commonPool());
+  }
+
+  /** Creates the handler for a connection to the node at {@code address}. */
+  public SslHandler createClientHandler(Address address) {
+    SSLEngine engine = material.context().createSSLEngine(address.host(), address.port());
+    engine.setUseClientMode(true);
+    engine.setSSLParameters(addHostVerification(engine.getSSLParameters()));
+    return new SslHandler(engine);
+  }
+
+  /** Secures a socket that is connected to the node at {@code host}. */
+  public Socket wrapClientSocket(Socket socket, String host) throws IOException {
+    SSLSocket secured =
+        (SSLSocket)
+            material
+                .context()
+                .getSocketFactory()
+                .createSocket(socket, host, socket.getPort(), true);
+    secured.setTcpNoDelay(true);
+    secured.setSSLParameters(addHostVerification(secured.getSSLParameters()));
+    return secured;
+  }
+
+  /** Secures an accepted socket of a port that only nodes may use. */
+  public Socket wrapServerSocket(Socket socket) throws IOException {
+    SSLSocket secured =
+        (SSLSocket) material.context().getSocketFactory().createSocket(socket, null, true);
+    secured.setTcpNoDelay(true);
+    secured.setNeedClientAuth(true);
+    return secured;
+  }
+
+  /** Returns true if the peer of {@code channel} has proved in its handshake that it is a node. */
+  public static boolean isNode(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    try {
+      return handler != null && handler.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
+  }
+
+  /** If the files are invalid, this throws, and the previous ones remain in use. */
+  void reloadFiles() throws IOException {
+    Credential credential = Pem.readCredential(credentialFile);
+    List<X509Certificate> authorities = Pem.readCertificates(trustFile);
+    if (!credential.equals(material.credential()) || !authorities.equals(material.authorities())) {
+      material = createMaterial(credential, authorities);
+      AUDIT.info("certificate=[{}] trusted_ca_count={}", credential, authorities.size());
+    }
+  }
+
+  private TlsMaterial createMaterial(Credential credential, List<X509Certificate> authorities)
+      throws IOException {
+    try {
+      return TlsMaterial.create(credential, authorities);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "%s (%s) has expired or is not from a CA in %s: %s"
+              .formatted(credentialFile, credential, trustFile, e.getMessage()),
+          e);
+    }
+  }
+
+  private static SSLParameters addHostVerification(SSLParameters parameters) {
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    return parameters;
+  }
+}

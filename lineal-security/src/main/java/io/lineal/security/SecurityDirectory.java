@@ -1,0 +1,66 @@
+package io.lineal.security;
+
+import io.lineal.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Optional;
+
+/**
+ * The files of a cluster's {@code security_directory}. docs/security.md says which host needs
+ * which.
+ */
+public record SecurityDirectory(Path root) {
+  /** Returns the directory of {@code config}, or empty if the cluster has no security. */
+  public static Optional<SecurityDirectory> find(ClusterConfig config) {
+    return config.securityDirectory().map(SecurityDirectory::new);
+  }
+
+  /** Returns the file with the certificates of the trusted CAs. */
+  public Path getTrustFile() {
+    return root.resolve("ca.pem");
+  }
+
+  /** Returns the file with the key and the certificate of a node. */
+  public Path getNodeFile(String nodeName) {
+    return root.resolve("nodes").resolve(nodeName + ".pem");
+  }
+
+  public Path getIdentityFile() {
+    return root.resolve("identities.toml");
+  }
+
+  /** Returns the file with the token of a local cluster's first identity. */
+  public Path getAdminTokenFile() {
+    return root.resolve("private").resolve("admin.token");
+  }
+
+  /** Returns the file with the key and the certificate of the CA that issues new certificates. */
+  Path getIssuerFile() {
+    return root.resolve("private").resolve("issuer.pem");
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  static void writeSecret(Path file, String content) throws IOException {
+    writeFile(file, content, "rw-------");
+  }
+
+  static void writePublic(Path file, String content) throws IOException {
+    writeFile(file, content, "rw-r--r--");
+  }
+
+  private static void writeFile(Path file, String content, String permissions) throws IOException {
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path temporaryFile =
+        Files.createTempFile(
+            directory,
+            ".",
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}

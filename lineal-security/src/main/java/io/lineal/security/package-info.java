@@ -1,0 +1,2 @@
+/** Certificates, service identities and their rights. docs/security.md describes the model. */
+package io.lineal.security;

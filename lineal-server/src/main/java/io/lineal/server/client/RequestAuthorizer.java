@@ -1,0 +1,72 @@
+package io.lineal.server.client;
+
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.ScanPageFrame;
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.Principal;
+import io.lineal.security.Right;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Applies the policy of a connection's identity to its requests and replies. Methods throw {@link
+ * io.lineal.security.AccessException}.
+ */
+record RequestAuthorizer(Principal principal) {
+  /**
+   * Returns what passes a reply to {@code target} without the fields that the identity may not see.
+   */
+  Responder authorizeRead(Responder target) {
+    AccessPolicy policy = getReadPolicy();
+    if (!policy.hasExcludedFields()) {
+      return target;
+    }
+    return (requestId, status, affectedCount, record, recordLength) -> {
+      byte[] visible = policy.removeExcludedFields(record, recordLength);
+      target.respond(requestId, status, affectedCount, visible, visible.length);
+    };
+  }
+
+  /** Like {@link #authorizeRead}, for the reply to a scan. */
+  Consumer<Frame> authorizeScan(Consumer<Frame> target) {
+    AccessPolicy policy = getReadPolicy();
+    if (!policy.hasExcludedFields()) {
+      return target;
+    }
+    return frame ->
+        target.accept(
+            frame instanceof ScanPageFrame reply
+                ? new ScanPageFrame(reply.requestId(), filterPage(reply.page(), policy))
+                : frame);
+  }
+
+  void authorizeWrite(WriteRequest write) {
+    principal.getPolicy().checkWrite(write);
+  }
+
+  /** Any valid identity may read a node's status. */
+  void authorizeStatus() {
+    var _ = principal.getPolicy();
+  }
+
+  private AccessPolicy getReadPolicy() {
+    AccessPolicy policy = principal.getPolicy();
+    policy.checkRight(Right.READ);
+    return policy;
+  }
+
+  private static ScanPage filterPage(ScanPage page, AccessPolicy policy) {
+    List<ScanPage.Entry> entries =
+        page.entries().stream()
+            .map(
+                entry ->
+                    new ScanPage.Entry(
+                        entry.key(),
+                        policy.removeExcludedFields(entry.record(), entry.record().length)))
+            .toList();
+    return new ScanPage(entries, page.next());
+  }
+}
