@@ -102,6 +102,11 @@ final class SecuredPortsTest {
   }
 
   @Test
+  void findsTheZooKeeperLeaderOverTls() throws IOException {
+    assertThat(secured.getCluster().findZooKeeperLeader(0)).isPresent();
+  }
+
+  @Test
   void adminTokenDoesNotMakeAPeer() throws IOException {
     HelloFrame hello = new HelloFrame(0, 1, getClusterIdentity(), secured.readAdminToken());
     assertThat(sendHello(secured.createContext(null), hello))

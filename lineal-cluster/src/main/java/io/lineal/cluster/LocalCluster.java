@@ -111,7 +111,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the name of the queue node that leads the ZooKeeper ensemble of {@code site}. */
   public Optional<String> findZooKeeperLeader(int site) {
     return config.sites().get(site).queueNodes().stream()
-        .filter(node -> isRunning(node.name()) && NodeProbe.isZooKeeperLeader(node))
+        .filter(node -> isRunning(node.name()) && NodeProbe.isZooKeeperLeader(config, node))
         .map(NodeConfig::name)
         .findFirst();
   }

@@ -93,12 +93,14 @@ final class NodeProbe {
     return directory.isEmpty() ? null : new NodeTls(directory.get(), node.name());
   }
 
-  static boolean isZooKeeperLeader(QueueNodeConfig node) {
+  static boolean isZooKeeperLeader(ClusterConfig config, QueueNodeConfig node) {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(node.getZookeeperAddress().toSocketAddress(), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write("srvr".getBytes(US_ASCII));
-      return new String(socket.getInputStream().readNBytes(MAX_REPLY_BYTES), US_ASCII)
+      NodeTls tls = loadTls(config, node);
+      Socket stream = tls == null ? socket : tls.wrapClientSocket(socket, node.host());
+      stream.getOutputStream().write("srvr".getBytes(US_ASCII));
+      return new String(stream.getInputStream().readNBytes(MAX_REPLY_BYTES), US_ASCII)
           .contains("Mode: leader");
     } catch (IOException unavailable) {
       return false;

@@ -124,6 +124,8 @@ class ClusterConfigTest {
 
     assertThat(ClusterConfig.read(file, true).insecure()).isTrue();
     assertThat(readText("insecure = true\n" + remote).insecure()).isTrue();
+    assertThat(readText("security_directory = '/keys'\n" + remote).securityDirectory())
+        .contains(Path.of("/keys"));
   }
 
   @Test

@@ -1,0 +1,58 @@
+# Security
+
+The product ran only on loopback or with `--insecure`. It has eight kinds of port, served by four
+network stacks: ours on Netty, BookKeeper's, ZooKeeper's, and the repair port's blocking sockets.
+
+## Credentials
+
+| Option | Verdict |
+| --- | --- |
+| Certificates for clients too | Not built. BookKeeper and ZooKeeper accept whatever the CA signed, so it would need a second CA, or a name check in each stack |
+| Certificates for nodes, tokens for clients | Chosen. No client credential can pass a node port, by construction. Redis clients and Prometheus already send tokens |
+| A slow password hash | Not needed: a token has 256 random bits. SHA-256 lets HTTP authenticate each request |
+| Identities in replicated records | Not built. A file works while the cluster is down, but the operator has to distribute it |
+
+A connection keeps only the hash of its token and looks the policy up for each request, so a
+removal reaches open connections. Without security, a native request pays one null check.
+
+## Excluded fields
+
+Replace and delete would erase a hidden field. Merging the hidden fields into a replace, or refusing
+only if the record has one, would put the policy into the replicated write path, and the second
+would reveal whether the field exists. So both are refused outright, except a replace on the
+condition of absence. `HDEL` was a trap: it deletes a record whose last field is gone, and a
+filtered read makes a record with only a password look empty. The front ends' own reads and writes
+go through the same policy, so that delete is refused; a test covers it.
+
+## What the libraries needed
+
+These came from reading their sources, before any test.
+
+- A bookie with TLS configured still serves a client that never sends STARTTLS. An authentication
+  provider now requires the certificate.
+- A bookie keeps an incomplete plaintext frame across STARTTLS, and would complete it with
+  authenticated bytes. The frame decoder is replaced after the handshake. No test covers this.
+- ZooKeeper caches the quorum's `SSLContext`, and its client port checks certificates a second time
+  with the CAs that it read at start. Either would break a CA rotation. Hence `DelegatingContext`,
+  and a provider that asks for the current managers.
+- Delegating key and trust managers inside one context were rejected: its session cache would let
+  a retired CA's certificate resume a session.
+- The native port moves a connection to its shard after Hello. `SslHandler` goes on delivering the
+  records that it has already read, so a handler now collects them during the move.
+- BookKeeper brings `bc-fips`, whose class names clash with Bouncy Castle's. It is excluded.
+
+## Read results in the memory budget
+
+Records that had been read but not yet encoded were not counted: up to 128 per Redis connection.
+Reserving the worst case of 1 MiB before each read would limit a port to 128 concurrent reads. So a
+record is charged when it arrives, on whichever thread, and dropped with `OVERLOADED` if it does not
+fit. That alone would refuse a plain pipeline of large reads, so a connection that draws on the
+budget runs one request at a time once half of the budget is in use.
+
+## Five secured sites
+
+All 26 processes and the generator shared one virtual machine with 8 cores. At 5,000 operations/s
+of the main job, `certs add-ca`, `renew` and `retire-ca` ran 9 to 15 s apart, without a restart:
+0 errors, 0 violations, 0 failovers. The run missed its latency limits, as plaintext runs on that
+machine do. Afterwards, writes succeeded while a storage node, and then each queue node of a site,
+was frozen.

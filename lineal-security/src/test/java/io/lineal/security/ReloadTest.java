@@ -1,0 +1,90 @@
+package io.lineal.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.List;
+import javax.net.ssl.X509KeyManager;
+import javax.security.auth.x500.X500Principal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node does with files that were edited by hand, are invalid or have expired. */
+final class ReloadTest {
+  private final String token = Tokens.generateToken();
+
+  @TempDir Path root;
+
+  @Test
+  void readsAnIdentityFileAsAnEditorSavesIt() throws IOException {
+    Path file = writeIdentity("Rights = ['READ']\r\nExpires = 2999-01-01T00:00:00Z");
+
+    AccessPolicy policy = new Authenticator(file).authenticate(token).getPolicy();
+
+    assertThat(policy.hasRight(Right.READ)).isTrue();
+    assertThat(policy.hasRight(Right.WRITE)).isFalse();
+  }
+
+  @Test
+  void keepsThePreviousIdentitiesIfTheFileIsInvalid() throws IOException {
+    Authenticator authenticator =
+        new Authenticator(writeIdentity("excluded_fields = ['password']"));
+    Principal principal = authenticator.authenticate(token);
+
+    writeIdentity("exclude_fields = ['password']");
+
+    assertThatThrownBy(authenticator::reloadIdentities)
+        .hasMessageContaining("identities.toml:6: unknown key");
+    assertThat(principal.getPolicy().hasExcludedFields()).isTrue();
+  }
+
+  @Test
+  void expiryReachesAnAuthenticatedPrincipal() throws IOException {
+    Authenticator authenticator = new Authenticator(writeIdentity(""));
+    Principal principal = authenticator.authenticate(token);
+
+    writeIdentity("expires = '2001-01-01T00:00:00Z'");
+    authenticator.reloadIdentities();
+
+    assertThatThrownBy(principal::getPolicy).isInstanceOf(AuthenticationException.class);
+  }
+
+  @Test
+  void refusesToStartWithOrSwitchToAnExpiredCertificate() throws IOException {
+    SecurityDirectory directory = new SecurityDirectory(root);
+    Instant future = Instant.now().plusSeconds(3600);
+    CertificateAuthority authority =
+        CertificateAuthority.create(new X500Principal("CN=test"), future);
+    SecurityDirectory.writePublic(
+        directory.getTrustFile(),
+        Pem.formatCertificates(List.of(authority.credential().certificate())));
+    SecurityDirectory.writeSecret(
+        directory.getNodeFile("a"),
+        Pem.formatCredential(authority.issueCredential("a", "a.example", future)));
+    NodeTls tls = new NodeTls(directory, "a");
+    X509KeyManager previous = tls.getKeyManager();
+
+    SecurityDirectory.writeSecret(
+        directory.getNodeFile("a"),
+        Pem.formatCredential(
+            authority.issueCredential("a", "a.example", Instant.now().minusSeconds(60))));
+
+    assertThatThrownBy(tls::reloadFiles).hasMessageContaining("has expired");
+    assertThat(tls.getKeyManager()).isSameAs(previous);
+    assertThatThrownBy(() -> new NodeTls(directory, "a")).hasMessageContaining("has expired");
+    assertThat(Files.getPosixFilePermissions(directory.getNodeFile("a")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  private Path writeIdentity(String extraLines) throws IOException {
+    return Files.writeString(
+        root.resolve("identities.toml"),
+        "\uFEFFformat = 1\r\n\r\n[[identities]]\r\nname = 'a'\r\ntoken_sha256 = '%s'\r\n%s\r\n"
+            .formatted(Tokens.computeHash(token), extraLines));
+  }
+}
