@@ -86,7 +86,7 @@ public final class Workload {
   /** Consecutive calls from one site, which make the record move there. */
   private void visitKey(RandomGenerator random, String key, Endpoint.Cookie cookie)
       throws InterruptedException {
-    Endpoint endpoint = drawEndpoint(random, cookie.sessionId == 0);
+    Endpoint endpoint = drawEndpoint(random, key, cookie.sessionId == 0);
     RequestGenerator generator = new RequestGenerator(random, siteCount);
     for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_VISIT);
         remaining > 0 && !scheduler.isStopped();
@@ -104,7 +104,7 @@ public final class Workload {
   private void insertRecord(RandomGenerator random) throws InterruptedException {
     String key =
         KeyClass.INSERT.createKey(runId, recorder.getElapsedNanos() / INSERT_INTERVAL_NANOS);
-    Endpoint endpoint = drawEndpoint(random, false);
+    Endpoint endpoint = drawEndpoint(random, key, false);
     recorder.sendRequest(
         endpoint, Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
     recorder.sendRequest(
@@ -147,7 +147,7 @@ public final class Workload {
   }
 
   /** Redis connections carry no session token. */
-  private Endpoint drawEndpoint(RandomGenerator random, boolean allowsRedis) {
+  private Endpoint drawEndpoint(RandomGenerator random, String key, boolean allowsRedis) {
     List<StorageNodeConfig> nodes = config.getStorageNodes();
     Protocol protocol =
         switch (random.nextInt(allowsRedis ? 5 : 3)) {
@@ -156,7 +156,12 @@ public final class Workload {
           case 2 -> Protocol.HTTP;
           default -> Protocol.REDIS;
         };
-    return endpoints.getEndpoint(protocol, nodes.get(random.nextInt(nodes.size())));
+    StorageNodeConfig node = nodes.get(random.nextInt(nodes.size()));
+    // Any other node answers a Redis command with a redirect.
+    int leaderId =
+        endpoints.getClient(node.site()).getAdmin().getLeader(endpoints.computePartition(key));
+    return endpoints.getEndpoint(
+        protocol, protocol == Protocol.REDIS && leaderId >= 0 ? nodes.get(leaderId) : node);
   }
 
   private String drawHotKey(RandomGenerator random) {
