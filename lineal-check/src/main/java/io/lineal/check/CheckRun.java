@@ -10,8 +10,8 @@ import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.load.Auditor;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
-import io.lineal.check.load.FinalWrites;
 import io.lineal.check.load.Recorder;
+import io.lineal.check.load.RequiredWrites;
 import io.lineal.check.load.Workload;
 import io.lineal.client.LinealException;
 import io.lineal.cluster.ClusterOptions;
@@ -40,7 +40,10 @@ public final class CheckRun implements AutoCloseable {
   /** The traffic before the first fault and after the last. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(4);
 
-  private static final double SMALL_MACHINE_SCALE = 0.2;
+  /** Fewer cores get less traffic, because a saturated machine completes fewer calls. */
+  private static final double FULL_TRAFFIC_CORE_COUNT = 16;
+
+  private static final double MIN_TRAFFIC_SCALE = 0.2;
 
   private final ClusterConfig config;
   private final CheckOptions options;
@@ -100,6 +103,7 @@ public final class CheckRun implements AutoCloseable {
 
   private CheckReport runAndCheck(Concurrently.Step faults)
       throws IOException, InterruptedException {
+    runStep(new RequiredWrites(endpoints, recorder, runId)::createProbeKeys);
     runWorkload(faults);
     runStep(this::auditAndWrite);
     Set<Integer> copiedSites =
@@ -121,7 +125,8 @@ public final class CheckRun implements AutoCloseable {
   private void runWorkload(Concurrently.Step faults) throws InterruptedException {
     Workload workload = new Workload(endpoints, recorder, runId, options.seed());
     workload.startTasks(
-        options.backgroundRate(), Machine.detect().isSmall() ? SMALL_MACHINE_SCALE : 1);
+        options.backgroundRate(),
+        Math.clamp(Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
     try {
       Thread.sleep(QUIET_PERIOD);
       runStep(faults);
@@ -142,7 +147,7 @@ public final class CheckRun implements AutoCloseable {
     digests.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
     // F6: the records that a destroyed site mastered cannot be written.
     if (sites.size() == config.sites().size()) {
-      FinalWrites writes = new FinalWrites(endpoints, recorder, runId);
+      RequiredWrites writes = new RequiredWrites(endpoints, recorder, runId);
       writes.writeHotKeys();
       writes.writeTravelKey();
     }

@@ -71,7 +71,7 @@ final class WanScenarios {
                 copy.receiver().site(), () -> Thread.sleep(downtime.plusSeconds(3))));
   }
 
-  /** T5: only one other site can have the last writes of the destroyed site. */
+  /** T5: the last writes of the destroyed site reach only one other site, and then none. */
   static void destroySite(FaultContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));
@@ -81,8 +81,14 @@ final class WanScenarios {
         unreachedSites,
         () -> {
           Thread.sleep(context.drawDuration(500, 1400));
-          context.nodes.destroySite(site);
-          context.nodes.restartProxy();
+          context.wan.cutOneWay(
+              site,
+              context.wan.listOtherSites(site),
+              () -> {
+                Thread.sleep(context.drawDuration(300, 600));
+                context.nodes.destroySite(site);
+                context.nodes.restartProxy();
+              });
         });
   }
 

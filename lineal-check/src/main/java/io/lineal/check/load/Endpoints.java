@@ -1,6 +1,7 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call.Protocol;
+import io.lineal.check.history.KeyClass;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
@@ -13,6 +14,7 @@ import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The connections of a run to every site, through every interface. */
 public final class Endpoints implements AutoCloseable {
@@ -83,6 +85,14 @@ public final class Endpoints implements AutoCloseable {
 
   int computePartition(String key) {
     return Slots.getPartition(Key.of(key).getSlot(), config.partitionCount());
+  }
+
+  String createProbeKey(String runId, int site, int partition) {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> KeyClass.PROBE.createKey(runId, site + "-" + index))
+        .filter(key -> computePartition(key) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Override

@@ -41,6 +41,8 @@ final class FaultyRelay implements AutoCloseable {
   private static final double DELAY_PROBABILITY = 0.02;
   private static final double DISCONNECT_PROBABILITY = 0.02;
 
+  private static final int SHORT_DELAY_MILLIS = 300;
+
   /** Longer than the client's default timeout. */
   private static final int MAX_DELAY_MILLIS = 3000;
 
@@ -133,9 +135,9 @@ final class FaultyRelay implements AutoCloseable {
       closeSocket(client);
     }
     if (delays) {
-      // The product of two uniform values favours delays that end within the client's timeout.
+
       runAfterDelay(
-          (long) (random.nextDouble() * random.nextInt(MAX_DELAY_MILLIS)),
+          random.nextInt(random.nextBoolean() ? SHORT_DELAY_MILLIS : MAX_DELAY_MILLIS),
           () -> writeFrame(frame, destination));
     } else if (!drops) {
       writeFrame(frame, destination);

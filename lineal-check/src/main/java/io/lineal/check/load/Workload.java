@@ -10,7 +10,6 @@ import io.lineal.config.StorageNodeConfig;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** The traffic during the faults. Every call is recorded. */
 public final class Workload {
@@ -62,7 +61,9 @@ public final class Workload {
           1000,
           random -> writeBackgroundRecord(random, endpoint));
       for (int partition = 0; partition < config.partitionCount(); partition++) {
-        Request probe = Request.createUpdate(createProbeKey(site, partition), List.of(), List.of());
+        Request probe =
+            Request.createUpdate(
+                endpoints.createProbeKey(runId, site, partition), List.of(), List.of());
         scheduler.scheduleTask(50 * scale, 1, _ -> recorder.sendRequest(endpoint, probe));
       }
     }
@@ -119,7 +120,7 @@ public final class Workload {
     String key =
         random.nextBoolean()
             ? drawHotKey(random)
-            : createProbeKey(probeSite, random.nextInt(config.partitionCount()));
+            : endpoints.createProbeKey(runId, probeSite, random.nextInt(config.partitionCount()));
     if (random.nextBoolean()) {
       Endpoint endpoint =
           endpoints.getEndpoint(random.nextBoolean() ? Protocol.HTTP : Protocol.REDIS, node);
@@ -141,7 +142,10 @@ public final class Workload {
         endpoint,
         switch (random.nextInt(10)) {
           case 0 -> Request.createDelete(key);
-          case 1, 2 -> Request.createUpdate(key, List.of("password"), List.of());
+          case 1 -> Request.createUpdate(key, List.of("password"), List.of());
+          case 2 ->
+              Request.createUpdate(key, List.of("privacy"), List.of())
+                  .withSiteCount(Math.min(2, siteCount));
           default -> Request.createUpdate(key, List.of(FieldValues.LARGE_FIELD), List.of());
         });
   }
@@ -167,13 +171,5 @@ public final class Workload {
   private String drawHotKey(RandomGenerator random) {
     return KeyClass.HOT.createKey(
         runId, random.nextInt(random.nextInt(4) == 0 ? HOTTEST_KEY_COUNT : HOT_KEY_COUNT));
-  }
-
-  private String createProbeKey(int site, int partition) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> KeyClass.PROBE.createKey(runId, site + "-" + index))
-        .filter(key -> endpoints.computePartition(key) == partition)
-        .findFirst()
-        .orElseThrow();
   }
 }

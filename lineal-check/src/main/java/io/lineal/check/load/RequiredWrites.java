@@ -6,14 +6,12 @@ import io.lineal.check.history.Request;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * Writes that must succeed once all faults have ended. They follow the audit, which must not need
- * them.
- */
-public final class FinalWrites {
+/** Writes that must succeed, before the faults begin and after the audit. */
+public final class RequiredWrites {
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_WRITES_BEFORE_MOVE = 20;
 
@@ -21,7 +19,7 @@ public final class FinalWrites {
   private final Recorder recorder;
   private final String runId;
 
-  public FinalWrites(Endpoints endpoints, Recorder recorder, String runId) {
+  public RequiredWrites(Endpoints endpoints, Recorder recorder, String runId) {
     this.endpoints = endpoints;
     this.recorder = recorder;
     this.runId = runId;
@@ -44,10 +42,26 @@ public final class FinalWrites {
   public void writeTravelKey() throws IOException, InterruptedException {
     String key = KeyClass.TRAVEL.createKey(runId, 0);
     for (SiteConfig site : endpoints.getConfig().sites()) {
-      for (int count = 0; count < MAX_WRITES_BEFORE_MOVE; count++) {
-        if (writeUntilAcknowledged(key, site.id()).response().masterSite() == site.id()) {
-          break;
-        }
+      writeUntilMoved(key, site.id());
+    }
+  }
+
+  /** A probe measures the outages of its site only if that site masters it. */
+  public void createProbeKeys() throws IOException, InterruptedException {
+    List<Concurrently.Step> steps = new ArrayList<>();
+    for (SiteConfig site : endpoints.getConfig().sites()) {
+      for (int partition = 0; partition < endpoints.getConfig().partitionCount(); partition++) {
+        String key = endpoints.createProbeKey(runId, site.id(), partition);
+        steps.add(() -> writeUntilMoved(key, site.id()));
+      }
+    }
+    Concurrently.runSteps(steps);
+  }
+
+  private void writeUntilMoved(String key, int site) throws IOException, InterruptedException {
+    for (int count = 0; count < MAX_WRITES_BEFORE_MOVE; count++) {
+      if (writeUntilAcknowledged(key, site).response().masterSite() == site) {
+        return;
       }
     }
   }
