@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ReadFrame;
@@ -12,9 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** A read of one record. */
 final class ReadCall extends Call<VersionedRecord> {
   private final Key key;
-  private final ReadOptions options;
   private final @Nullable Session session;
   private final @Nullable SessionToken initialToken;
+
+  /**
+   * R2: true if an overflowed token turned a {@code MONOTONIC} read into a {@code LATEST} one. That
+   * may return a version that this site lacks, so a second step reads it here as a minimum version.
+   */
+  private final boolean hasTwoSteps;
+
+  private ReadOptions options;
 
   ReadCall(
       int partition,
@@ -28,6 +36,8 @@ final class ReadCall extends Call<VersionedRecord> {
     this.session = session;
     this.initialToken = session == null ? null : session.getToken();
     this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
+    hasTwoSteps =
+        options.level() == ReadLevel.MONOTONIC && this.options.level() == ReadLevel.LATEST;
   }
 
   @Override
@@ -35,6 +45,24 @@ final class ReadCall extends Call<VersionedRecord> {
     return new ReadFrame(
         new ReadRequest(requestId, key, serverDeadlineNanos, options.level(), options.minVersion()),
         options.fieldNames());
+  }
+
+  @Override
+  boolean acceptReply(Frame frame) {
+    if (hasTwoSteps && frame instanceof ReplyFrame reply && reply.status() == Status.OK) {
+      if (reply.requestId() != requestId) {
+        return false; // It may answer the first step.
+      }
+      if (options.level() == ReadLevel.LATEST
+          && reply.record().length >= RecordFormat.HEADER_BYTES) {
+        options =
+            options
+                .withLevel(ReadLevel.MONOTONIC)
+                .withMinVersion(RecordFormat.getVersion(reply.record(), 0));
+        return false;
+      }
+    }
+    return super.acceptReply(frame);
   }
 
   @Override
@@ -47,7 +75,7 @@ final class ReadCall extends Call<VersionedRecord> {
   }
 
   boolean isBorrowed() {
-    return options.borrowed();
+    return options.borrowed() && !hasTwoSteps;
   }
 
   VersionedRecord createRecord(byte[] buffer, int length) {

@@ -108,6 +108,24 @@ final class ClientOperationsTest extends ScriptedSite {
   }
 
   @Test
+  void monotonicReadWithOverflowedTokenWaitsUntilSiteHasLatestVersion() throws Exception {
+    SessionToken token = client.createSession().getToken();
+    for (int index = 0; index <= SessionToken.MAX_KEY_COUNT; index++) {
+      token = token.withVersion(Key.of("other:" + index), 1);
+    }
+    CompletableFuture<VersionedRecord> read =
+        client.restoreSession(token).getAsync(KEY, ReadOptions.MONOTONIC);
+    Attempt latest = leader.takeAttempt();
+    latest.reply(Status.OK, 8);
+    Attempt local = leader.takeAttempt();
+    local.reply(Status.OK, 9);
+    assertThat(latest.getRead().level()).isEqualTo(ReadOptions.LATEST.level());
+    assertThat(local.getRead().level()).isEqualTo(ReadOptions.MONOTONIC.level());
+    assertThat(local.getRead().minVersion()).isEqualTo(8);
+    assertThat(read.join().getVersion()).isEqualTo(9);
+  }
+
+  @Test
   void tokenOfAnotherClusterIsRejected() {
     String token = SessionToken.createEmpty(ScriptedNode.CLUSTER_ID + 1).encode();
     assertThatThrownBy(() -> client.restoreSession(token))

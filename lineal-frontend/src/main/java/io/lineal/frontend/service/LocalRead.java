@@ -47,7 +47,7 @@ final class LocalRead implements Responder {
     this.key = key;
     this.session = session;
     this.initialToken = session == null ? null : session.getToken();
-    this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
+    this.options = options;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -60,14 +60,14 @@ final class LocalRead implements Responder {
   }
 
   private void submit(long localDeadlineNanos) {
+    ReadOptions local = initialToken == null ? options : initialToken.constrainRead(key, options);
     // A LATEST read may cross the WAN, which takes longer than the local attempt is allowed.
-    if (options.level() == ReadLevel.LATEST) {
+    if (local.level() == ReadLevel.LATEST) {
       readThroughClient();
     } else {
       node.view()
           .submitRead(
-              new ReadRequest(0, key, localDeadlineNanos, options.level(), options.minVersion()),
-              this);
+              new ReadRequest(0, key, localDeadlineNanos, local.level(), local.minVersion()), this);
     }
   }
 
