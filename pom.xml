@@ -31,6 +31,7 @@
     <module>lineal-check</module>
     <module>lineal-cli</module>
     <module>lineal-simulator</module>
+    <module>lineal-peers</module>
   </modules>
 
   <properties>

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** Bounded waits for a condition. */
-final class Polling {
+public final class Polling {
   private static final Duration INTERVAL = Duration.ofMillis(50);
 
   private Polling() {}
 
   /** Returns true as soon as {@code condition} holds, or false after {@code timeout}. */
-  static boolean waitUntil(BooleanSupplier condition, Duration timeout)
+  public static boolean waitUntil(BooleanSupplier condition, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {

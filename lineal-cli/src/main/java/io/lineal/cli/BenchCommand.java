@@ -10,7 +10,6 @@ import io.lineal.bench.fault.FaultReport;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.report.TextReport;
 import io.lineal.bench.workload.Workload;
-import io.lineal.bench.workload.WorkloadFile;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -54,29 +54,13 @@ final class BenchCommand implements Callable<Integer> {
   private @Nullable Path configFile;
 
   @Option(
-      names = "--workload",
-      paramLabel = "FILE",
-      description = "The workload file. Default: workloads/peak.toml.")
-  private @Nullable Path workloadFile;
-
-  @Option(
       names = "--rate",
       paramLabel = "R",
       defaultValue = "20000",
       description = "Operations per second, or the first rate of --find-max. Default: 20000.")
   private double rate;
 
-  @Option(names = "--records", paramLabel = "N", description = "Overrides record_count.")
-  private @Nullable Integer recordCount;
-
-  @Option(names = "--duration", paramLabel = "SECONDS", description = "Overrides duration_seconds.")
-  private @Nullable Integer durationSeconds;
-
-  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides warmup_seconds.")
-  private @Nullable Integer warmupSeconds;
-
-  @Option(names = "--seed", paramLabel = "N", description = "Overrides seed.")
-  private @Nullable Long seed;
+  @Mixin private WorkloadOptions workloadOptions;
 
   @Option(names = "--find-max", description = "Searches for the highest rate that passes.")
   private boolean findMax;
@@ -102,10 +86,10 @@ final class BenchCommand implements Callable<Integer> {
           spec.commandLine(), "--directory and --config cannot be used together");
     }
     if (!(rate >= 1 && rate <= MAX_RATE)) {
-      throw createRangeError("--rate", rate, 1, MAX_RATE);
+      throw workloadOptions.createRangeError("--rate", rate, 1, MAX_RATE);
     }
-    checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
-    Workload workload = readWorkload();
+    workloadOptions.checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
+    Workload workload = workloadOptions.readWorkload();
     if (faultOptions != null) {
       return runFaultBenchmark(faultOptions, workload);
     }
@@ -121,24 +105,6 @@ final class BenchCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       return runBenchmark(LinealDriver.forLocalCluster(cluster.getDirectory()), workload);
     }
-  }
-
-  private Workload readWorkload() throws IOException {
-    Workload workload =
-        workloadFile == null ? WorkloadFile.readPeak() : WorkloadFile.read(workloadFile);
-    if (recordCount != null) {
-      checkRange("--records", recordCount, 1, Workload.MAX_RECORD_COUNT);
-      workload = workload.withRecordCount(recordCount);
-    }
-    if (durationSeconds != null) {
-      checkRange("--duration", durationSeconds, 1, Workload.MAX_SECONDS);
-      workload = workload.withDurationSeconds(durationSeconds);
-    }
-    if (warmupSeconds != null) {
-      checkRange("--warmup", warmupSeconds, 0, Workload.MAX_SECONDS);
-      workload = workload.withWarmupSeconds(warmupSeconds);
-    }
-    return seed == null ? workload : workload.withSeed(seed);
   }
 
   private int runBenchmark(Driver driver, Workload workload)
@@ -200,16 +166,5 @@ final class BenchCommand implements Callable<Integer> {
   private void printProgress(String line) {
     spec.commandLine().getErr().println(line);
     spec.commandLine().getErr().flush();
-  }
-
-  private void checkRange(String option, int value, int min, int max) {
-    if (value < min || value > max) {
-      throw createRangeError(option, value, min, max);
-    }
-  }
-
-  private ParameterException createRangeError(String option, Number value, int min, int max) {
-    return new ParameterException(
-        spec.commandLine(), "%s is %s; expected %d to %d".formatted(option, value, min, max));
   }
 }

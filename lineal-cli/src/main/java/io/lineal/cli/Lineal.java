@@ -48,7 +48,12 @@ public final class Lineal {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Lineal())
+    return createCommandLine(new Lineal());
+  }
+
+  /** Gives {@code command} the parsing rules and error reports of every Lineal command. */
+  public static CommandLine createCommandLine(Object command) {
+    return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false) // Keys and values may start with '@'.
         .registerConverter(Duration.class, createConverter(Units::parseDuration))

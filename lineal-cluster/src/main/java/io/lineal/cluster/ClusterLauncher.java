@@ -60,7 +60,7 @@ final class ClusterLauncher {
     }
   }
 
-  private static ClusterConfig planCluster(ClusterOptions options, ClusterDirectory directory)
+  static ClusterConfig planCluster(ClusterOptions options, ClusterDirectory directory)
       throws IOException {
     boolean searchPorts = options.directory() == null && options.basePort() == null;
     long freeDiskBytes = Files.getFileStore(directory.root()).getUsableSpace();

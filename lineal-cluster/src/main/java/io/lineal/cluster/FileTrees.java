@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 
 /** Operations on directory trees. None follows a symbolic link. */
 public final class FileTrees {
+  private static final int WRITTEN_SECTORS_COLUMN = 6;
+  private static final int SECTOR_BYTES = 512;
+
   private FileTrees() {}
 
   public static void deleteTree(Path root) throws IOException {
@@ -27,7 +30,7 @@ public final class FileTrees {
   }
 
   /** Sums the file sizes under {@code root}, while a running node adds and deletes files. */
-  static long computeSize(Path root) throws IOException {
+  public static long computeSize(Path root) throws IOException {
     AtomicLong totalBytes = new AtomicLong();
     Files.walkFileTree(
         root,
@@ -48,5 +51,22 @@ public final class FileTrees {
           }
         });
     return totalBytes.get();
+  }
+
+  /**
+   * Returns the bytes written to the block device of {@code root} by all processes, or 0 if its
+   * file system has none. The kernel's counter per process charges a whole folio for each small
+   * write (journal/benchmark-method.md).
+   */
+  public static long readDeviceWrittenBytes(Path root) throws IOException {
+    long device = (long) Files.getAttribute(root, "unix:dev");
+    long major = device >>> 8 & 0xfff;
+    long minor = (device & 0xff) | (device >>> 12 & 0xffffff00L);
+    Path statistics = Path.of("/sys/dev/block", major + ":" + minor, "stat");
+    if (!Files.exists(statistics)) {
+      return 0;
+    }
+    String[] columns = Files.readString(statistics).strip().split("\\s+", -1);
+    return Long.parseLong(columns[WRITTEN_SECTORS_COLUMN]) * SECTOR_BYTES;
   }
 }

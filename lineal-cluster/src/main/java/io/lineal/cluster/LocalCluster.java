@@ -83,6 +83,11 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(directory, new ProcessTable(directory), null);
   }
 
+  /** Returns the names, ports and round trips that a new cluster would have. It starts nothing. */
+  public static ClusterConfig planConfig(ClusterOptions options, Path path) throws IOException {
+    return ClusterLauncher.planCluster(options, ClusterDirectory.create(path));
+  }
+
   public static ClusterConfig readConfig(Path path) throws IOException {
     return ClusterDirectory.open(path).readConfig();
   }

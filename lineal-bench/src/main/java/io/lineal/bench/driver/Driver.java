@@ -23,6 +23,15 @@ public interface Driver extends AutoCloseable {
   /** Returns the site that masters {@code key} if it never existed. Does not block. */
   int getInsertSite(Key key);
 
+  /**
+   * Returns true if a key's master never changes and clients send their writes directly to it. Such
+   * a store is not expected to move records, or to have a write at the writer's site when it is
+   * acknowledged.
+   */
+  default boolean hasFixedMasters() {
+    return false;
+  }
+
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
 

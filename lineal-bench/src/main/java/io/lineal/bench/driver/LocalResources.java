@@ -1,20 +1,16 @@
 package io.lineal.bench.driver;
 
+import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.ProcessStatistics;
 import io.lineal.cluster.Role;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Samples the resource use of a local cluster's processes. */
 final class LocalResources {
-  private static final int WRITTEN_SECTORS_COLUMN = 6;
-  private static final int SECTOR_BYTES = 512;
-
   private final LocalCluster cluster;
   private final ProcessGroup storage;
   private final ProcessGroup queue;
@@ -39,25 +35,8 @@ final class LocalResources {
         queue.getResidentBytes(),
         cluster.getDiskBytes(Role.STORAGE),
         cluster.getDiskBytes(Role.QUEUE),
-        readDeviceWrittenBytes(),
+        FileTrees.readDeviceWrittenBytes(cluster.getDirectory()),
         cluster.getWan().getForwardedBytes());
-  }
-
-  /**
-   * Returns the bytes written to the cluster's block device by all processes, or 0 if its file
-   * system has none. The kernel's counter per process charges a whole folio for each small write
-   * (journal/benchmark-method.md).
-   */
-  private long readDeviceWrittenBytes() throws IOException {
-    long device = (long) Files.getAttribute(cluster.getDirectory(), "unix:dev");
-    long major = device >>> 8 & 0xfff;
-    long minor = (device & 0xff) | (device >>> 12 & 0xffffff00L);
-    Path statistics = Path.of("/sys/dev/block", major + ":" + minor, "stat");
-    if (!Files.exists(statistics)) {
-      return 0;
-    }
-    String[] columns = Files.readString(statistics).strip().split("\\s+", -1);
-    return Long.parseLong(columns[WRITTEN_SECTORS_COLUMN]) * SECTOR_BYTES;
   }
 
   /** The processes of one role. One that has exited keeps its last CPU time. */

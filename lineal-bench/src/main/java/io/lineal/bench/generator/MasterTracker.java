@@ -52,6 +52,11 @@ final class MasterTracker {
     return roundTripNanos[site][otherSite] / 2;
   }
 
+  /** Returns the site whose monotonic reads must return a write that this site has committed. */
+  int getAcknowledgingSite(int masterSite) {
+    return driver.hasFixedMasters() ? masterSite : site;
+  }
+
   /** M4: routes a write or a {@code LATEST} read of a key that never existed. */
   Route routeNewKey(Key key, LatencyClass remoteClass) {
     return createRoute(driver.getInsertSite(key), remoteClass);
@@ -112,7 +117,7 @@ final class MasterTracker {
       return;
     }
     int writerCount = before.advanceTo(version, masterSite, site).writerCount();
-    if (masterSite != site && writerCount >= MAX_REMOTE_WRITE_COUNT) {
+    if (masterSite != site && writerCount >= MAX_REMOTE_WRITE_COUNT && !driver.hasFixedMasters()) {
       tally.addCount(Counter.LATE_MOVES, 1);
     }
     if (masterSite != before.site()) {

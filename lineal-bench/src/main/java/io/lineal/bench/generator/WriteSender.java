@@ -131,7 +131,8 @@ final class WriteSender {
     public void handleOutcome(
         @Nullable WriteResult result, @Nullable Throwable failure, long nowNanos) {
       if (result != null && result.changed()) {
-        checker.checkCommit(sent, worker.getSite(), result.version());
+        checker.checkCommit(
+            sent, masters.getAcknowledgingSite(result.masterSite()), result.version());
         recordCommit(result, nowNanos);
       } else if (result != null) {
         checker.checkUnchanged(sent, result.version());

@@ -119,7 +119,6 @@ public final class ExpectedState {
 
   /** Records the version that all replicas have before the run. Its master is the user's home. */
   void initializeUser(int user, int version, int masterSite) {
-    homes.setHome(user, masterSite);
     table.setLong(
         user,
         KeyTable.MASTERSHIP,

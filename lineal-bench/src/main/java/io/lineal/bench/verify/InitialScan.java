@@ -13,17 +13,19 @@ import java.util.stream.IntStream;
 public final class InitialScan {
   private final ExpectedState state;
   private final int userCount;
+  private final boolean fixedMasters;
   private final BitSet incompleteUsers = new BitSet();
 
-  private InitialScan(ExpectedState state) {
+  private InitialScan(ExpectedState state, boolean fixedMasters) {
     this.state = state;
+    this.fixedMasters = fixedMasters;
     userCount = state.getWorkload().recordCount();
     incompleteUsers.set(0, userCount);
   }
 
   /** Scans one replica of each partition into {@code state}. */
   public static InitialScan scanStore(Driver driver, ExpectedState state) {
-    InitialScan scan = new InitialScan(state);
+    InitialScan scan = new InitialScan(state, driver.hasFixedMasters());
     Scans.runInParallel(
         IntStream.range(0, driver.getPartitionCount())
             .mapToObj(partition -> selectReplica(driver, partition))
@@ -57,6 +59,9 @@ public final class InitialScan {
       int user = (int) keyId;
       int version = Math.toIntExact(record.getVersion());
       state.initializeUser(user, version, record.getMasterSite());
+      if (!fixedMasters) {
+        state.getHomes().setHome(user, record.getMasterSite());
+      }
       int fieldCount = checker.decodeRecord(keyId, record);
       // A corrupt record is a violation, which loading must not hide.
       if (fieldCount == checker.getWriteIds().length || fieldCount == RecordCodec.CORRUPT) {

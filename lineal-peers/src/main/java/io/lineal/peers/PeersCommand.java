@@ -1,0 +1,116 @@
+package io.lineal.peers;
+
+import io.lineal.bench.Benchmark;
+import io.lineal.bench.driver.Driver;
+import io.lineal.bench.report.Report;
+import io.lineal.bench.report.TextReport;
+import io.lineal.bench.workload.Workload;
+import io.lineal.cli.Lineal;
+import io.lineal.cli.WorkloadOptions;
+import io.lineal.cluster.Json;
+import io.lineal.peers.mongodb.MongoPeer;
+import io.lineal.peers.valkey.ValkeyPeer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The command behind {@code lineal-peers/run}. */
+@Command(
+    name = "lineal-peers/run",
+    sortOptions = false,
+    description = {
+      "Starts another store at the workload's sites, runs the benchmark of 'lineal bench' on it,"
+          + " and removes it.",
+      "valkey-server or mongod must be in PATH. The exit code is 1 if a limit or a check fails."
+    })
+public final class PeersCommand implements Callable<Integer> {
+  enum Store {
+    VALKEY,
+    MONGODB
+  }
+
+  @Spec private CommandSpec spec;
+
+  @Parameters(paramLabel = "STORE", description = "valkey or mongodb.")
+  private Store store;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      split = ",",
+      required = true,
+      description = "Operations per second. Each rate is one run on the same servers.")
+  private List<Integer> rates;
+
+  @Mixin private WorkloadOptions workloadOptions;
+
+  @Option(names = "--json", description = "Prints each report as JSON.")
+  private boolean json;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help message and exits.")
+  @SuppressWarnings("UnusedVariable") // Picocli reads it.
+  private boolean help;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return Lineal.createCommandLine(new PeersCommand());
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (rates.stream().anyMatch(rate -> rate < 1)) {
+      throw new ParameterException(
+          spec.commandLine(), "--rate is %s; expected 1 or more".formatted(rates));
+    }
+    Workload workload = workloadOptions.readWorkload();
+    Peer peer = store == Store.VALKEY ? new ValkeyPeer(workload) : new MongoPeer();
+    try (Deployment deployment = new Deployment(workload.getSiteCount(), peer.getPartitionCount());
+        Driver driver = new PeerDriver(peer, deployment)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(deployment)));
+      peer.startServers(deployment);
+      Benchmark benchmark = new Benchmark(driver, workload, 0, spec.commandLine().getErr());
+      boolean passed = true;
+      for (int rate : rates) {
+        Report report = benchmark.run(rate);
+        printReport(report);
+        passed &= report.passed();
+      }
+      return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private void printReport(Report report) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    if (json) {
+      Json.print(output, report);
+    } else {
+      output.print(TextReport.format(report));
+      output.flush();
+    }
+  }
+
+  private static void closeOnSignal(Deployment deployment) {
+    try {
+      deployment.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The MongoDB adapter. */
+package io.lineal.peers.mongodb;

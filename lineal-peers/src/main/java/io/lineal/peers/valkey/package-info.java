@@ -1,0 +1,2 @@
+/** The Valkey adapter. */
+package io.lineal.peers.valkey;
