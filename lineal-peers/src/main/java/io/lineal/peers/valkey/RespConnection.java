@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * task of the event loop share one system call.
  */
 final class RespConnection implements AutoCloseable {
-  private static final int MIN_RECEIVE_BYTES = 64 << 10;
-  private static final int MAX_RECEIVE_BYTES = 256 << 10;
+  private static final int MIN_RECEIVE_BYTES = 4 << 10;
+  private static final int MAX_RECEIVE_BYTES = 128 << 10;
+  private static final int MAX_READS_PER_PASS = 64;
 
   private record Call(CompletableFuture<Object> reply, long sentNanos) {}
 
@@ -41,7 +42,8 @@ final class RespConnection implements AutoCloseable {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(
-                    MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES))
+                        MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES)
+                    .maxMessagesPerRead(MAX_READS_PER_PASS))
             .handler(new ReplyDecoder())
             .connect(address.toSocketAddress())
             .syncUninterruptibly()
