@@ -75,10 +75,12 @@ final class Connection {
   private @Nullable ByteBuf output;
   private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
   private long pingNanos;
-  private boolean awaitingAnswer;
   private int quietCheckCount;
   private boolean receivedSinceCheck;
   private String lastFailure = "no answer";
+
+  /** The hello and the pings that await their answers. Only the I/O thread writes it. */
+  private volatile int unansweredProbeCount;
 
   Connection(
       String address, int shard, Bootstrap bootstrap, ClientSecurity security, Listener listener) {
@@ -115,21 +117,27 @@ final class Connection {
     receivedSinceCheck = false;
     if (channel == null) {
       connectAfterDelay(IDLE_RECONNECT_DELAY_NANOS);
-    } else if (!awaitingAnswer) {
-      long nowNanos = System.nanoTime();
-      if ((callsInFlight && !received) || nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
-        pingNanos = nowNanos;
-        awaitingAnswer = true;
-        send(new PingFrame(nowNanos));
-      }
-    } else if (!received) {
+    } else if (unansweredProbeCount > 0 && !received) {
       quietCheckCount++;
       if (quietCheckCount == SILENT_CHECK_COUNT) {
         listener.onUsabilityChanged();
       } else if (quietCheckCount == DEAD_CHECK_COUNT) {
         closeWithFailure("no answer");
       }
+    } else if (callsInFlight || System.nanoTime() - pingNanos >= PING_INTERVAL_NANOS) {
+      pingNanos = System.nanoTime();
+      addUnansweredProbes(1);
+      send(new PingFrame(pingNanos));
     }
+  }
+
+  /**
+   * Returns a lower bound on the time that frames queue before the server reads them. The server
+   * reads in order, and pings go out one check apart. Silence adds nothing, because calls should
+   * then wait for a failover. Any thread may call this.
+   */
+  long getBacklogNanos() {
+    return MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS) * Math.max(0, unansweredProbeCount - 1);
   }
 
   String describeFailure() {
@@ -149,7 +157,7 @@ final class Connection {
     }
     connectNanos = nowNanos;
     pingNanos = nowNanos;
-    awaitingAnswer = true;
+    unansweredProbeCount = 1;
     quietCheckCount = 0;
     InetSocketAddress target = Arguments.parseAddress(address);
     ChannelFuture future =
@@ -165,6 +173,11 @@ final class Connection {
             channel = null;
           }
         });
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  private void addUnansweredProbes(int count) {
+    unansweredProbeCount += count;
   }
 
   private void send(Frame frame) {
@@ -186,11 +199,11 @@ final class Connection {
 
   private void handleFrame(Frame frame) {
     if (frame instanceof PongFrame pong) {
-      awaitingAnswer = false;
+      addUnansweredProbes(-1);
       requireNonNull(clock).addReading(pong.serverNanos(), System.nanoTime());
     } else if (frame instanceof WelcomeFrame welcome) {
       listener.checkWelcome(welcome);
-      awaitingAnswer = false;
+      addUnansweredProbes(-1);
       clock = new ServerClock(welcome.serverNanos(), System.nanoTime());
       listener.onUsabilityChanged();
     } else if (frame instanceof Topology topology) {
@@ -258,6 +271,7 @@ final class Connection {
     public void channelInactive(ChannelHandlerContext context) {
       channel = null;
       clock = null;
+      unansweredProbeCount = 0;
       if (output != null) {
         output.release();
         output = null;

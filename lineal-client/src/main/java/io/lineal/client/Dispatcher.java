@@ -29,6 +29,12 @@ final class Dispatcher {
 
   private static final int LENT_BUFFER_BYTES = 32 << 10;
 
+  /** At k times a server's capacity, the last call that is admitted waits k times the backlog. */
+  private static final int TIMEOUT_PER_BACKLOG = 8;
+
+  /** One pause of either process can look like a shorter backlog. */
+  private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(150);
+
   private final EventLoop eventLoop;
   private final Router router;
   private final InFlightLimiter limiter;
@@ -54,7 +60,9 @@ final class Dispatcher {
 
   <T> CompletableFuture<T> submit(Call<T> call) {
     // Admission precedes the check of closed, so a closing client waits for every accepted call.
-    if (!limiter.tryAcquire(call.byteCount)) {
+    if (isBacklogTooLong(call)) {
+      call.completeExceptionally(new RefusedException(Status.OVERLOADED));
+    } else if (!limiter.tryAcquire(call.byteCount)) {
       call.completeExceptionally(
           new RefusedException(
               Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
@@ -132,6 +140,13 @@ final class Dispatcher {
             scheduleRetry(call, nowNanos);
           }
         });
+  }
+
+  /** A refusal here costs the overloaded server nothing (journal/overload.md). */
+  private boolean isBacklogTooLong(Call<?> call) {
+    long backlogNanos = call.node == Call.ROUTED ? router.getBacklogNanos(call.partition) : 0;
+    return backlogNanos >= MIN_BACKLOG_NANOS
+        && backlogNanos * TIMEOUT_PER_BACKLOG > call.deadlineNanos - System.nanoTime();
   }
 
   private void runDrainTask() {

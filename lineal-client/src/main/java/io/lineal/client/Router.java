@@ -56,6 +56,12 @@ final class Router {
     return routes.get(partition).leaderNode();
   }
 
+  /** Returns the backlog of the connection that serves {@code partition}. For any thread. */
+  long getBacklogNanos(int partition) {
+    List<Connection> readers = routes.get(partition).readers();
+    return readers.isEmpty() ? 0 : readers.get(0).getBacklogNanos();
+  }
+
   void updateView(Connection source, Topology view) {
     views.put(source, view);
     topology = view;

@@ -23,6 +23,25 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void readIsRefusedOnlyWhileLeaderHasBacklog() throws Exception {
+    ReadOptions options = ReadOptions.MONOTONIC.withTimeout(Duration.ofSeconds(10));
+    CompletableFuture<VersionedRecord> admitted = client.getAsync(KEY, options);
+    ScriptedNode.Attempt attempt = leader.takeAttempt();
+    leader.setHandler(next -> next.reply(Status.OK, 2));
+    leader.holdPongs();
+    await()
+        .untilAsserted(
+            () -> assertRefused(client.getAsync(KEY, ReadOptions.MONOTONIC), Status.OVERLOADED));
+
+    leader.releasePongs();
+    attempt.reply(Status.OK, 1);
+    assertThat(admitted.join().getVersion()).isEqualTo(1);
+    await()
+        .ignoreExceptions()
+        .until(() -> client.get(KEY, ReadOptions.MONOTONIC).getVersion() == 2);
+  }
+
+  @Test
   void viewWithLowerEpochDoesNotChangeLeader() {
     standby.publishTopology(createTopology(1, 5));
     await().until(() -> client.getAdmin().getLeader(0) == 1);

@@ -83,9 +83,11 @@ final class ScriptedNode implements AutoCloseable {
   private final Channel listener;
   private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
   private final List<Channel> subscribers = new CopyOnWriteArrayList<>();
+  private final List<Runnable> heldPongs = new CopyOnWriteArrayList<>();
   private volatile Consumer<Attempt> handler = attempts::add;
   private volatile Topology topology = new Topology(List.of(), 0, List.of(), List.of());
   private volatile boolean frozen;
+  private volatile boolean holdingPongs;
 
   ScriptedNode(int id) {
     this.id = id;
@@ -133,6 +135,20 @@ final class ScriptedNode implements AutoCloseable {
     frozen = true;
   }
 
+  /** Acts as a node with a long input queue: it sends other frames, but holds its pongs. */
+  void holdPongs() {
+    holdingPongs = true;
+  }
+
+  void releasePongs() {
+    group.execute(
+        () -> {
+          holdingPongs = false;
+          heldPongs.forEach(Runnable::run);
+          heldPongs.clear();
+        });
+  }
+
   Attempt takeAttempt() throws InterruptedException {
     return Objects.requireNonNull(attempts.poll(10, SECONDS), "no request arrived");
   }
@@ -144,6 +160,16 @@ final class ScriptedNode implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, SECONDS).syncUninterruptibly();
+  }
+
+  private void answerPing(Channel channel, PingFrame ping) {
+    Runnable pong = () -> sendFrame(channel, new PongFrame(ping.token(), readClock()));
+    if (holdingPongs) {
+      heldPongs.add(pong);
+      sendFrame(channel, topology);
+    } else {
+      pong.run();
+    }
   }
 
   private static void sendFrame(Channel channel, Frame frame) {
@@ -163,7 +189,7 @@ final class ScriptedNode implements AutoCloseable {
       if (frame instanceof HelloFrame) {
         sendFrame(channel, new WelcomeFrame(CLUSTER_ID, 0, id, readClock()));
       } else if (frame instanceof PingFrame ping) {
-        sendFrame(channel, new PongFrame(ping.token(), readClock()));
+        answerPing(channel, ping);
       } else if (frame instanceof TopologyRequestFrame) {
         subscribers.add(channel);
         sendFrame(channel, topology);
