@@ -37,14 +37,10 @@ public final class Deployment implements AutoCloseable {
   private final Map<StorageNodeConfig, Process> processes = new ConcurrentHashMap<>();
   private final Map<Route, Address> routes = new ConcurrentHashMap<>();
 
-  Deployment(int siteCount, int partitionCount) throws IOException {
+  /** {@code layout} states the sites, the ports, and one storage node per partition. */
+  Deployment(ClusterOptions layout) throws IOException {
     directory = Files.createTempDirectory("lineal-peers-");
-    config =
-        LocalCluster.planConfig(
-            ClusterOptions.forTemporaryDirectory()
-                .withSiteCount(siteCount)
-                .withStorageNodeCount(partitionCount),
-            directory);
+    config = LocalCluster.planConfig(layout, directory);
     proxy = WanProxy.start(config, directory.resolve("wan.json"));
     bridge = new WanBridge(config);
   }
@@ -117,8 +113,8 @@ public final class Deployment implements AutoCloseable {
   /** Kills the servers and deletes their data. A second call does nothing. */
   @Override
   public synchronized void close() throws IOException {
-    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     bridge.close();
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     proxy.close();
     FileTrees.deleteTree(directory);
   }

@@ -7,6 +7,7 @@ import io.lineal.bench.report.TextReport;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cli.Lineal;
 import io.lineal.cli.WorkloadOptions;
+import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
 import io.lineal.peers.mongodb.MongoPeer;
 import io.lineal.peers.valkey.ValkeyPeer;
@@ -15,7 +16,6 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -55,6 +55,13 @@ public final class PeersCommand implements Callable<Integer> {
 
   @Mixin private WorkloadOptions workloadOptions;
 
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      defaultValue = "9000",
+      description = "The first of at most 500 ports. Default: 9000.")
+  private int basePort;
+
   @Option(names = "--json", description = "Prints each report as JSON.")
   private boolean json;
 
@@ -66,11 +73,7 @@ public final class PeersCommand implements Callable<Integer> {
   private boolean help;
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
-  }
-
-  static CommandLine createCommandLine() {
-    return Lineal.createCommandLine(new PeersCommand());
+    System.exit(Lineal.createCommandLine(new PeersCommand()).execute(arguments));
   }
 
   @Override
@@ -81,7 +84,12 @@ public final class PeersCommand implements Callable<Integer> {
     }
     Workload workload = workloadOptions.readWorkload();
     Peer peer = store == Store.VALKEY ? new ValkeyPeer(workload) : new MongoPeer();
-    try (Deployment deployment = new Deployment(workload.getSiteCount(), peer.getPartitionCount());
+    ClusterOptions layout =
+        ClusterOptions.forTemporaryDirectory()
+            .withSiteCount(workload.getSiteCount())
+            .withStorageNodeCount(peer.getPartitionCount())
+            .withBasePort(basePort);
+    try (Deployment deployment = new Deployment(layout);
         Driver driver = new PeerDriver(peer, deployment)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(deployment)));
       peer.startServers(deployment);

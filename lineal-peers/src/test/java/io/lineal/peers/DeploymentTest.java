@@ -3,6 +3,7 @@ package io.lineal.peers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.cluster.ClusterOptions;
 import io.lineal.config.Address;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
@@ -15,9 +16,12 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DeploymentTest {
+  private static final ClusterOptions LAYOUT =
+      ClusterOptions.forTemporaryDirectory().withSiteCount(2).withStorageNodeCount(1);
+
   @Test
   void delaysARouteBetweenSitesByTheirRoundTrip() throws IOException {
-    try (Deployment deployment = new Deployment(2, 1)) {
+    try (Deployment deployment = new Deployment(LAYOUT)) {
       StorageNodeConfig server = deployment.getPrimary(0);
       Address route = deployment.getRoute(1, server);
       try (ServerSocket listener = openListener(server.nativePort());
@@ -37,7 +41,7 @@ class DeploymentTest {
 
   @Test
   void reportsTheOutputOfAServerThatExits() throws IOException {
-    try (Deployment deployment = new Deployment(1, 1)) {
+    try (Deployment deployment = new Deployment(LAYOUT)) {
       ProcessBuilder command = new ProcessBuilder("echo", "unknown option");
       assertThatThrownBy(() -> deployment.startServer(deployment.getPrimary(0), command))
           .hasMessageContaining("us-west-storage-1 did not start")
