@@ -29,6 +29,7 @@ final class PendingCalls {
   private final Map<Long, Call> callsByForwardId = new HashMap<>();
   private final Set<Call> siteWatchers = new LinkedHashSet<>();
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
+  private final LoadLimiter loadLimiter = new LoadLimiter();
   private long payloadBytes;
   private long nextForwardId = 1;
 
@@ -97,8 +98,20 @@ final class PendingCalls {
   }
 
   void awaitLoad(Call call) {
+    if (!loadLimiter.tryStartLoad()) {
+      fail(call, Status.OVERLOADED);
+      return;
+    }
     call.suspended = true;
-    partition.store().load(call.getKey(), () -> resume(call));
+    long startNanos = partition.host().getNanos();
+    partition
+        .store()
+        .load(
+            call.getKey(),
+            () -> {
+              loadLimiter.finishLoad(partition.host().getNanos() - startNanos);
+              resume(call);
+            });
   }
 
   void resume(Call call) {
