@@ -115,8 +115,8 @@ final class PeerConnection implements Connection {
 
   private <T> CompletableFuture<T> submitRequest(Supplier<CompletableFuture<T>> request) {
     if (!eventLoop.inEventLoop()) {
-      return CompletableFuture.supplyAsync(() -> submitRequest(request), eventLoop)
-          .thenCompose(result -> result);
+      return CompletableFuture.completedFuture(request)
+          .thenComposeAsync(this::submitRequest, eventLoop);
     }
     if (inFlightCount == MAX_IN_FLIGHT_COUNT) {
       return CompletableFuture.failedFuture(new RefusedException(Status.OVERLOADED));

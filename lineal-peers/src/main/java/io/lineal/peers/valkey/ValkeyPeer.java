@@ -144,6 +144,6 @@ public final class ValkeyPeer implements Peer {
   }
 
   private <T> T awaitReply(Supplier<CompletableFuture<T>> request) {
-    return CompletableFuture.supplyAsync(request, adminLoop).join().join();
+    return CompletableFuture.completedFuture(request).thenComposeAsync(Supplier::get, adminLoop).join();
   }
 }
