@@ -25,6 +25,12 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   /** The interval of {@link #handleTick}. */
   protected static final Duration TICK = Duration.ofMillis(500);
 
+  /**
+   * One read can hold thousands of requests. Without this bound an overloaded shard's passes outlast
+   * the failure detectors of its clients and standbys (journal/overload.md).
+   */
+  private static final int MAX_FRAMES_PER_TURN = 256;
+
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
   protected final Shard shard;
@@ -36,6 +42,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   // Ticks are counted instead of time, so that a pause of this process is not the peer's silence.
   private int silentTicks;
   private boolean paused;
+  private boolean resumeScheduled;
   private boolean closed;
 
   @SuppressWarnings("this-escape") // The output calls back only after it has a channel.
@@ -165,7 +172,12 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   private void consumeInput() {
     beginBatch();
     try {
-      while (input.isReadable() && !pauseIfOutputIsFull()) {
+      for (int frameCount = 0; input.isReadable() && !pauseIfOutputIsFull(); frameCount++) {
+        if (frameCount == MAX_FRAMES_PER_TURN) {
+          pauseReading();
+          scheduleResume();
+          return;
+        }
         if (!consumeFrame(input)) {
           input.discardSomeReadBytes();
           return;
@@ -184,8 +196,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     if (!paused && isOutputFull()) {
       output.flush();
       if (isOutputFull()) {
-        paused = true;
-        getChannel().config().setAutoRead(false);
+        pauseReading();
       }
     }
     return paused || closed;
@@ -198,11 +209,24 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   private void handleWritten() {
     if (paused) {
       silentTicks = 0;
+      scheduleResume();
+    }
+  }
+
+  private void pauseReading() {
+    paused = true;
+    getChannel().config().setAutoRead(false);
+  }
+
+  private void scheduleResume() {
+    if (!resumeScheduled) {
+      resumeScheduled = true;
       shard.defer(this::resumeReading);
     }
   }
 
   private void resumeReading() {
+    resumeScheduled = false;
     if (paused && !closed) {
       paused = false;
       getChannel().config().setAutoRead(true);
