@@ -144,6 +144,8 @@ public final class ValkeyPeer implements Peer {
   }
 
   private <T> T awaitReply(Supplier<CompletableFuture<T>> request) {
-    return CompletableFuture.completedFuture(request).thenComposeAsync(Supplier::get, adminLoop).join();
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(Supplier::get, adminLoop)
+        .join();
   }
 }

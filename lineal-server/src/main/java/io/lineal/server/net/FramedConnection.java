@@ -26,8 +26,8 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   protected static final Duration TICK = Duration.ofMillis(500);
 
   /**
-   * One read can hold thousands of requests. Without this bound an overloaded shard's passes outlast
-   * the failure detectors of its clients and standbys (journal/overload.md).
+   * One read can hold thousands of requests. Without this bound an overloaded shard's passes
+   * outlast the failure detectors of its clients and standbys (journal/overload.md).
    */
   private static final int MAX_FRAMES_PER_TURN = 256;
 
