@@ -41,7 +41,8 @@ public final class MongoPeer implements Peer {
 
   private static final String CLIENT_OPTIONS =
       "directConnection=true&w=1&journal=true&retryWrites=false&retryReads=false"
-          + "&maxPoolSize=128&maxConnecting=16&waitQueueTimeoutMS=%1$d&socketTimeoutMS=%1$d";
+          + "&maxPoolSize=128&maxConnecting=16"
+          + "&waitQueueTimeoutMS=%1$d&socketTimeoutMS=%1$d".formatted(REQUEST_TIMEOUT.toMillis());
 
   private final Map<StorageNodeConfig, MongoClient> adminClients = new ConcurrentHashMap<>();
 
@@ -81,8 +82,7 @@ public final class MongoPeer implements Peer {
 
   @Override
   public ServerClient connect(Address address, int partition, EventLoop eventLoop) {
-    String options = CLIENT_OPTIONS.formatted(REQUEST_TIMEOUT.toMillis());
-    return new MongoServerClient(createClient(address, options), eventLoop);
+    return new MongoServerClient(createClient(address, CLIENT_OPTIONS), eventLoop);
   }
 
   @Override
