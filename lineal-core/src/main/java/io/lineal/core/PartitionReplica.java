@@ -106,6 +106,8 @@ public final class PartitionReplica implements Replica {
     Message message = MessageCodec.decode(bytes);
     if (message instanceof Message.CopyPage page) {
       copyReceiver.handlePage(page);
+    } else if (message instanceof Message.CopyProgress progress) {
+      copyReceiver.setCommittedProgress(progress);
     } else if (message instanceof Message.Forward forward && !(role instanceof Leader)) {
       // Tells the sender that this attempt is over, so that its retry can still fail definitely.
       host.send(

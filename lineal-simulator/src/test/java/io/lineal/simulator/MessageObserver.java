@@ -3,6 +3,9 @@ package io.lineal.simulator;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.protocol.WriteRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Derives coverage and the trace from the messages that replicas receive, and checks T2 in them.
@@ -10,6 +13,9 @@ import io.lineal.protocol.WriteRequest;
 final class MessageObserver {
   private final Cluster cluster;
   private final Environment environment;
+  private final Map<Copy, Node> receiversByCopy = new HashMap<>();
+
+  private record Copy(int site, List<Long> target) {}
 
   MessageObserver(Cluster cluster) {
     this.cluster = cluster;
@@ -33,8 +39,17 @@ final class MessageObserver {
         environment.count(Coverage.LOCAL_COPY, source.site == target.site ? 1 : 0);
         cluster.reportTransition(environment.random.nextBoolean() ? source : target);
       }
+      case Message.CopyRequest request when source.site != target.site ->
+          observeCopy(source, request);
       default -> {}
     }
+  }
+
+  /** A new copy has a new target, so a second node that asks for the same one has resumed it. */
+  private void observeCopy(Node receiver, Message.CopyRequest request) {
+    Node previous =
+        receiversByCopy.put(new Copy(receiver.site, request.target().toList()), receiver);
+    environment.count(Coverage.RESUMED_COPY, previous != null && previous != receiver ? 1 : 0);
   }
 
   /** A deadline that is rounded late by 1% would almost never show in the order of writes. */

@@ -2,7 +2,9 @@ package io.lineal.core.catchup;
 
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message.CopyPage;
+import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.ScanPosition;
@@ -10,6 +12,7 @@ import io.lineal.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,10 @@ public final class CopyReceiver {
   private final Host host;
   private final List<Range> ranges = new ArrayList<>();
   private @Nullable Copy copy;
+  private @Nullable CopyProgress committedProgress;
   private long nextPageId = 1;
   private long startNanos;
+  private double startProgress;
   private long lastPageLatencyNanos;
 
   /** What to copy, and where it goes. */
@@ -72,31 +77,45 @@ public final class CopyReceiver {
 
   /** Returns the fraction of the partition's slots that has been copied. */
   public double getProgress() {
-    int remainingSlots =
-        ranges.stream().mapToInt(range -> range.endSlot - range.position.slot()).sum();
-    return 1 - (double) remainingSlots / getSlotCount();
+    int remainingSlots = getRemainingSlots().stream().mapToInt(SlotRange::getSlotCount).sum();
+    return 1 - (double) remainingSlots / getPartitionSlots().getSlotCount();
   }
 
   /** Extrapolates the time until the active copy ends, or returns -1 before any progress. */
   public long estimateRemainingMillis() {
     double progress = getProgress();
     long elapsedMillis = Duration.ofNanos(host.getNanos() - startNanos).toMillis();
-    return progress > 0 ? (long) (elapsedMillis * (1 - progress) / progress) : -1;
+    return progress > startProgress
+        ? (long) (elapsedMillis * (1 - progress) / (progress - startProgress))
+        : -1;
+  }
+
+  /** Returns the slots that have not been consumed completely. */
+  public List<SlotRange> getRemainingSlots() {
+    return ranges.stream()
+        .map(range -> new SlotRange(range.position.slot(), range.endSlot))
+        .toList();
+  }
+
+  /** Returns how far the site's last copy from other sites is known to have come, if at all. */
+  public Optional<CopyProgress> getCommittedProgress() {
+    return Optional.ofNullable(committedProgress);
+  }
+
+  public void setCommittedProgress(CopyProgress progress) {
+    committedProgress = progress;
   }
 
   public void start(Copy newCopy, int maxRangeCount) {
+    start(newCopy, getPartitionSlots().split(maxRangeCount));
+  }
+
+  public void start(Copy newCopy, List<SlotRange> slots) {
     cancel();
     copy = newCopy;
+    slots.forEach(range -> ranges.add(new Range(range.firstSlot(), range.endSlot())));
     startNanos = host.getNanos();
-    int firstSlot = getFirstSlot(host.settings().partition());
-    int slotCount = getSlotCount();
-    int rangeCount = Math.min(maxRangeCount, slotCount);
-    for (int index = 0; index < rangeCount; index++) {
-      ranges.add(
-          new Range(
-              firstSlot + slotCount * index / rangeCount,
-              firstSlot + slotCount * (index + 1) / rangeCount));
-    }
+    startProgress = getProgress();
     ranges.forEach(range -> requestNextPage(newCopy, range));
   }
 
@@ -183,12 +202,11 @@ public final class CopyReceiver {
     }
   }
 
-  private int getSlotCount() {
+  private SlotRange getPartitionSlots() {
     int partition = host.settings().partition();
-    return getFirstSlot(partition + 1) - getFirstSlot(partition);
-  }
-
-  private int getFirstSlot(int partition) {
-    return Slots.getFirstSlot(partition, host.settings().partitionCount());
+    int partitionCount = host.settings().partitionCount();
+    return new SlotRange(
+        Slots.getFirstSlot(partition, partitionCount),
+        Slots.getFirstSlot(partition + 1, partitionCount));
   }
 }

@@ -2,9 +2,11 @@ package io.lineal.core.message;
 
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message between replicas of one partition. Any may be lost, delayed or reordered. */
@@ -140,6 +142,13 @@ public sealed interface Message {
       long minPosition,
       ScanPosition from,
       int endSlot)
+      implements Message {}
+
+  /**
+   * S3, leader to standby: the site's log has committed a copy from other sites, except for the
+   * {@code remaining} slots. That stays true, so any later leader may continue from here.
+   */
+  record CopyProgress(SequenceVector base, SequenceVector target, List<SlotRange> remaining)
       implements Message {}
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */

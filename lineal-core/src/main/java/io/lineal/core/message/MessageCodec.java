@@ -4,8 +4,10 @@ import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Formats;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
+import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
@@ -25,6 +27,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a format version, a type, and its components in declaration order. */
@@ -44,6 +47,7 @@ public final class MessageCodec {
   private static final int COPY_REQUEST = 10;
   private static final int COPY_PAGE = 11;
   private static final int KEEP_ALIVE = 12;
+  private static final int COPY_PROGRESS = 13;
 
   private static final Status[] STATUSES = Status.values();
   private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
@@ -80,6 +84,7 @@ public final class MessageCodec {
         output.putSized(reply.record()).putSized(reply.copy());
       }
       case CopyRequest request -> writeCopyRequest(output.putByte(COPY_REQUEST), request);
+      case CopyProgress progress -> writeCopyProgress(output.putByte(COPY_PROGRESS), progress);
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
         writeOptionalPosition(output, page.next());
@@ -113,6 +118,7 @@ public final class MessageCodec {
               readSized(input),
               readSized(input));
       case COPY_REQUEST -> readCopyRequest(input);
+      case COPY_PROGRESS -> readCopyProgress(input);
       case COPY_PAGE ->
           new CopyPage(
               input.getLong(),
@@ -252,6 +258,22 @@ public final class MessageCodec {
         input.getLong(),
         readPosition(input),
         input.getInt());
+  }
+
+  private static void writeCopyProgress(ByteSink output, CopyProgress progress) {
+    progress.base().write(output);
+    progress.target().write(output);
+    output.putInt(progress.remaining().size());
+    progress.remaining().forEach(range -> output.putInt(range.firstSlot()).putInt(range.endSlot()));
+  }
+
+  private static CopyProgress readCopyProgress(ByteBuffer input) {
+    return new CopyProgress(
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        IntStream.range(0, input.getInt())
+            .mapToObj(_ -> new SlotRange(input.getInt(), input.getInt()))
+            .toList());
   }
 
   private static void writeOptionalPosition(ByteSink output, @Nullable ScanPosition position) {

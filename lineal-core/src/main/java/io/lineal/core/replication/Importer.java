@@ -6,6 +6,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -105,6 +106,9 @@ final class Importer {
       streams.stream().filter(this::needsCopy).findFirst().ifPresent(this::startCopy);
     } else if (!copy.getSources().isEmpty()) {
       copySourceNanos = host.getNanos();
+      if (lease.isActive()) {
+        publishProgress(copy);
+      }
     } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
       copyReceiver.cancel();
       endCopy();
@@ -150,7 +154,42 @@ final class Importer {
             && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
   }
 
+  /** S3: lets this or a later leader resume {@code current}, once what it has appended commits. */
+  private void publishProgress(SiteCopy current) {
+    CopyProgress progress =
+        new CopyProgress(current.getBase(), current.getTarget(), copyReceiver.getRemainingSlots());
+    appender.addBarrier(
+        () -> {
+          copyReceiver.setCommittedProgress(progress);
+          host.broadcast(host.getSite(), progress);
+        });
+  }
+
+  /** Returns false if no copy was interrupted, or if it has no use or no source any more. */
+  private boolean resumeCopy() {
+    CopyProgress progress = copyReceiver.getCommittedProgress().orElse(null);
+    if (progress == null
+        || appender.getAppended().covers(progress.target())
+        || !partition.state().getProgress().cursor().covers(progress.base())) {
+      return false;
+    }
+    SiteCopy resumed =
+        new SiteCopy(appender, sites, progress.base(), progress.target(), this::endCopy);
+    if (resumed.getSources().isEmpty()) {
+      return false;
+    }
+    LOGGER.info(
+        "Partition {} resumes its copy: target {}", host.settings().partition(), progress.target());
+    copy = resumed;
+    copySourceNanos = host.getNanos();
+    copyReceiver.start(resumed, progress.remaining());
+    return true;
+  }
+
   private void startCopy(InboundStream stream) {
+    if (resumeCopy()) {
+      return;
+    }
     SequenceVector base = partition.state().getProgress().cursor();
     SequenceVector target = stream.getSource().getStatus().cursor();
     LOGGER.info(

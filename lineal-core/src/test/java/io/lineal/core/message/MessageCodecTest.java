@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -55,7 +56,9 @@ class MessageCodecTest {
             drawLong(),
             random.nextBoolean(),
             random.nextBoolean()),
-        new Message.KeepAlive(7),
+        new Message.KeepAlive(drawLong()),
+        new Message.CopyProgress(
+            drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(),
         new Message.Handover(drawLong(), random.nextBoolean()),
         new Message.SiteStatus(

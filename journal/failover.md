@@ -1,0 +1,73 @@
+# Failover on real processes, under load
+
+`failover-gap.md` timed single failovers on a busy machine. This entry repeats them under the checked
+benchmark load, with `lineal bench --fault`. The final figures are in `docs/failures.md`.
+
+## Method
+
+Closed-loop writers, one per partition and direction, update records between the failing site and every
+site, 10 ms apart. The gap is the longest time between two successes of one writer, so it includes one
+normal round trip. The benchmark's own traffic runs beside them, and its audit follows.
+
+Each run had an 8-core virtual machine to itself. Five sites are 26 JVMs, which use about 6 of those
+cores at 20,000 operations/s, so the gaps contain waits for a CPU.
+
+## The machine's noise came first
+
+The first runs had a p99 of 100 to 1,000 ms for their first minute, with no fault, and the generator was
+as late as the servers. A second run on the same cluster had 1 to 5 ms. These machines back guest memory
+only when it is first touched, and that appears to stop the whole virtual CPU.
+
+| Remedy | Result |
+| --- | --- |
+| Touch 28 GB before the run and free it | None: the guest returns free pages to its host |
+| `-XX:+AlwaysPreTouch` with full initial heaps | Slowest refusal during a cut fell from 210-950 ms to 25-70 ms. Caches and socket buffers are still touched late |
+
+## A returning node fenced its healthy leader
+
+With two sites and 420,000 records, 3 of 10 restarts of a storage node caused a gap of 4.2 to 6.6 s. The
+new process fenced the leader about a second after its start, and then replayed the whole log while the
+current replica waited for it.
+
+**First guess: head-of-line blocking.** Heartbeats shared one connection with the pushes of every
+partition of a shard, and a returning standby gets 12 MB of those per partition. I moved pushes and
+heartbeats to the stream lane and added a `KeepAlive` that overtakes them. The gap came back: one of the
+three, 6.6 s, was with that change. I kept it, because the blocking is real: the simulator's scenario
+`standbyDoesNotFenceLeaderWhosePushesAreBacklogged` covers it. Its gain alone was not measurable here.
+
+**The cause.** Logging the time between ticks on both sides showed that the standby was right. The
+*leader* had stopped, for 160 to 280 ms with pre-touched heaps, as it copied both 12 MB windows into fresh
+socket buffers in one task. Without pre-touching, that evidently passed the 800 ms that an unreadable
+standby waits. Every client of that shard waited too.
+
+`SendPacer` now ends a task after 256 KB and continues in the next pass of the event loop.
+
+| Build | Restarts | Worst gap at the rejoin |
+| --- | --- | --- |
+| Before, and with `KeepAlive` only | 10 | 6,641 ms |
+| `KeepAlive`, pre-touched heaps | 26 | 414 ms, with the leader's stall as above |
+| The same with `SendPacer` | 10 | 452 ms |
+
+So pre-touching alone hides the fencing on this machine, and the gap does not show what pacing gains: a
+rejoin's gap is now that of the handover. Pacing bounds a task that came within 20 ms of the suspicion
+timeout; I did not repeat the tick log with it.
+
+## Why a kill is no faster than a freeze
+
+A refused connection skips the suspicion timeout, but the standby's log showed 200 to 250 ms of silence
+before it. Linux closes a killed process's sockets after it has released its memory. The suspicion
+timeout bounds that wait, which is why the gap does not grow with the records: 652 ms with 200,000
+mastered records, 654 ms with 2 million.
+
+## A frozen queue node seemed to fail requests
+
+One early run counted 10,076 timeouts while no probe saw a gap over 684 ms. The probes have clients of
+their own, which points at the generator's client and not the queue. That client read each socket once per
+pass and recovered badly from a stall, which was found and fixed separately. The timeouts did not recur.
+
+## Open
+
+- Once a replica far behind has fenced the log, a current one waits for its replay. Letting a readable
+  replica ignore an unreadable one's candidacy would shorten that.
+- A handover to a freshly started JVM costs 600 to 800 ms at five sites on these machines, against 450 to
+  550 ms to one that was only frozen.
