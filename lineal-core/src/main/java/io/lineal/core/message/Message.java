@@ -58,8 +58,11 @@ public sealed interface Message {
    */
   record KeepAlive(long epoch) implements Message {}
 
-  /** The sender is opening or replaying the log, so the site's other replicas should not. */
-  record Candidacy() implements Message {}
+  /**
+   * The sender is opening the log or replaying it from {@code position}, so the site's other replicas
+   * should not, unless they are far ahead of it.
+   */
+  record Candidacy(long position) implements Message {}
 
   /**
    * The leader of {@code epoch} has stopped and asks the receiver to lead.

@@ -66,7 +66,7 @@ public final class MessageCodec {
       case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
       case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
       case KeepAlive keepAlive -> output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
-      case Candidacy _ -> output.putByte(CANDIDACY);
+      case Candidacy candidacy -> output.putByte(CANDIDACY).putLong(candidacy.position());
       case Handover handover ->
           output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
       case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
@@ -102,7 +102,7 @@ public final class MessageCodec {
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong());
-      case CANDIDACY -> new Candidacy();
+      case CANDIDACY -> new Candidacy(input.getLong());
       case HANDOVER -> new Handover(input.getLong(), readBoolean(input));
       case SITE_STATUS -> readSiteStatus(input);
       case STREAM_BATCH ->

@@ -54,7 +54,7 @@ public final class Recovery implements Role {
 
   @Override
   public void tick() {
-    host.broadcast(host.getSite(), new Message.Candidacy());
+    host.broadcast(host.getSite(), new Message.Candidacy(applier.getSubmittedPosition()));
   }
 
   @Override

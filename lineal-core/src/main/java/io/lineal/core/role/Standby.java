@@ -27,6 +27,7 @@ public final class Standby implements Role {
 
   // A longer gap between ticks means that this process paused, which says nothing of the leader.
   private static final long MAX_COUNTED_TICK_NANOS = Duration.ofMillis(75).toNanos();
+  private static final long MAX_CANDIDATE_LAG_ENTRIES = 64;
   private static final long NO_EPOCH = -1;
 
   private final RoleContext context;
@@ -99,7 +100,7 @@ public final class Standby implements Role {
         }
       }
       case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> silenceNanos = 0;
-      case Candidacy _ -> silenceNanos = Math.min(silenceNanos, 0);
+      case Candidacy candidacy when !isFarBehind(candidacy) -> silenceNanos = Math.min(silenceNanos, 0);
       case Handover handover -> acceptHandover(handover);
       default -> {}
     }
@@ -166,8 +167,16 @@ public final class Standby implements Role {
     }
     opening = true;
     announceCandidacy();
-    long nextPosition = context.partition().applier().getSubmittedPosition() + 1;
-    context.log().open(nextPosition, this::handleOpened, this::handleOpenFailure);
+    context.log().open(getPosition() + 1, this::handleOpened, this::handleOpenFailure);
+  }
+
+  private long getPosition() {
+    return context.partition().applier().getSubmittedPosition();
+  }
+
+  /** Fencing such a candidate is faster than waiting for its replay. */
+  private boolean isFarBehind(Candidacy candidacy) {
+    return getPosition() - candidacy.position() > MAX_CANDIDATE_LAG_ENTRIES;
   }
 
   /**
@@ -176,7 +185,7 @@ public final class Standby implements Role {
    */
   private void announceCandidacy() {
     if (!failedToOpen) {
-      host.broadcast(host.getSite(), new Candidacy());
+      host.broadcast(host.getSite(), new Candidacy(getPosition()));
     }
   }
 

@@ -59,7 +59,7 @@ class MessageCodecTest {
         new Message.KeepAlive(drawLong()),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
-        new Message.Candidacy(),
+        new Message.Candidacy(drawLong()),
         new Message.Handover(drawLong(), random.nextBoolean()),
         new Message.SiteStatus(
             drawSite(),
