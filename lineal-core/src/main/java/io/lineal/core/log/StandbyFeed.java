@@ -112,7 +112,7 @@ public final class StandbyFeed {
   }
 
   void pushEntries() {
-    while (status != null && !status.copying() && window.isOpen() && pacer.isOpen()) {
+    while (status != null && window.isOpen() && pacer.isOpen()) {
       long position = pushedPosition + 1;
       byte[] entry =
           position > state.getPosition()

@@ -38,7 +38,7 @@ public sealed interface Message {
    * Standby to leader.
    *
    * @param generation raised to make the leader push again from {@code receivedPosition + 1}
-   * @param copying true while it takes a copy, and ignores pushes
+   * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
    */
   record StandbyStatus(
@@ -59,8 +59,8 @@ public sealed interface Message {
   record KeepAlive(long epoch) implements Message {}
 
   /**
-   * The sender is opening the log or replaying it from {@code position}, so the site's other replicas
-   * should not, unless they are far ahead of it.
+   * The sender is opening the log or replaying it from {@code position}, so the site's other
+   * replicas should not, unless they are far ahead of it.
    */
   record Candidacy(long position) implements Message {}
 

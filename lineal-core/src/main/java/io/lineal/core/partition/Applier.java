@@ -33,7 +33,7 @@ public final class Applier {
   private boolean running;
   private boolean loadsStarted;
 
-  private record Batch(ChangeReader changes, Runnable onApplied) {}
+  private record Batch(ChangeReader changes, boolean ahead, Runnable onApplied) {}
 
   Applier(Scheduler scheduler, RecordStore store, PartitionState state) {
     this.scheduler = scheduler;
@@ -63,9 +63,9 @@ public final class Applier {
         });
   }
 
-  /** Submits record copies from another replica of this site. */
-  public void submitCopies(byte[] copies, Runnable onApplied) {
-    submit(new ChangeReader(copies, 0), onApplied);
+  /** Submits committed changes from this site's leader that alter records, but not the progress. */
+  public void submitAhead(ChangeReader changes, Runnable onApplied) {
+    submit(new Batch(changes, /* ahead= */ true, onApplied));
   }
 
   /** Submits the end of a copy from a replica of this site that had reached {@code source}. */
@@ -84,7 +84,11 @@ public final class Applier {
   }
 
   private void submit(ChangeReader changes, Runnable onApplied) {
-    batches.add(new Batch(changes, onApplied));
+    submit(new Batch(changes, /* ahead= */ false, onApplied));
+  }
+
+  private void submit(Batch batch) {
+    batches.add(batch);
     if (!running) {
       running = true;
       applyBatches();
@@ -104,7 +108,7 @@ public final class Applier {
           scheduler.execute(this::applyBatches);
           return;
         }
-        if (!applyGroup(changes)) {
+        if (!applyGroup(changes, batches.getFirst().ahead())) {
           loadMissingKeys(changes);
           return;
         }
@@ -116,9 +120,12 @@ public final class Applier {
   }
 
   /** Applies and consumes the next few changes, or returns false at a record that is not cached. */
-  private boolean applyGroup(ChangeReader changes) {
+  private boolean applyGroup(ChangeReader changes, boolean isAhead) {
     if (changes.peek().getKind() == Change.Kind.COPY_END) {
-      state.applyCopyEnd(changes.next());
+      Change copyEnd = changes.next();
+      if (!isAhead) {
+        state.applyCopyEnd(copyEnd);
+      }
       return true;
     }
     groupKeys.clear();
@@ -134,7 +141,10 @@ public final class Applier {
       if (handle == RecordStore.NOT_CACHED) {
         return false;
       }
-      if (state.applyChange(changes.next(), key, handle)) {
+      Change change = changes.next();
+      if (isAhead
+          ? state.applyAhead(change, key, handle)
+          : state.applyChange(change, key, handle)) {
         changeListener.accept(key);
       }
     }

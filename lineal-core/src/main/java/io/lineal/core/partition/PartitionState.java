@@ -94,6 +94,18 @@ public final class PartitionState {
     return true;
   }
 
+  /** B7, C4: puts a record ahead of the progress, unless {@code change} is a delta with no base. */
+  boolean applyAhead(Change change, Key key, long handle) {
+    appliedBytes += change.getLength();
+    long gain = change.getVersion() - records.getVersion(handle);
+    rememberWrites(change, key);
+    if (gain < 1 || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
+      return false;
+    }
+    records.apply(key, handle, change);
+    return true;
+  }
+
   private void checkOwnSequence(Change mutation) {
     long expected = cursor.get(host.getSite()) + 1;
     if (mutation.getSequence() != expected) {

@@ -1,6 +1,7 @@
 package io.lineal.core.role;
 
 import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
@@ -11,9 +12,12 @@ import io.lineal.core.partition.Applier;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +26,7 @@ final class Follower {
   private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
 
   private static final int ACKNOWLEDGEMENT_BYTES = 1 << 20;
-  private static final int COPY_RANGE_COUNT = 4;
+  private static final int MAX_QUEUED_TARGETS = 1000;
 
   private final RoleContext context;
   private final Partition partition;
@@ -31,6 +35,7 @@ final class Follower {
   private final int leaderNode;
   private final long epoch;
   private final ArrayDeque<LogEntry> uncommitted = new ArrayDeque<>();
+  private @Nullable LeaderCopy copy;
   private long generation;
   private long unacknowledgedBytes;
   private boolean lacksImports;
@@ -56,7 +61,7 @@ final class Follower {
   /** Returns the pushed entries that are not known to be committed, by position. */
   Map<Long, LogEntry> getUncommittedEntries() {
     Map<Long, LogEntry> entries = new HashMap<>();
-    long position = applier.getSubmittedPosition();
+    long position = getSubmittedPosition();
     for (LogEntry entry : uncommitted) {
       entries.put(++position, entry);
     }
@@ -69,20 +74,21 @@ final class Follower {
   }
 
   void handlePush(Push push) {
-    if (!isCopying() && push.position() == getReceivedPosition() + 1) {
+    if (push.position() == getReceivedPosition() + 1) {
       uncommitted.add(LogEntry.parse(push.entry()));
     }
     submitCommitted(push.appliedPosition());
   }
 
   void handleHeartbeat(Heartbeat heartbeat) {
-    if (isCopying()) {
-      return;
-    }
     submitCommitted(heartbeat.applied().position());
     if (heartbeat.generation() == generation
         && heartbeat.pushedPosition() != getReceivedPosition()) {
       generation++;
+    }
+    if (copy != null) {
+      copy.offerTarget(heartbeat.applied());
+      return;
     }
     boolean canAdopt = heartbeat.applied().position() >= applier.getSubmittedPosition();
     if (canAdopt
@@ -118,22 +124,29 @@ final class Follower {
             host.settings().incarnation(),
             generation,
             getReceivedPosition(),
-            partition.state().getPosition(),
+            copy == null ? partition.state().getPosition() : copy.target.position(),
             partition.checkpointer().getCheckpoint().position(),
             isCopying(),
             context.eligibility().isPromotable()));
   }
 
   private long getReceivedPosition() {
-    return applier.getSubmittedPosition() + uncommitted.size();
+    return getSubmittedPosition() + uncommitted.size();
+  }
+
+  /** Returns the position before the first of {@link #uncommitted}. */
+  private long getSubmittedPosition() {
+    return copy == null ? applier.getSubmittedPosition() : copy.target.position();
   }
 
   private boolean isCopying() {
-    return context.copyReceiver().isActive();
+    return copy != null;
   }
 
   private void submitCommitted(long committedPosition) {
-    while (!uncommitted.isEmpty() && applier.getSubmittedPosition() < committedPosition) {
+    while (!isCopying()
+        && !uncommitted.isEmpty()
+        && applier.getSubmittedPosition() < committedPosition) {
       LogEntry entry = uncommitted.removeFirst();
       applier.submitEntry(entry, () -> acknowledge(entry));
     }
@@ -154,20 +167,48 @@ final class Follower {
         target.position());
     uncommitted.clear();
     lacksImports = false;
-    context
-        .copyReceiver()
-        .start(new LeaderCopy(partition.state().getProgress().cursor(), target), COPY_RANGE_COUNT);
+    generation++;
+    copy = new LeaderCopy(partition.state().getProgress().cursor(), target);
+    context.copyReceiver().start(copy, /* maxRangeCount= */ 1);
     sendStatus();
   }
 
-  /** A copy within the site. It bypasses the log, which the leader has written already. */
+  /**
+   * A copy within the site. It bypasses the log, which the leader has written already.
+   *
+   * <p>Its target follows the leader, so that it ends at a position that the leader can still push.
+   * Pushed entries are applied only between pages, of which one is in flight. Every page is
+   * therefore at least as new as the entries before it, and a delta lacks its base only if its page
+   * is yet to be requested.
+   */
   private final class LeaderCopy implements CopyReceiver.Copy {
     private final SequenceVector base;
-    private final Progress target;
+    private final ArrayDeque<Progress> nextTargets = new ArrayDeque<>();
+    private Progress target;
 
     private LeaderCopy(SequenceVector base, Progress target) {
       this.base = base;
       this.target = target;
+    }
+
+    private void offerTarget(Progress applied) {
+      Progress last = nextTargets.isEmpty() ? target : nextTargets.getLast();
+      if (applied.position() > last.position() && nextTargets.size() < MAX_QUEUED_TARGETS) {
+        nextTargets.add(applied);
+      }
+    }
+
+    private void advanceTarget() {
+      while (!nextTargets.isEmpty() && nextTargets.getFirst().position() <= getReceivedPosition()) {
+        Progress next = nextTargets.removeFirst();
+        List<LogEntry> entries = new ArrayList<>();
+        while (target.position() + entries.size() < next.position()) {
+          entries.add(uncommitted.removeFirst());
+        }
+        target = next; // Before an acknowledgement can report it.
+        entries.forEach(
+            entry -> applier.submitAhead(entry.readChanges(), () -> acknowledge(entry)));
+      }
     }
 
     @Override
@@ -192,14 +233,16 @@ final class Follower {
 
     @Override
     public void consume(byte[] copies, Runnable onConsumed) {
-      applier.submitCopies(copies, onConsumed);
+      applier.submitAhead(new ChangeReader(copies, 0), () -> {});
+      advanceTarget();
+      applier.afterSubmitted(onConsumed);
     }
 
     @Override
     public void finish() {
       // Until this checkpoint, the site may have only one durable copy of what the log has trimmed.
       applier.submitLocalCopyEnd(target, partition.checkpointer()::requestCheckpoint);
-      generation++;
+      copy = null;
       sendStatus();
     }
   }

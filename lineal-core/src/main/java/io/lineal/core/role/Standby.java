@@ -100,7 +100,8 @@ public final class Standby implements Role {
         }
       }
       case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> silenceNanos = 0;
-      case Candidacy candidacy when !isFarBehind(candidacy) -> silenceNanos = Math.min(silenceNanos, 0);
+      case Candidacy candidacy when !isFarBehind(candidacy) ->
+          silenceNanos = Math.min(silenceNanos, 0);
       case Handover handover -> acceptHandover(handover);
       default -> {}
     }
