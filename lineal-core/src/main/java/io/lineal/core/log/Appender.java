@@ -24,7 +24,7 @@ public final class Appender implements PartitionLog.Listener {
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
   private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
   private static final int MAX_PENDING_BYTES = 16 << 20;
-  private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() / 4;
+  private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() * 2 / 3;
 
   // X6: imports have this share of the pipeline, so neither they nor client writes starve.
   private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
