@@ -14,7 +14,7 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
   private static final int MIN_SPARE_CPUS_PER_SITE = 2;
 
   public static CpuPlan forThisMachine(ClusterConfig config) {
-    return new CpuPlan(config, CpuAffinity.getProcessCpus());
+    return new CpuPlan(config, ThreadScheduling.getProcessCpus());
   }
 
   /** Returns the CPU of each shard of {@code node}, or nothing. */
@@ -25,11 +25,15 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
         : List.of();
   }
 
-  /** Returns the CPUs for thread {@code index} of a generator with {@code threadCount} threads. */
-  public List<Integer> getGeneratorCpus(int index, int threadCount) {
-    return hasEnoughCpus() && getShardCount() + threadCount <= cpus.size()
-        ? List.of(cpus.get(getShardCount() + index))
-        : cpus;
+  /** Returns the CPUs that only the generator's threads use, or nothing. */
+  public List<Integer> getGeneratorCpus() {
+    int count = hasEnoughCpus() ? (cpus.size() - getShardCount()) * 2 / 3 : 0;
+    return cpus.subList(cpus.size() - count, cpus.size());
+  }
+
+  /** Returns the CPUs of the cluster's processes. */
+  List<Integer> getClusterCpus() {
+    return cpus.subList(0, cpus.size() - getGeneratorCpus().size());
   }
 
   private boolean hasEnoughCpus() {

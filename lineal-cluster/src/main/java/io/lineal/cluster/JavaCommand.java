@@ -12,9 +12,15 @@ final class JavaCommand {
   private JavaCommand() {}
 
   /** The child gets a session of its own, so a terminal's Ctrl-C or hangup does not reach it. */
-  static ProcessBuilder createBuilder(List<String> jvmOptions, List<String> arguments) {
+  static ProcessBuilder createBuilder(
+      List<Integer> cpus, List<String> jvmOptions, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add("setsid");
+    command.addAll(
+        List.of(
+            "taskset",
+            "--cpu-list",
+            cpus.stream().map(String::valueOf).collect(Collectors.joining(","))));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.addAll(arguments);

@@ -17,6 +17,7 @@ record ProcessSpec(
     String name,
     Role role,
     List<Address> addresses,
+    List<Integer> cpus,
     List<String> jvmOptions,
     List<String> arguments) {
 
@@ -38,6 +39,7 @@ record ProcessSpec(
                         LocalCluster.PROXY_NAME,
                         Role.PROXY,
                         List.of(address, WanProxy.getControlAddress(address)),
+                        cpuPlan.getClusterCpus(),
                         JvmOptions.forProxy(machine),
                         List.of(
                             WanProxy.class.getName(),
@@ -55,6 +57,7 @@ record ProcessSpec(
               node.name(),
               Role.of(node),
               node.getAddresses(),
+              cpuPlan.getClusterCpus(),
               JvmOptions.forNode(config, node, machine),
               arguments));
     }

@@ -57,7 +57,7 @@ final class ProcessTable {
     File logFile = directory.getLogFile(spec.name()).toFile();
     logStartOffsets.put(spec.name(), logFile.length());
     Process process =
-        JavaCommand.createBuilder(options, spec.arguments())
+        JavaCommand.createBuilder(spec.cpus(), options, spec.arguments())
             .directory(directory.getLogDirectory().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile))

@@ -21,11 +21,17 @@ import java.util.regex.Pattern;
  */
 public final class ShardPinner {
   private static final Path THREADS = Path.of("/proc/self/task");
-  private static final Pattern SHARD_NAME = Pattern.compile("shard(\\d+)-.*", Pattern.DOTALL);
+  private static final Pattern SHARD_NAME = Pattern.compile("shard(\\d+)-");
+
+  // These run for many milliseconds at a time, and a pinned shard cannot move out of their way.
+  private static final Pattern BACKGROUND_NAME =
+      Pattern.compile("C[12] Compiler|store-write|rocksdb");
+  private static final int BACKGROUND_NICENESS = 15;
+
   private static final long INTERVAL_MILLIS = 500;
 
   private final List<Integer> shardCpus;
-  private final List<Integer> processCpus = CpuAffinity.getProcessCpus();
+  private final List<Integer> processCpus = ThreadScheduling.getProcessCpus();
   private Set<Path> knownThreads = Set.of();
   private Set<Path> settledThreads = Set.of();
 
@@ -63,10 +69,17 @@ public final class ShardPinner {
 
   private void placeThread(Path thread) {
     try {
-      Matcher shard = SHARD_NAME.matcher(Files.readString(thread.resolve("comm")));
-      CpuAffinity.setCpus(
-          Integer.parseInt(thread.getFileName().toString()),
-          shard.matches() ? List.of(shardCpus.get(Integer.parseInt(shard.group(1)))) : processCpus);
+      int threadId = Integer.parseInt(thread.getFileName().toString());
+      String name = Files.readString(thread.resolve("comm"));
+      Matcher shard = SHARD_NAME.matcher(name);
+      ThreadScheduling.setCpus(
+          threadId,
+          shard.lookingAt()
+              ? List.of(shardCpus.get(Integer.parseInt(shard.group(1))))
+              : processCpus);
+      if (BACKGROUND_NAME.matcher(name).lookingAt()) {
+        ThreadScheduling.setNiceness(threadId, BACKGROUND_NICENESS);
+      }
     } catch (IOException _) {
       // The thread has exited.
     }

@@ -39,7 +39,8 @@ final class Watchdog {
     List<String> arguments =
         List.of(Watchdog.class.getName(), directory.root().toString(), Boolean.toString(temporary));
     Process process =
-        JavaCommand.createBuilder(JvmOptions.forWatchdog(), arguments)
+        JavaCommand.createBuilder(
+                ThreadScheduling.getProcessCpus(), JvmOptions.forWatchdog(), arguments)
             .redirectOutput(Redirect.DISCARD)
             .start();
     Watchdog watchdog = new Watchdog(directory, processes, temporary, process);

@@ -68,6 +68,7 @@ class ProcessTableTest {
     ProcessTable processes = new ProcessTable(directory);
     Process owner =
         JavaCommand.createBuilder(
+                ThreadScheduling.getProcessCpus(),
                 JvmOptions.forWatchdog(),
                 List.of(OwnerProgram.class.getName(), directory.root().toString()))
             .start();
@@ -91,6 +92,11 @@ class ProcessTableTest {
 
   private static ProcessSpec createSpec(String name, Class<?> mainClass) {
     return new ProcessSpec(
-        name, Role.STORAGE, List.of(), JvmOptions.forWatchdog(), List.of(mainClass.getName()));
+        name,
+        Role.STORAGE,
+        List.of(),
+        ThreadScheduling.getProcessCpus(),
+        JvmOptions.forWatchdog(),
+        List.of(mainClass.getName()));
   }
 }

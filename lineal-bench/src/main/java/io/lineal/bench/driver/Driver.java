@@ -35,8 +35,12 @@ public interface Driver extends AutoCloseable {
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
 
-  /** Runs first on each of the generator's {@code threadCount} threads. */
-  default void prepareThread(int index, int threadCount) {}
+  /**
+   * Returns the CPUs that are reserved for the generator, which runs at most one thread on each.
+   */
+  default List<Integer> getGeneratorCpus() {
+    return List.of();
+  }
 
   /** Opens {@code count} connections to {@code site} that share one thread. */
   List<Connection> connectGroup(int site, int count);

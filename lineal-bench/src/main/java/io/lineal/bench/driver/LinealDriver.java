@@ -7,7 +7,6 @@ import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.cluster.ClientCredentials;
-import io.lineal.cluster.CpuAffinity;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
@@ -106,12 +105,8 @@ public final class LinealDriver implements Driver {
   }
 
   @Override
-  public void prepareThread(int index, int threadCount) {
-    if (resources != null) {
-      CpuAffinity.setCpus(
-          CpuAffinity.CURRENT_THREAD,
-          CpuPlan.forThisMachine(config).getGeneratorCpus(index, threadCount));
-    }
+  public List<Integer> getGeneratorCpus() {
+    return resources == null ? List.of() : CpuPlan.forThisMachine(config).getGeneratorCpus();
   }
 
   @Override

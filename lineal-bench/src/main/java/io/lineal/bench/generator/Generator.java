@@ -11,7 +11,7 @@ import java.util.List;
 /** The open loop of one worker: on every tick it sends whatever is due, answered or not. */
 final class Generator {
   /** Requests that are due within one tick share their system calls. */
-  private static final long TICK_NANOS = 500_000;
+  private static final long TICK_NANOS = 800_000;
 
   /** Lets the thread receive answers while it works off a backlog. */
   private static final int MAX_REQUESTS_PER_TICK = 1024;

@@ -6,7 +6,10 @@ import io.lineal.bench.driver.ExclusiveConnectionPool;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
+import io.lineal.cluster.ThreadScheduling;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,7 +21,7 @@ import java.util.stream.IntStream;
 /** The generator threads of all sites for one run. One thread controls it. */
 public final class Traffic implements AutoCloseable {
   /** The operations per second for which a site gets one thread. */
-  private static final double RATE_PER_THREAD = 220_000;
+  private static final double RATE_PER_THREAD = 180_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
   private static final long QUERY_TIMEOUT_SECONDS = 30;
@@ -53,10 +56,7 @@ public final class Traffic implements AutoCloseable {
                 index ->
                     new Generator(workers.get(index), workers, streams.get(index), driver, state))
             .toList();
-    IntStream.range(0, workers.size())
-        .forEach(
-            index ->
-                workers.get(index).submitTask(() -> driver.prepareThread(index, workers.size())));
+    pinWorkers();
     long startNanos = System.nanoTime();
     workers.forEach(worker -> worker.setStartNanos(startNanos));
     for (int index = 0; index < workers.size(); index++) {
@@ -92,8 +92,7 @@ public final class Traffic implements AutoCloseable {
 
   /** Creates the workers, and returns the stream of each. */
   private List<RequestStream> connectWorkers(int exclusiveConnectionCount) {
-    int[] threadCounts =
-        IntStream.range(0, workload.getSiteCount()).map(this::computeThreadCount).toArray();
+    int[] threadCounts = computeThreadCounts();
     int totalThreadCount = IntStream.of(threadCounts).sum();
     List<RequestStream> streams = new ArrayList<>();
     for (int site = 0; site < threadCounts.length; site++) {
@@ -112,10 +111,38 @@ public final class Traffic implements AutoCloseable {
     return streams;
   }
 
-  private int computeThreadCount(int site) {
-    double siteRate = rate * RequestStream.estimateSiteShare(workload, site);
-    int limit = Math.max(1, Runtime.getRuntime().availableProcessors() / workload.getSiteCount());
-    return Math.clamp((long) Math.ceil(siteRate / RATE_PER_THREAD), 1, limit);
+  /** Gives each site a thread, then adds threads where the rate per thread is highest. */
+  private int[] computeThreadCounts() {
+    int siteCount = workload.getSiteCount();
+    int reservedCount = driver.getGeneratorCpus().size();
+    int limit = reservedCount > 0 ? reservedCount : Runtime.getRuntime().availableProcessors();
+    double[] siteRates =
+        IntStream.range(0, siteCount)
+            .mapToDouble(site -> rate * RequestStream.estimateSiteShare(workload, site))
+            .toArray();
+    int[] counts = new int[siteCount];
+    Arrays.fill(counts, 1);
+    for (int total = siteCount; total < limit; total++) {
+      int busiest =
+          IntStream.range(0, siteCount)
+              .boxed()
+              .max(Comparator.comparingDouble(site -> siteRates[site] / counts[site]))
+              .orElseThrow();
+      if (siteRates[busiest] / counts[busiest] > RATE_PER_THREAD) {
+        counts[busiest]++;
+      }
+    }
+    return counts;
+  }
+
+  private void pinWorkers() {
+    List<Integer> cpus = driver.getGeneratorCpus();
+    for (int index = 0; index < Math.min(workers.size(), cpus.size()); index++) {
+      List<Integer> cpu = List.of(cpus.get(index));
+      workers
+          .get(index)
+          .submitTask(() -> ThreadScheduling.setCpus(ThreadScheduling.CURRENT_THREAD, cpu));
+    }
   }
 
   private void relocateUsers() {

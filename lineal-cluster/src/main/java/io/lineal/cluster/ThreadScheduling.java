@@ -7,22 +7,27 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** The CPUs on which Linux may run a thread. */
-public final class CpuAffinity {
+/** Where, and at which priority, Linux runs a thread. */
+public final class ThreadScheduling {
   /** The thread ID that stands for the caller. */
   public static final int CURRENT_THREAD = 0;
 
   private static final int MASK_WORD_COUNT = 16;
-  private static final MethodHandle GET_AFFINITY = findFunction("sched_getaffinity");
-  private static final MethodHandle SET_AFFINITY = findFunction("sched_setaffinity");
+  private static final MethodHandle GET_AFFINITY =
+      findFunction("sched_getaffinity", JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_AFFINITY =
+      findFunction("sched_setaffinity", JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_PRIORITY = findFunction("setpriority", JAVA_INT, JAVA_INT);
+  private static final int PRIO_PROCESS = 0;
 
-  private CpuAffinity() {}
+  private ThreadScheduling() {}
 
   /** Returns the CPUs of this process's first thread, which is never pinned. */
   public static List<Integer> getProcessCpus() {
@@ -38,6 +43,17 @@ public final class CpuAffinity {
     return invoke(SET_AFFINITY, threadId, Arrays.copyOf(mask.toLongArray(), MASK_WORD_COUNT));
   }
 
+  /**
+   * Returns false if the thread has exited, or if this would raise its priority without privilege.
+   */
+  static boolean setNiceness(int threadId, int niceness) {
+    try {
+      return (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, niceness) == 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot set the priority of thread " + threadId, e);
+    }
+  }
+
   private static boolean invoke(MethodHandle function, int threadId, long[] mask) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment segment = arena.allocateFrom(JAVA_LONG, mask);
@@ -50,10 +66,10 @@ public final class CpuAffinity {
   }
 
   @SuppressWarnings("restricted") // Every command runs with --enable-native-access.
-  private static MethodHandle findFunction(String name) {
+  private static MethodHandle findFunction(String name, MemoryLayout second, MemoryLayout third) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT, second, third));
   }
 }
