@@ -56,3 +56,23 @@ of the main job, `certs add-ca`, `renew` and `retire-ca` ran 9 to 15 s apart, wi
 0 errors, 0 violations, 0 failovers. The run missed its latency limits, as plaintext runs on that
 machine do. Afterwards, writes succeeded while a storage node, and then each queue node of a site,
 was frozen.
+
+## What TLS costs
+
+The main job at 15,000 operations/s on 50,000 records, on the same kind of machine: a new cluster
+for each run, 40 s of warm-up and 20 s measured, in this order. No run had an error or a violation.
+
+| Run | Server cores | Storage | Queue | Local read p99 | Start |
+| --- | --- | --- | --- | --- | --- |
+| plaintext | 5.33 | 2.82 | 2.50 | 72 ms | 34 s |
+| TLS | 6.48 | 3.22 | 3.26 | 110 ms | 55 s |
+| plaintext | 5.15 | 2.61 | 2.54 | 38 ms | 31 s |
+| TLS | 6.39 | 3.17 | 3.23 | 848 ms | 52 s |
+| plaintext | 5.14 | 2.68 | 2.46 | 66 ms | 30 s |
+| TLS | 6.72 | 3.23 | 3.49 | 332 ms | 58 s |
+
+TLS adds 25% of server CPU here: 0.5 cores in storage and 0.8 in the queue. The machine was nearly
+saturated, every run missed its latency limits, and 25 JVMs were probably still compiling, so this
+does not predict the cost at a high rate. The queue's share was not profiled. One suspect is the
+repair poll, which opens a connection, and so makes a handshake, to each peer twice a second. Not
+tried: keeping that connection open, and Netty's BoringSSL engine in place of the JDK's.
