@@ -1,0 +1,117 @@
+# The fault check
+
+The simulator runs the core against fakes. Nothing had checked the promises against real processes,
+through the public interfaces. The checker was written from the promises and the user documentation;
+its author read the server only afterwards, to plant bugs and to find causes.
+
+## Method
+
+Every write stores its call ID, and a padding derived from it, in each field that it sets. Versions
+have no gaps, so the acknowledged writes give most of a key's timeline directly. Each remaining
+version must belong to a write of unknown outcome. Real time limits such a write to an interval of
+versions, and matching intervals to versions is a greedy pass. A general linearizability search was
+not tried: it is exponential in the unknown writes, of which a run has thousands, and it says nothing
+of stale reads.
+
+Three details matter:
+
+- A move takes a version and keeps the fields, so a read does not always name its version's write.
+  The fold keeps a set of possible values per field until the next read.
+- An HTTP or Redis write whose connection fails has no known deadline. It is `NO_REPLY`, not `UNKNOWN`.
+- The WAN proxy holds bytes during a cut and delivers them later, even from a dead sender. The
+  scenarios that lose unpublished writes therefore restart the proxy.
+
+## Results
+
+All runs were on separate virtual machines, each with 8 cores and a whole cluster unless stated. Their
+speeds differ, and they were close to saturation, so the times are only indicative.
+
+**Random faults.** `bin/lineal check --scenario random --seed N --duration 360`, for N = 4, 7 to 11, 13,
+14 and 16 to 29, with `JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1`: 22 seeds, 2.2 hours, no violation.
+This was before the fix below, whose bug these seeds did not hit.
+
+| Operations | Acknowledged writes | Unknown outcomes | Commits | Moves | Faults | Relay faults | Failovers | Copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15,875,481 | 10,247,636 | 68,492 | 10,225,414 | 521,789 | 864 | 85,078 | 735 | 1,779 |
+
+The last two columns, commits and moves are the nodes' own counters, sampled four times a second, so
+a kill loses some. Copies include those from a leader to its standby. Of 23 earlier runs of 120 or
+300 s, 21 passed; the other two are explained below.
+
+**Named scenarios.** `bin/lineal check --scenario NAME --duration 60`. All passed, except that
+`short-cut` and `cluster-kill` first failed by a mistake in the checker (below). In `failover-scaling`
+the write gaps were 306 to 441 ms with 2 million records, median 377, and 325 to 597 ms with 200,000,
+median 388. `frozen-leader` and
+`crash-before-publication` also passed on two cores, with `--duration 10 --rate 100`.
+
+**After the fix.** Random seeds 114 to 129 with `--duration 200` passed, and so did the named scenarios
+with `--duration 40`, `short-cut` and `cluster-kill` included. `interrupted-copy`, `rolling-restart`,
+`failover-scaling` and the next run were not repeated. A seed fixes the faults but not the timing, so
+the regression test is the evidence for the fix. The write gaps were 705 and 847 ms for a killed
+leader, and 570 to 872 ms for a frozen one, rejoin included.
+
+**One machine per node.** 25 machines of 2 cores, with round trips of 60 to 150 ms, and
+`bin/lineal check --config FILE --duration 350` on another one:
+
+| Second | Fault |
+| --- | --- |
+| 25, 45 | Power loss of a storage node; of a queue node |
+| 58, 62, 215 | Wall clocks stepped: one site +1 h, one -3 h, the nodes of a third ±10 min |
+| 70 | A storage node cut off from its site for 10 s, while clients and other sites reach it |
+| 90 | Power loss of a site |
+| 125, 185 | A site cut off for 50 s; a one-way cut for 10 s |
+| 200, 220 | A site's storage nodes cut from each other; a site split 2 to 3; 12 s each |
+| 240 | A site cut off, and then its power lost while it held unshipped writes |
+| 290 | Power loss of all 25 machines |
+
+No violation, in 788,842 operations with 547,884 commits, 25,028 moves and 116 failovers. The worst
+write gap was 16.2 s. This power loss drops unsynced pages but keeps `O_DIRECT` writes, which the
+queue's journal uses, so it would not show a missing flush of the disk's own cache there.
+
+## Faults found
+
+**A `MONOTONIC` read went backwards (R2).** Random seed 125: a session read version 842 at one site,
+and 140 ms later another client read 830 there. The site was catching up. The session had seen 74 keys,
+so its token had overflowed, and the client sent the read as `LATEST`. The master answered with a
+version that the site did not have. The session itself was safe, and the simulator does not run the Java client, so
+only this check could see it. Recording such reads as `LATEST` would have hidden it. Instead the client
+now takes the version from the `LATEST` read and reads it again at the site as a minimum, which costs
+one local round trip for overflowed tokens only. Regression test:
+`ClientOperationsTest.monotonicReadWithOverflowedTokenWaitsUntilSiteHasLatestVersion`.
+
+**Temporary clusters failed to start**, 14 of 26 within the first seconds, with `Address already in
+use`. They took ports from 25,000, and these machines assign ephemeral ports from 16,384. The search
+now ends below that. It has no regression test, because it depends on a kernel setting.
+
+## Mistakes in the checker
+
+- It sent Redis commands to a random node, so half got `MOVED`. That produced false reports of P14
+  (`short-cut`, seeds 24 and 125) and too few successes in `cluster-kill`. It now asks the leader; the
+  thresholds are unchanged.
+- Full traffic saturated 8 cores (load average 85), and HTTP calls starved. Traffic now scales with
+  the cores, up to 16.
+- One run showed a write gap of 9.9 s at a site that was only cut off. The likely cause is a probe key
+  that had not moved to its site, since records do not move to a lagging one; that run's history was
+  not readable. Probes are now moved before the traffic starts.
+
+## Planted bugs
+
+Each was a one-line change to `lineal-core`, run with seed 1 for 30 s, and for 90 s if missed.
+
+| Bug | Scenario | Reported as |
+| --- | --- | --- |
+| Acknowledge before the commit (C1) | `storage-node-death` | P1, P4, P6, P8, P9, P10, P12, R2 |
+| Ignore recent write IDs (T1) | `storage-node-death` | P4, P9, T3 |
+| Answer reads before catching up (F4) | `storage-node-death` | P3 |
+| Acknowledge a forwarded write before applying it (R2) | `storage-node-death` | R2 |
+| Ignore lease expiry (R2) | `frozen-leader` | R2, once |
+| Ignore the minimum version (R3) | `short-cut` | P5, P12 |
+| Omit tombstones from a copy (S2) | `site-cut-off` | No recovery: the replicas stopped at the gap (X5) |
+| Accept writes 3 s after the deadline (T2) | `short-cut` | Missed at first. 11 violations once the relay had more long delays |
+| Acknowledge `SITES 2` without the second site (T5) | `site-destroyed` | Missed at first. T5 once the last link was cut before the destruction |
+| Answer `LATEST` without a barrier (R4) | `frozen-leader` | **Missed** |
+| Keep ordering writes after an uncommitted move (M2) | `storage-node-death` | **Missed** |
+
+The probable reasons for the two misses: a resumed leader hears from its successor before it reads
+most waiting requests, and a second write must arrive at both masters within one commit. The first
+needs a cut inside a site, which the local cluster cannot make.
