@@ -63,7 +63,6 @@ public final class StandbyFeed {
   /** Returns true if the standby is applying pushes, but more slowly than entries are appended. */
   boolean isBacklogged() {
     return status != null
-        && !status.copying()
         && !window.isOpen()
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
