@@ -47,8 +47,11 @@ public final class CopyReceiver {
     /** Returns the node to ask for the next page, if any can serve it now. */
     OptionalInt selectSource();
 
-    /** Takes a run of record copies. The range continues after {@code onConsumed} runs. */
-    void consume(byte[] copies, Runnable onConsumed);
+    /**
+     * Takes a run of record copies, after which every slot of their range above {@code reachedSlot}
+     * is still to come. The range continues after {@code onConsumed} runs.
+     */
+    void consume(byte[] copies, int reachedSlot, Runnable onConsumed);
 
     void finish();
   }
@@ -155,7 +158,9 @@ public final class CopyReceiver {
         copies.next()) {
       host.metrics().copiedRecords++;
     }
-    current.consume(page.copies(), () -> continueRange(current, range, page.next()));
+    ScanPosition next = page.next();
+    int reachedSlot = next == null ? range.endSlot : next.slot();
+    current.consume(page.copies(), reachedSlot, () -> continueRange(current, range, next));
   }
 
   private void continueRange(Copy current, Range range, @Nullable ScanPosition next) {

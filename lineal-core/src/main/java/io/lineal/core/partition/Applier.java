@@ -122,10 +122,7 @@ public final class Applier {
   /** Applies and consumes the next few changes, or returns false at a record that is not cached. */
   private boolean applyGroup(ChangeReader changes, boolean isAhead) {
     if (changes.peek().getKind() == Change.Kind.COPY_END) {
-      Change copyEnd = changes.next();
-      if (!isAhead) {
-        state.applyCopyEnd(copyEnd);
-      }
+      state.applyCopyEnd(changes.next());
       return true;
     }
     groupKeys.clear();

@@ -64,7 +64,7 @@ final class SiteCopy implements CopyReceiver.Copy {
   }
 
   @Override
-  public void consume(byte[] copies, Runnable onConsumed) {
+  public void consume(byte[] copies, int reachedSlot, Runnable onConsumed) {
     pages.add(new Page(new ChangeReader(copies, 0), onConsumed));
   }
 

@@ -1,6 +1,8 @@
 package io.lineal.core.role;
 
 import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
@@ -198,7 +200,7 @@ final class Follower {
       }
     }
 
-    private void advanceTarget() {
+    private void advanceTarget(int reachedSlot) {
       while (!nextTargets.isEmpty() && nextTargets.getFirst().position() <= getReceivedPosition()) {
         Progress next = nextTargets.removeFirst();
         List<LogEntry> entries = new ArrayList<>();
@@ -206,9 +208,22 @@ final class Follower {
           entries.add(uncommitted.removeFirst());
         }
         target = next; // Before an acknowledgement can report it.
-        entries.forEach(
-            entry -> applier.submitAhead(entry.readChanges(), () -> acknowledge(entry)));
+        for (LogEntry entry : entries) {
+          applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledge(entry));
+        }
       }
+    }
+
+    /** Omits what a later page brings anyway, which would cost a disk read after a restart. */
+    private static ChangeReader selectChanges(LogEntry entry, int reachedSlot) {
+      ByteSink selected = new ByteSink(0);
+      for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
+        Change change = changes.next();
+        if (change.getKind() != Change.Kind.COPY_END && change.getKey().getSlot() <= reachedSlot) {
+          change.write(selected);
+        }
+      }
+      return new ChangeReader(selected.finish(), 0);
     }
 
     @Override
@@ -232,9 +247,9 @@ final class Follower {
     }
 
     @Override
-    public void consume(byte[] copies, Runnable onConsumed) {
+    public void consume(byte[] copies, int reachedSlot, Runnable onConsumed) {
       applier.submitAhead(new ChangeReader(copies, 0), () -> {});
-      advanceTarget();
+      advanceTarget(reachedSlot);
       applier.afterSubmitted(onConsumed);
     }
 
