@@ -28,12 +28,14 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
   /** Returns the CPUs that only the generator's threads use, or nothing. */
   public List<Integer> getGeneratorCpus() {
     int count = hasEnoughCpus() ? (cpus.size() - getShardCount()) * 2 / 3 : 0;
-    return cpus.subList(cpus.size() - count, cpus.size());
+    // Not the last CPUs: on the measured machine those also served the disk's interrupts.
+    return count == 0 ? List.of() : cpus.subList(getShardCount(), getShardCount() + count);
   }
 
   /** Returns the CPUs of the cluster's processes. */
   List<Integer> getClusterCpus() {
-    return cpus.subList(0, cpus.size() - getGeneratorCpus().size());
+    List<Integer> generatorCpus = getGeneratorCpus();
+    return cpus.stream().filter(cpu -> !generatorCpus.contains(cpu)).toList();
   }
 
   private boolean hasEnoughCpus() {
