@@ -33,6 +33,10 @@ by arithmetic:
 The third is built (`Appender`). A `LATEST` read counts as an item and shares the entry's commit, so
 it needs no append of its own.
 
+Measured, both constants were too low. At 100,000 operations/s a log gets 2 items per millisecond, so a
+pause of 0.25 ms per item never grew, and the queue cost 4.1 cores, more than at ten times the rate.
+They are now 0.67 ms per item and 6 ms (`cpu-placement.md`).
+
 ## What a mutation looks like
 
 One encoding serves the log, the standby feed, the streams and copies. The master encodes it once;

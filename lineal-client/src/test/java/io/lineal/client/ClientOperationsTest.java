@@ -36,6 +36,18 @@ final class ClientOperationsTest extends ScriptedSite {
   }
 
   @Test
+  void borrowedRecordIsUsableOnlyAsItsReadCompletes() throws Exception {
+    CompletableFuture<VersionedRecord> read =
+        client.getAsync(KEY, ReadOptions.ANY.withBorrowedRecord());
+    CompletableFuture<Map<String, String>> fields = read.thenApply(VersionedRecord::toMap);
+    leader.takeAttempt().reply(Status.OK, encodeRecord(3, "Ada"));
+
+    assertThat(fields.join()).isEqualTo(Map.of("name", "Ada"));
+    client.getIoExecutor().submit(() -> {}).get();
+    assertThatThrownBy(read.join()::toMap).hasMessageContaining("borrowed record");
+  }
+
+  @Test
   void concurrentReadsEachGetTheirOwnReply() {
     leader.setHandler(
         attempt -> attempt.reply(Status.OK, encodeRecord(1, attempt.getRead().key().toString())));

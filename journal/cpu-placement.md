@@ -1,0 +1,79 @@
+# Where the main job's CPU and tail latency go
+
+All runs are `bench` on `peak.toml` against the five-site local cluster on a 32-vCPU virtual machine.
+"Alternating" means three runs of each commit in turn on a machine that ran nothing else. Every other
+figure is one run, at times with a build on four of the CPUs, and shows a direction only.
+
+## The roofline
+
+Per second at the goal of 2.15 million operations/s, from costs measured in isolation:
+
+| Work | Amount | Cost | Cores |
+| --- | --- | --- | --- |
+| Serve records | 2.4 million, 5.5 GB over loopback | 2.1 us at 64 per system call | 5.0 |
+| Apply mutations | 1.5 million | about 1 us | 1.5 |
+| Order, forward, export | 150,000 writes, 107,000 `LATEST` reads | about 5 us | 1.3 |
+| Checkpoint | 20 million records a minute, 400 MB/s | 5.6 us | 1.9 |
+| Generator and client | 2.15 million | 2 to 3 us | 5.4 |
+| Queue and its client | 3,300 appends, 10,000 fsyncs | measured below | 4.2 |
+| WAN proxy | 450 MB/s | measured | 2.0 |
+| **Total** | | | **21** |
+
+The disk takes about 550 MB/s of the 1,000 that it can sync, so CPU is the limit. The table leaves
+out what turned out to matter most: waking a thread.
+
+## First runs
+
+At 1 million offered, the first cluster served 680,000 to 770,000 operations/s with 13 server cores,
+and 14 CPUs were idle. Wrong guesses, in order:
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| One shard is saturated | CPU per thread | The busiest was at 46% |
+| The collector | ZGC against Serial and Parallel with huge pages, alternating | 948,000 to 977,000 against 912,000 to 1,000,000 good operations/s: no difference. Parallel paused the generator for 3 to 14 ms several times a second. ZGC stays |
+| Shards stall on something of their own | A probe of each shard every 15 ms | 0.1% of probes took over 5 ms, mostly without CPU time, at arbitrary stack frames |
+| BBR's pacing on loopback | Reno by socket option, alternating, at 1.1 million | Read p99 5.7 to 47 ms against 6.6 to 21 ms, following the host's contention. Dropped |
+
+Two causes were real.
+
+**The client read each socket once per pass** while it sent up to 1,024 requests, so after any stall
+it never caught up. `ss` had shown the receive window closed 20% of the time, and that was misread as
+scheduling. See `overload.md`.
+
+**The kernel packs runnable threads onto busy vCPUs.** With 30% of the machine idle, shards waited in
+run queues 20% of the time and generator threads 30%. Each node is also a scheduling group of its own,
+so a generator thread had a tenth of the weight of any thread that landed beside it.
+
+## Changes
+
+| Change | Effect |
+| --- | --- |
+| Pin each shard and generator thread to a CPU | At 300,000/s: run queue wait 15% to 5% (shards) and 28% to 7% (generator); read p99 11 to 30 ms, then 4.4 ms |
+| Keep the cluster's other threads off the generator's CPUs; lower the priority of compiler and checkpoint threads | Generator wait 15 to 20%, then 0 to 3% |
+| Keep the generator off the last CPU | That CPU serves the disk's interrupts. The thread on it fell a second behind at 1 million/s; moved, it ran at under 70% |
+| Ramp the warm-up | 25 cold JVMs use 15 to 20 cores for 15 s to compile. At the full rate they built a backlog that outlasted the warm-up |
+| Pre-touch the heaps and give ZGC a soft limit | Heap growth was 5% of the generator's samples, and stalled it for a second on smaller machines |
+| Lend reply buffers in the client | Removes 2 KB of garbage per single read. Not timed by itself |
+| History in a byte ring | Its tree nodes were 6% of a shard's samples; gone from the profile |
+| Prefetch 16 records per apply | Index and cell lookups were 14% of a shard's samples, then 9%, on differently loaded machines. Not timed by itself |
+| Append interval from 4 to 6 or 7 ms | Queue 3.5 to 3.8 cores, then 2.5 to 3.3. Local write p50 4.7 ms, then 6 to 7 ms |
+
+Pinning has a price: a pinned thread cannot leave when something else takes its CPU. A build on the
+generator's CPUs made every limit fail. So only a local cluster with CPUs to spare pins by default.
+
+## What limits it now
+
+A wake-up costs 40 to 70 us here, partly as time that the host takes to resume a halted vCPU. The
+cluster makes over 100,000 a second almost whatever the rate, which is why 100,000 operations/s cost
+10.5 server cores and 1.1 million cost 15. Throughput has room; the 5 ms read p99 fails first. It
+follows the host: at 1.1 million/s with 200,000 records it was 5.7 ms in the run in which the vCPUs
+waited 3 s for the host, and 47 ms in the one in which they waited 81 s.
+
+To try next, by expected gain:
+
+1. Run the queue client on the shard's own event loop. It saves two wake-ups each way per append, and
+   1.2 cores.
+2. Align the appends of a site's partitions in time, so that a queue node syncs once for all four.
+3. Write the queue's journal from its I/O thread.
+4. Let a pinned shard poll for some tens of microseconds before it sleeps. That trades cores for tail.
+5. Spread `ANY` reads over standbys, for keys hot enough to fill a shard.
