@@ -22,8 +22,8 @@ What follows from a source having no state:
 - The same code refills a standby that has fallen behind, or has an empty or old disk. Its records
   bypass the log, and it then adopts the leader's position.
 
-A new leader at the receiver starts again from its cursor. That repeats transfers; resuming would
-need the copy's progress in the log.
+At first a new leader at the receiver started again from its cursor, and a standby ignored pushes during
+its copy. Neither converged under load; `catch-up.md` has the measurements and the changes.
 
 ## Checked in the model
 

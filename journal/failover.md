@@ -65,9 +65,15 @@ One early run counted 10,076 timeouts while no probe saw a gap over 684 ms. The 
 their own, which points at the generator's client and not the queue. That client read each socket once per
 pass and recovered badly from a stall, which was found and fixed separately. The timeouts did not recur.
 
+## Waiting for a candidate that is far behind
+
+The 4 to 6 s above were not the fence but what followed: the current replica respected the other's candidacy
+for its whole replay. A candidacy now carries its position, and a replica more than 64 entries ahead ignores it.
+To test that, I froze a leader for 1.5 s while its standby was starting. Before, a partition was without a
+leader for up to 2 s after the leader resumed, and then had the incomplete one for 3 s more. After, the resumed
+leader was back in 0.6 to 0.8 s. That is two trials each.
+
 ## Open
 
-- Once a replica far behind has fenced the log, a current one waits for its replay. Letting a readable
-  replica ignore an unreadable one's candidacy would shorten that.
-- A handover to a freshly started JVM costs 600 to 800 ms at five sites on these machines, against 450 to
-  550 ms to one that was only frozen.
+At five sites, a kill or a handover to a freshly started JVM takes 650 to 1,100 ms on these machines, against
+250 to 650 ms at two. The longest round trip explains 80 ms of that, and I take the rest for waits for a CPU.
