@@ -39,4 +39,4 @@ CPU time of the I/O thread per `MONOTONIC` read of a 2 KB record, issued from ca
 | 1,024 | a new one per read | 1.89, 1.98 | 1.37, 1.42 | 2,530 |
 | 64 | none | 3.69, 2.68 | 1.51, 1.11 | 2,460 |
 
-This misses the budget. Batching matters most. The reply's own array is about 90% of the allocation; lending the receive buffer to a callback would remove it, and has not been tried.
+This misses the budget. Batching matters most. The reply's own array is about 90% of the allocation; `ReadOptions.withBorrowedRecord`, added after these runs, removes it by lending the callback a reused buffer.

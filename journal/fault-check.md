@@ -2,7 +2,7 @@
 
 The simulator runs the core against fakes. Nothing had checked the promises against real processes,
 through the public interfaces. The checker was written from the promises and the user documentation;
-its author read the server only afterwards, to plant bugs and to find causes.
+the server's code was read only afterwards, to plant bugs and to find causes.
 
 ## Method
 

@@ -47,5 +47,5 @@ makes clients send their pending writes again. That needs a decoder with a disca
 HTTP aggregator writes its 413 at once, ahead of the responses to earlier pipelined requests, so the
 front end assembles requests itself.
 
-The first memory budget counted only bytes received. Review showed that 64 KiB of two-byte commands
+The first memory budget counted only bytes received. But 64 KiB of two-byte commands
 become 32,000 queued objects, so each request is now charged 256 bytes as well.

@@ -69,7 +69,7 @@ switched the interval every 3 s within one run.
 | 250 us | 2.09, 2.02, 2.14, 2.06 | 2,230 |
 | 500 us | 1.77, 1.78, 1.93, 1.78 | 1,450 |
 
-The generator already sends once per 300 us, so a shorter interval gains nothing. 500 us saves 9%, but
+The generator then sent once per 300 us, so a shorter interval gained nothing. 500 us saves 9%, but
 delays every request of a lightly loaded node and every step of a commit, and it saves nothing once a
 shard is saturated, which is when CPU matters. It is the setting `storage.batch_interval`, off by
 default. The experiment subtracted 50 us of timer slack from each sleep; the setting does not.
