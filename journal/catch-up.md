@@ -29,7 +29,9 @@ That test had an empty store. With a checkpoint on disk and five saturated sites
 than ignoring pushes: a copy of 700 MB took 60 s, fell out of the history after all, and three runs ended
 before the standby was current. I took that for the disk read that each pushed change costs in a cold cache,
 and now skip the changes to slots that are still to come. A site's copy also waits for a standby that is
-copying. At three sites every run then needed one copy per partition.
+copying. At five sites, the wait alone gave 68 and 74 s from the heal, and both changes 51 and 54 s, one run
+each. At three sites every run needed one copy per partition. In all, four five-site runs of earlier builds had
+not caught up after 100 s. The other figures in `docs/failures.md` predate these last two changes.
 
 ## A site's copy began again at every failover
 
