@@ -46,7 +46,7 @@ likely cause is a standby far behind that fenced the log and replayed it while t
   of its own, of 13 s each.
 - A current replica no longer waits for a candidate far behind it (`failover.md`).
 
-I had no time to repeat the 830 s cut at five sites; one of 240 s (3 million messages) took 38 s. The 10 million messages in `docs/failures.md` are from
+I did not repeat the 830 s cut at five sites; one of 240 s (3 million messages) took 38 s. The 10 million messages in `docs/failures.md` are from
 three sites.
 
 ## What a copy costs the sources

@@ -27,8 +27,8 @@ its copy. Neither converged under load; `catch-up.md` has the measurements and t
 
 ## Checked in the model
 
-The design's Python model was extended with these copies, and with remembering only own mutations'
-and moves' write IDs (`commit-path.md`). The Java simulator checks the real code too.
+A Python model of the design, which is not in this repository, was extended with these copies, and
+with remembering only own mutations' and moves' write IDs (`commit-path.md`). The Java simulator checks the real code too.
 
 | Variant | Schedules | Violations |
 | --- | --- | --- |
@@ -46,7 +46,7 @@ same point: every path by which a record can reach its next master must bring it
 | Option | Why not |
 | --- | --- |
 | Ship RocksDB checkpoint files | Sends unchanged records, and would replace the writes that the site took while cut off |
-| Apply pushed entries at a standby during its copy | A delta can arrive before its base record; fixing that needs an order between disk scans and entries |
+| Apply pushed entries at a standby during its copy | A delta can arrive before its base record; fixing that needs an order between disk scans and entries. Later built with such an order (`catch-up.md`) |
 | Standbys tail the queue | The queue lacks imported payloads, and earlier measurements put tailing at 6 ms and a second protocol version |
 
 ## The insert record

@@ -31,8 +31,7 @@ by arithmetic:
 | Pause 0.25 ms per item of the previous entry after the first, 4 ms at most | 250 | 0 |
 
 The third is built (`Appender`). A `LATEST` read counts as an item and shares the entry's commit, so
-it needs no append of its own. The constants were later raised to 2/3 ms per item and 6 ms: at 100,000
-operations/s the logs still appended back to back, which cost 4 cores in the queue.
+it needs no append of its own.
 
 Measured, both constants were too low. At 100,000 operations/s a log gets 2 items per millisecond, so a
 pause of 0.25 ms per item never grew, and the queue cost 4.1 cores, more than at ten times the rate.
