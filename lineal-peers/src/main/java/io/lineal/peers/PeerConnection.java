@@ -24,7 +24,8 @@ import java.util.stream.Stream;
 
 /** Maps the read levels to a site's own servers and to the primaries, as an application would. */
 final class PeerConnection implements Connection {
-  static final int MAX_IN_FLIGHT_COUNT = 32_768;
+  /** A saturated Valkey is less efficient with a deeper pipeline (journal/peers.md). */
+  private static final int MAX_IN_FLIGHT_COUNT = 4096;
 
   private final EventLoop eventLoop;
   private final ToIntFunction<Key> partitioner;
