@@ -39,7 +39,7 @@ update, and I did not build that. So "twice Valkey" holds for records with field
 - The first runs of all systems stalled for a second at a time with the generator at exactly one core. It
   nearly stopped once the generator's heap was pre-touched; the comparison used a 2 GB heap.
 - With 32,768 requests in flight a saturated Valkey gave 113,000 to 118,000 reads per CPU-second, at only 0.7 to
-  0.8 cores. With 4,096 and two connections it gave 139,000 to 146,000 on the same machine. The table's read row uses 4,096;
+  0.8 cores. With 4,096 and two connections it gave 125,000 to 146,000 on the same machine. The table's read row uses 4,096;
   the mix, the plot and MongoDB were measured before that change, so the plot understates Valkey's highest
   rate. An early run on another machine reached 170,000, which would make the ratio 2.5.
 - MongoDB is limited by its client too: the driver used as much CPU as the server. Its cost per operation
