@@ -21,7 +21,7 @@ final class Loader {
   /**
    * More than the read threads, so that under load a thread takes its next key without sleeping.
    */
-  private static final int MAX_READS_IN_FLIGHT = 64;
+  private static final int MAX_READS_IN_FLIGHT = 128;
 
   private final RecordCache cache;
   private final RangeDatabase database;

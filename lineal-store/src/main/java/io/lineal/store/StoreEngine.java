@@ -25,7 +25,7 @@ public final class StoreEngine implements AutoCloseable {
   private static final long MIN_MEMTABLE_BYTES = 32 << 20;
   private static final long MAX_MEMTABLE_BYTES = 512 << 20;
   private static final int CACHE_BYTES_PER_MEMTABLE_BYTE = 8;
-  private static final int READ_THREAD_COUNT = 32;
+  private static final int READ_THREAD_COUNT = 96;
   private static final int WRITE_THREAD_COUNT = 8;
 
   private final Path dataDirectory;
