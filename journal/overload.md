@@ -95,7 +95,7 @@ A miss costs about 80 us of
 CPU in all. With each storage node on its own machine and 2.6 million records, the first run after loading gave
 38,600/s, rising to 48,000, and an offered 150,000/s gave 44,700, so overload no longer costs goodput. Each
 disk did about 29,000 reads/s. Suspecting the 32 read threads, I tried 96, after a restart: 48,300 of an
-offered 50,000/s, and 59,100 of 70,000/s (whose audit I did not wait for). The default is now 96, on that one
+offered 50,000/s, and 59,200 of 70,000/s. The default is now 96, on that one
 comparison. So the rate of 50,000/s is reached, but not within the limits on errors and latency: 3% were refused.
 
 ## Every workload
