@@ -91,8 +91,8 @@ if the last one waited over 100 ms and 256 are waiting.
 The later runs followed a restart and more compaction, which also helped. The cache holds 7% of the data, so a
 miss costs one read, compaction included. The status counter `miss_count` counts lookups, two per miss.
 
-A miss costs about 80 us of
-CPU in all. With each storage node on its own machine and 2.6 million records, the first run after loading gave
+A miss costs about 80 us of CPU in all.
+With each storage node on its own machine and 2.6 million records, the first run after loading gave
 38,600/s, rising to 48,000, and an offered 150,000/s gave 44,700, so overload no longer costs goodput. Each
 disk did about 29,000 reads/s. Suspecting the 32 read threads, I tried 96, after a restart: 48,300 of an
 offered 50,000/s, and 59,200 of 70,000/s. The default is now 96, on that one
