@@ -115,3 +115,39 @@ Each was a one-line change to `lineal-core`, run with seed 1 for 30 s, and for 9
 The probable reasons for the two misses: a resumed leader hears from its successor before it reads
 most waiting requests, and a second write must arrive at both masters within one commit. The first
 needs a cut inside a site, which the local cluster cannot make.
+
+## Second check
+
+Standby copies, site copies, candidacy, overload rules, security and the client changed after the
+runs above. A second reader, who wrote none of Lineal and changed no check, repeated them on the same
+kind of machine and with the same JVM option. Every run is listed, and none was repeated. All passed,
+with no violation and no failure to recover. TLS was off.
+
+| Commit | Runs | Operations | Acknowledged writes | Commits | Moves | Faults | Failovers | Copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `163d950` | All 13 named scenarios, seed 1001, 120 s | 4,442,142 | 2,927,224 | 4,935,550 | 2,257,091 | 149 | 147 | 232 |
+| `163d950` | `random`, 38 seeds (1001 to 1030, 1041 to 1048), 360 s | 27,676,019 | 18,016,809 | 17,976,779 | 913,280 | 1,497 | 1,316 | 2,454 |
+| `163d950` | `random` with `--set replication.imports=value`, seeds 1031 to 1040, 360 s | 7,232,906 | 4,706,786 | 4,691,126 | 238,811 | 399 | 358 | 463 |
+| `163d950` | `interrupted-copy`, seeds 1002 to 1006, 300 s | 3,741,316 | 2,409,552 | 2,411,510 | 116,693 | 90 | 28 | 143 |
+
+The first row's commits and moves include the 2 million records that `failover-scaling` loads. Its
+write gaps were 342 to 452 ms with 200,000 records, median 398, and 347 to 385 ms with 2 million,
+median 356. The run with one machine per node was not repeated, so only the simulator has cut the new
+code's links inside a site.
+
+### Review of the core's changes
+
+I read the changes to `lineal-core` from `c12201a` to `ec7959e` against the rules in
+[the architecture](../docs/architecture.md), and found no safety bug.
+
+| Change | Why it is safe |
+| --- | --- |
+| A standby applies pushes during its copy (B7, C4) | It applies only entries up to a position that the leader has applied, and only between pages. The next page is requested at that position or later, so it has whatever was omitted. Versions only rise, and the progress changes only at the end |
+| A site copy resumes (S3) | A range advances only after its page is appended, and the progress is published after a later barrier commits. Copies are logged in full, so any later leader has them. The cursor must cover the base |
+| A far-behind candidate is fenced; keep-alives; pushes on another lane (F1 to F3) | They change only when a replica tries to lead. The fence and the lease wait are untouched, and a handover is still tied to its epoch |
+| Backlogs are sent in turns (X6) | A deferred turn sends nothing once its epoch or stream has ended |
+| Cache misses are refused (T3) | The refusal takes the common reply path, which answers `UNKNOWN` if an attempt can still commit |
+
+One limit: `Candidacy` gained a field under the same format version, so builds from before and after
+`e0730ec` cannot share a cluster. Bugs planted in the copy code are in
+[the simulator's entry](simulator.md#review-of-the-checks).

@@ -141,3 +141,39 @@ progress, paced by the patched limit of about 4 KB of imports per checkpoint (16
 Seeds 0 to 99,999 pass, in 182 s on 8 cores of a shared machine. Of them, 13,416 took a copy between
 sites, 43,275 a copy within a site, 14,824 used a relay, 22,714 had an incomplete leader, 45,769 a
 handover, 30,972 trimmed a log, and 28,846 had an empty disk.
+
+## Review of the checks
+
+By a reader who wrote neither the simulator nor the core, at `163d950`. The question for each row of
+"Where the checks were wrong" was whether the replacement is as strict as the promise.
+
+| Correction | Verdict |
+| --- | --- |
+| Presence is folded separately | Sound. No promise makes the removal of the last field a delete, and presence and bytes are still compared exactly |
+| Convergence without a site | Sound. Every remaining replica must have every version that a remaining site committed. The cut-off site's writes are checked only by the leaders' cursors, but all replicas must be identical after healing |
+| Longer waits for the preferred leader and for trimming | Acceptable: no promise bounds them, and convergence and writability keep 60 s. The extra 60 s is granted even if no handover failed |
+| A reply is due 5 s after the later of deadline and arrival | Sound. Before and after, it runs only at the end of a seed, so it finds a missing reply, not a late one |
+| The log's last position is required | Stricter than before |
+
+Later commits only added checks, with one exception that the table does not list. `66ee00a` made the
+writability check accept any final reply, where it had required `OK`. That hid nothing: every run
+below required `OK` again.
+
+The standby's copy was rewritten after the bugs above were planted, so I planted five in the new code.
+The numbers are the failing seeds among 200,000 to 203,999.
+
+| Planted bug | As at `163d950` | Pages of 100 bytes | And keys that share 3 slots | Shared slots, and slow scans instead of small pages |
+| --- | --- | --- | --- | --- |
+| A copying standby drops all pushed changes | 71 | 203 | 206 | 435 |
+| It drops those of the slot where the page ended | **0** | 31 | 131 | 204 |
+| It applies a delta without its base | **0** | **0** | 188 | 49 |
+| A resumed site copy skips slots | 11 | 11 | 15 | 28 |
+| A site copy's progress is published before it commits | 1 | 1 | **0** | **0** |
+
+At `163d950` a copy seldom has a second page, and each key has a slot of its own, so two of the rules
+were untested. The last bug needs a failover within one commit, and no schedule finds it reliably.
+
+Without a planted bug no seed failed: 30,000 for each of the first three columns, and 40,000 for the
+fourth. Nor did 30,000 each for the second and third with eight more limits lowered: the send turn,
+the standby's window, acknowledgements and queued targets, the candidate's lag, the copy's ranges, and
+both limits on cache misses.
