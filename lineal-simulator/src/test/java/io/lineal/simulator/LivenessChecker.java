@@ -11,6 +11,7 @@ import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
 import java.util.List;
@@ -143,7 +144,7 @@ final class LivenessChecker {
     return client.write(site, cluster.timelines.registerWrite(request));
   }
 
-  /** Repeats {@code call} for each key until its reply is final or {@code isExempt} holds. */
+  /** Repeats {@code call} for each key until it succeeds or {@code isExempt} holds. */
   private void checkKeysServed(
       String property, Function<Key, Client.Call> call, Predicate<Key> isExempt) {
     Map<Key, Client.Call> calls = new TreeMap<>();
@@ -154,12 +155,15 @@ final class LivenessChecker {
         () -> {
           calls
               .entrySet()
-              .removeIf(
-                  entry ->
-                      entry.getValue().getFinalReply() != null || isExempt.test(entry.getKey()));
+              .removeIf(entry -> hasSucceeded(entry.getValue()) || isExempt.test(entry.getKey()));
           calls.replaceAll((key, last) -> last.isDone() ? call.apply(key) : last);
           return calls.isEmpty();
         });
+  }
+
+  private static boolean hasSucceeded(Client.Call call) {
+    Reply reply = call.getFinalReply();
+    return reply != null && reply.status() == Status.OK;
   }
 
   /** M2: nobody masters a record until the move has reached its new master. */

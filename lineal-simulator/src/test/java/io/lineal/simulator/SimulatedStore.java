@@ -129,7 +129,9 @@ final class SimulatedStore implements RecordStore {
         drawLatency(),
         () -> {
           ScanPage page = readPage(from, maxBytes, filter);
-          process.deliver(drawLatency(), () -> onPage.accept(page));
+          // The records are too small to fill a page of a copy, but a slow scan ends it too.
+          long delayNanos = environment.drawFault(0.3) ? 500 * MILLISECOND : drawLatency();
+          process.deliver(delayNanos, () -> onPage.accept(page));
         });
   }
 

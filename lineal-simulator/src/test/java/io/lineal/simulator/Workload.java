@@ -14,6 +14,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.WriteRequest;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Issues random operations on a few keys from all sites. */
 final class Workload {
@@ -29,6 +30,14 @@ final class Workload {
           Operation.REPLACE,
           Operation.DELETE);
 
+  // The keys share three slots, so that a page of a copy can end inside a slot.
+  private static final List<Key> KEYS =
+      IntStream.iterate(0, index -> index + 1)
+          .mapToObj(index -> Key.of("key" + index))
+          .filter(key -> key.getSlot() % 8000 == 0)
+          .limit(12)
+          .toList();
+
   private final Cluster cluster;
   private final Environment environment;
   private final Client client;
@@ -42,7 +51,7 @@ final class Workload {
     this.cluster = cluster;
     this.environment = cluster.environment;
     this.client = client;
-    this.maxKeyCount = environment.drawElement(List.of(1, 2, 4, 12));
+    this.maxKeyCount = environment.drawElement(List.of(1, 2, 4, KEYS.size()));
     this.moveProbability = environment.drawElement(List.of(0.0, 0.1, 0.4));
     this.multiSiteProbability = environment.drawElement(List.of(0.0, 0.0, 0.2));
     this.localProbability = environment.drawElement(List.of(0.0, 0.5, 0.9));
@@ -60,7 +69,7 @@ final class Workload {
     if (keyCount < maxKeyCount && environment.drawBoolean(0.03)) {
       keyCount++;
     }
-    Key key = Key.of("key" + environment.random.nextInt(keyCount));
+    Key key = KEYS.get(environment.random.nextInt(keyCount));
     Version latest = cluster.timelines.getLatest(key);
     int site = environment.drawBoolean(localProbability) ? latest.masterSite() : drawSite();
     long maxTimeout = Limits.MAX_TIMEOUT.toNanos();
