@@ -19,6 +19,7 @@
         <include>bin/common.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
       </includes>
     </fileSet>

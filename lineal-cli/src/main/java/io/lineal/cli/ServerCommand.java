@@ -15,7 +15,9 @@ import io.lineal.security.SecurityLoader;
 import io.lineal.server.QueueAddresses;
 import io.lineal.server.StorageNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +59,10 @@ final class ServerCommand implements Callable<Integer> {
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
     Ports.checkAvailable(node.name(), node.getAddresses());
+    // Records include password hashes, so other local users must not read the node's files.
+    Files.createDirectories(
+        node.dataDirectory(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
       case QueueNodeConfig queueNode -> runQueueNode(config, queueNode);

@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +46,14 @@ final class RecordCommandsTest {
   @AfterAll
   void closeCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void onlyTheOwnerCanReadDataDirectories() throws IOException {
+    for (NodeConfig node : cluster.getConfig().getNodes()) {
+      assertThat(Files.getPosixFilePermissions(node.dataDirectory()))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @Test

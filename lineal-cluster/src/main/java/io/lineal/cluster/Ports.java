@@ -14,7 +14,6 @@ public final class Ports {
   /** A process that was just killed holds its ports until the kernel has freed its memory. */
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(3);
 
-  // Below 32768, where Linux starts to assign the ports of outgoing connections.
   // All ranges end below 16,384: some systems assign ephemeral ports from there up.
   private static final int FIRST_SEARCH_PORT = 9_000;
   private static final int SEARCH_RANGE_COUNT = 14;

@@ -54,8 +54,7 @@ public record Settings(
       new Settings(
           2,
           // 500us saved 9% of shard CPU at half load. It is off because it delays every request;
-          // turn
-          // it on when the cores are shared and scarce. See journal/threading-and-batching.md.
+          // turn it on when the cores are shared and scarce. See journal/threading-and-batching.md.
           Duration.ZERO,
           Units.GIB,
           false,
