@@ -49,6 +49,10 @@ likely cause is a standby far behind that fenced the log and replayed it while t
 I did not repeat the 830 s cut at five sites; one of 240 s (3 million messages) took 38 s. The 10 million messages in `docs/failures.md` are from
 three sites.
 
+Later, on 32 cores, five sites did converge from 10.7 million messages at 140,000 writes/s, in 24 s (one run).
+So the failure above was probably the saturated machine together with the defects listed, but that run was
+not reproduced.
+
 ## What a copy costs the sources
 
 The receiver's 16 requests made a source scan 2 MB per partition in one pass of its event loop. Two scans at a
