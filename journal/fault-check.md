@@ -129,8 +129,15 @@ with no violation and no failure to recover. TLS was off.
 | `163d950` | `random`, 38 seeds (1001 to 1030, 1041 to 1048), 360 s | 27,676,019 | 18,016,809 | 17,976,779 | 913,280 | 1,497 | 1,316 | 2,454 |
 | `163d950` | `random` with `--set replication.imports=value`, seeds 1031 to 1040, 360 s | 7,232,906 | 4,706,786 | 4,691,126 | 238,811 | 399 | 358 | 463 |
 | `163d950` | `interrupted-copy`, seeds 1002 to 1006, 300 s | 3,741,316 | 2,409,552 | 2,411,510 | 116,693 | 90 | 28 | 143 |
+| `6dc59c6` | All 13 named scenarios, seed 1101, 60 s | 3,323,021 | 2,162,226 | 4,166,728 | 234,959 | 102 | 71 | 137 |
+| `6dc59c6` | `random`, seeds 1101 to 1120, 300 s | 12,295,105 | 7,927,516 | 7,914,167 | 443,195 | 669 | 619 | 1,121 |
+| `7b6f385` | The named scenarios except `failover-scaling`, seed 1201, 60 s | 2,481,799 | 1,583,920 | 1,562,326 | 205,797 | 91 | 66 | 119 |
+| `7b6f385` | `random`, seeds 1201 to 1220, 180 s | 7,701,625 | 4,864,241 | 4,873,873 | 401,385 | 409 | 436 | 745 |
 
-The first row's commits and moves include the 2 million records that `failover-scaling` loads. Its
+The build for `6dc59c6` was that of `163d950` with `lineal-store` recompiled, the only part of the
+product that had changed.
+
+Commits and moves include the 2 million records that `failover-scaling` loads. At `163d950` its
 write gaps were 342 to 452 ms with 200,000 records, median 398, and 347 to 385 ms with 2 million,
 median 356. The run with one machine per node was not repeated, so only the simulator has cut the new
 code's links inside a site.

@@ -177,3 +177,6 @@ Without a planted bug no seed failed: 30,000 for each of the first three columns
 fourth. Nor did 30,000 each for the second and third with eight more limits lowered: the send turn,
 the standby's window, acknowledgements and queued targets, the candidate's lag, the copy's ranges, and
 both limits on cache misses.
+
+Since `55e186f` the simulator is that of the fourth column, and requires `OK`. Its first 1,000 seeds
+find both bugs that were missed.
