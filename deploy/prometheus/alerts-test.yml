@@ -43,3 +43,17 @@ tests:
           - exp_labels: {severity: warning, site: eu, origin: us}
             exp_annotations:
               summary: Site eu is 90 s behind us.
+
+  - name: a queue node counts as ready if any storage node reaches it
+    interval: 1m
+    input_series:
+      - {series: 'lineal_queue_ready{site="eu", node="a", queue_node="q"}', values: 0x4}
+      - {series: 'lineal_queue_ready{site="eu", node="b", queue_node="q"}', values: 1 1 0 0 0}
+    alert_rule_test:
+      - {eval_time: 2m30s, alertname: LinealQueueNodeNotReady}
+      - eval_time: 3m
+        alertname: LinealQueueNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, queue_node: q}
+            exp_annotations:
+              summary: Queue node q is down or catching up, so eu tolerates one loss fewer.

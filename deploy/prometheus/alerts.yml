@@ -31,6 +31,21 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} has {{ $value }} partitions with fewer current standbys than configured."
 
+      - alert: LinealQueueNodeNotReady
+        # Every storage node reports the queue nodes of its site.
+        expr: max by (site, queue_node) (lineal_queue_ready) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue node {{ $labels.queue_node }} is down or catching up, so {{ $labels.site }} tolerates one loss fewer."
+
+      - alert: LinealQueueDiskLow
+        expr: min by (site, queue_node) (lineal_queue_disk_free_bytes) < 2 * 2^30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Queue node {{ $labels.queue_node }} has less than 2 GiB of free disk space."
+
       - alert: LinealSiteUnreachable
         expr: min by (site, origin) (lineal_origin_reachable) == 0
         for: 30s

@@ -1,5 +1,6 @@
 package io.lineal.frontend;
 
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.core.ReplicaStatus;
 import java.util.List;
 
@@ -8,4 +9,4 @@ import java.util.List;
  *
  * @param cacheBytes the memory that the record caches of all replicas use
  */
-public record NodeStatus(List<ReplicaStatus> replicas, long cacheBytes) {}
+public record NodeStatus(List<ReplicaStatus> replicas, long cacheBytes, ReplicaLatencies latencies, List<QueueNodeStatus> queueNodes) {}

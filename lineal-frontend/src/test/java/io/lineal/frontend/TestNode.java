@@ -1,5 +1,6 @@
 package io.lineal.frontend;
 
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.client.ReadOptions;
@@ -164,7 +165,7 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),
             new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1),
             "");
-    return CompletableFuture.completedFuture(new NodeStatus(List.of(replica), 2048));
+    return CompletableFuture.completedFuture(new NodeStatus(List.of(replica), 2048, new ReplicaLatencies("eu", "eu-a"), List.of()));
   }
 
   @Override

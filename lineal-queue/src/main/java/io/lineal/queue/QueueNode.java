@@ -1,5 +1,6 @@
 package io.lineal.queue;
 
+import java.util.Optional;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.LedgerStore;
@@ -52,10 +53,15 @@ public final class QueueNode implements AutoCloseable {
 
   /** Returns whether the node at {@code address} has caught up and is part of a quorum. */
   public static boolean isReady(QueueNodeAddress address, @Nullable NodeTls tls) {
+    return fetchHealth(address, tls).filter(QueueNodeHealth::ready).isPresent();
+  }
+
+  /** Returns the report of the node at {@code address}, or nothing if it does not answer. */
+  public static Optional<QueueNodeHealth> fetchHealth(QueueNodeAddress address, @Nullable NodeTls tls) {
     try {
-      return new RepairClient(address, tls).fetchReady();
+      return Optional.of(new RepairClient(address, tls).fetchHealth());
     } catch (IOException unreachable) {
-      return false;
+      return Optional.empty();
     }
   }
 

@@ -32,8 +32,8 @@ final class RepairClient {
     this.node = node;
   }
 
-  boolean fetchReady() throws IOException {
-    return call(createRequest(RepairServer.READY_REQUEST), DataInput::readBoolean);
+  QueueNodeHealth fetchHealth() throws IOException {
+    return call(createRequest(RepairServer.HEALTH_REQUEST), QueueNodeHealth::read);
   }
 
   NodeStatus fetchStatus() throws IOException {

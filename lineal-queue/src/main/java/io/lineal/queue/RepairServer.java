@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RepairServer {
   static final int VERSION = 1;
-  static final int READY_REQUEST = 1;
+  static final int HEALTH_REQUEST = 1;
   static final int STATUS_REQUEST = 2;
   static final int ZOOKEEPER_IMAGE_REQUEST = 3;
   static final int ENTRIES_REQUEST = 4;
@@ -73,7 +73,7 @@ final class RepairServer {
       Encoding.checkVersion(input.readByte(), VERSION);
       int type = input.readByte();
       switch (type) {
-        case READY_REQUEST -> output.writeBoolean(ready.getAsBoolean());
+        case HEALTH_REQUEST -> new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
         case STATUS_REQUEST -> status.get().write(output);
         case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
         case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);

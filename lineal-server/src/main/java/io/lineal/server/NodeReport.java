@@ -1,5 +1,7 @@
 package io.lineal.server;
 
+import io.lineal.frontend.QueueNodeStatus;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -21,7 +23,9 @@ record NodeReport(
     double cpuSeconds,
     long rssBytes,
     long crossSiteBytesSent,
-    List<ReplicaReport> replicas) {
+    List<ReplicaReport> replicas,
+    List<ReplicaLatencies.Histogram> latencies,
+    List<QueueNodeStatus> queueNodes) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
   private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
@@ -31,7 +35,9 @@ record NodeReport(
       String site,
       boolean ready,
       long crossSiteBytesSent,
-      List<ReplicaReport> replicas) {
+      List<ReplicaReport> replicas,
+    List<ReplicaLatencies.Histogram> latencies,
+    List<QueueNodeStatus> queueNodes) {
     ProcessHandle process = ProcessHandle.current();
     double cpuSeconds = process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
     return new NodeReport(
@@ -42,7 +48,7 @@ record NodeReport(
         cpuSeconds,
         readResidentBytes(),
         crossSiteBytesSent,
-        replicas);
+        replicas, latencies, queueNodes);
   }
 
   String toJson() {

@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.config.ClusterConfig;
@@ -54,6 +55,8 @@ final class NodeServices
   private final List<Shard> shards;
   private final PeerNetwork network;
   private final SiteMonitor monitor;
+  private final QueueMonitor queueMonitor;
+  private final ReplicaLatencies latencies;
   private final ReplicaManager replicas;
   private final List<ClientConnections> clientsByShard;
 
@@ -64,10 +67,13 @@ final class NodeServices
       DataDirectory directory,
       StoreEngine stores,
       QueueClient queue,
+      QueueMonitor queueMonitor,
       @Nullable NodeSecurity security) {
     this.security = security;
     this.config = config;
     this.self = self;
+    this.queueMonitor = queueMonitor;
+    this.latencies = new ReplicaLatencies(config.sites().get(self.site()).name(), self.name());
     this.configuredPartitions = config.getPartitions(self);
     this.identity = NodeIdentity.of(config, self);
     this.controlShard = threads.controlShard();
@@ -81,7 +87,7 @@ final class NodeServices
     this.replicas =
         new ReplicaManager(
             new ReplicaEnvironment(
-                config, self, shards, links, controlShard, monitor, stores, queue),
+                config, self, shards, links, controlShard, monitor, stores, queue, latencies),
             directory);
     this.clientsByShard =
         shards.stream().map(shard -> new ClientConnections(shard, identity, this)).toList();
@@ -163,7 +169,7 @@ final class NodeServices
         .thenApplyAsync(
             reports ->
                 NodeReport.create(
-                        self.name(), siteName, isReady(), network.getCrossSiteBytesSent(), reports)
+                        self.name(), siteName, isReady(), network.getCrossSiteBytesSent(), reports, latencies.getHistograms(), queueMonitor.getStatuses())
                     .toJson());
   }
 
@@ -220,6 +226,6 @@ final class NodeServices
             reports ->
                 new NodeStatus(
                     reports.stream().map(ReplicaReport::status).toList(),
-                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum()));
+                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum(), latencies, queueMonitor.getStatuses()));
   }
 }

@@ -107,9 +107,10 @@ public final class StorageNode implements AutoCloseable {
     QueueClient queue =
         resources.add(
             new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site())), tls));
+    QueueMonitor queueMonitor = resources.add(new QueueMonitor(config.sites().get(self.site()), tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     NodeServices services =
-        new NodeServices(config, self, threads, directory, stores, queue, security);
+        new NodeServices(config, self, threads, directory, stores, queue, queueMonitor, security);
     resources.add(Listener.bind(self.getNativeAddress(), tls, threads.controlShard(), services));
     services.getMonitor().start();
     startFrontend(services, threads.shards(), security);

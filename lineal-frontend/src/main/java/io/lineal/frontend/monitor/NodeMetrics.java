@@ -52,7 +52,7 @@ public final class NodeMetrics {
   private String formatMetrics(NodeStatus status) {
     PrometheusMeterRegistry snapshot = createRegistry();
     new StatusMeters(node, snapshot).addNode(status);
-    String text = snapshot.scrape() + registry.scrape();
+    String text = snapshot.scrape() + registry.scrape() + status.latencies().scrape();
     snapshot.close();
     return text;
   }
@@ -62,10 +62,14 @@ public final class NodeMetrics {
   }
 
   private PrometheusMeterRegistry createRegistry() {
+    return createRegistry(node.getSiteName(node.self().site()), node.self().name());
+  }
+
+  static PrometheusMeterRegistry createRegistry(String siteName, String nodeName) {
     PrometheusMeterRegistry result = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     result
         .config()
-        .commonTags("site", node.getSiteName(node.self().site()), "node", node.self().name());
+        .commonTags("site", siteName, "node", nodeName);
     return result;
   }
 }

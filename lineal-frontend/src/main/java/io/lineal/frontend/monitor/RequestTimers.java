@@ -15,7 +15,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.stream.DoubleStream;
 
 /** The latency and the failures of one protocol's record operations. */
 public final class RequestTimers {
@@ -26,9 +26,9 @@ public final class RequestTimers {
     SCAN
   }
 
-  private static final Duration[] BUCKETS =
-      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
-          .mapToObj(Duration::ofMillis)
+  static final Duration[] BUCKETS =
+      DoubleStream.of(0.1, 0.25, 0.5, 1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2500)
+          .mapToObj(millis -> Duration.ofNanos(Math.round(millis * 1e6)))
           .toArray(Duration[]::new);
 
   private record Meters(Timer latency, Counter conditionFailed, Counter refused, Counter unknown) {}

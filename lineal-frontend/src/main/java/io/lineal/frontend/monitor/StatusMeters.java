@@ -1,5 +1,6 @@
 package io.lineal.frontend.monitor;
 
+import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeStatus;
@@ -20,6 +21,19 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     int standbyCount = node.config().replicaCount() - 1;
     addGauge("configured.standbys", "Standbys that each leader should have", tags, standbyCount);
     status.replicas().forEach(this::addReplica);
+    status.queueNodes().forEach(this::addQueueNode);
+  }
+
+  private void addQueueNode(QueueNodeStatus queueNode) {
+    Tags tags = Tags.of("queue_node", queueNode.node());
+    addFlag("queue.ready", "1 if the queue node is in a quorum", tags, queueNode.ready());
+    QueueNodeStatus.Journal journal = queueNode.journal();
+    if (journal != null) {
+      addGauge("queue.journal.bytes", "Size of the journal files", tags, journal.sizeBytes());
+      addGauge("queue.disk.free.bytes", "Free space beside them", tags, journal.diskFreeBytes());
+      addCounter("queue.fsyncs", "Journal batches made durable", tags, journal.writeCount());
+      addCounter("queue.fsync.seconds", "Time of those writes", tags, journal.writeSeconds());
+    }
   }
 
   private void addReplica(ReplicaStatus replica) {
@@ -78,11 +92,11 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
         .register(registry);
   }
 
-  private void addCounter(String name, String description, Tags tags, long total) {
+  private void addCounter(String name, String description, Tags tags, Number total) {
     Counter.builder("lineal." + name)
         .description(description)
         .tags(tags)
         .register(registry)
-        .increment((double) total);
+        .increment(total.doubleValue());
   }
 }

@@ -7,14 +7,19 @@
  * @typedef {{partition: number, leader: boolean, problem: string, log_bytes: number,
  *   synchronized_standby_count: number, sites: SiteLag[],
  *   counters: {requests: number, commits: number}}} Replica
- * @typedef {{node: string, site: string, error?: string, ready?: boolean,
- *   replicas?: Replica[]}} StorageNode
+ * @typedef {{operation: string, count: number,
+ *   buckets: {max_millis: number, count: number}[]}} Histogram
+ * @typedef {{node: string, ready: boolean,
+ *   journal: {size_bytes: number, disk_free_bytes: number} | null}} QueueNode
+ * @typedef {{node: string, site: string, error?: string, ready?: boolean, replicas?: Replica[],
+ *   latencies?: Histogram[], queue_nodes?: QueueNode[]}} StorageNode
  * @typedef {{name: string, time_millis: number, partition_count: number, sites: string[],
  *   nodes: StorageNode[]}} Cluster
  * @typedef {{node: string, site: string, error?: string, version: number, present: boolean,
  *   master_site: string}} ReplicaVersion
  * @typedef {{requests: number, commits: number}} Rates
- * @typedef {{timeMillis: number, sites: (Rates & {lag: number})[]}} Sample
+ * @typedef {"requests" | "commits" | "read" | "write" | "lag"} Metric
+ * @typedef {{timeMillis: number, sites: Record<Metric, number>[]}} Sample
  * @typedef {string | {problem: string}} Cell
  */
 
@@ -22,6 +27,9 @@ const POLL_INTERVAL_MILLIS = 2000;
 const FETCH_TIMEOUT_MILLIS = 5000;
 const HISTORY_MILLIS = 5 * 60 * 1000;
 const CHART = { width: 340, height: 130, top: 16 };
+/** @type {Metric[]} */
+const METRICS = ["requests", "commits", "read", "write", "lag"];
+const PERCENTILE = 0.99;
 
 /** @type {Sample[]} */
 let samples = [];
@@ -31,7 +39,9 @@ let previousCluster;
 /** @type {(id: string) => HTMLElement} */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 /** @type {(value: number) => string} */
-const formatNumber = (value) => Math.round(value).toLocaleString("en");
+const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 0 });
+/** @type {(bytes: number) => string} */
+const formatMebibytes = (bytes) => formatNumber(bytes / 2 ** 20);
 /** @type {(values: number[]) => number} */
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 /** @type {(site: number, siteCount: number) => string} */
@@ -43,6 +53,8 @@ const getSiteNodes = (cluster, site) => cluster.nodes.filter((node) => node.site
 /** @type {(cluster: Cluster, site: string) => SiteLag[]} */
 const getLags = (cluster, site) =>
   getSiteNodes(cluster, site).flatMap(getLeaders).flatMap((replica) => replica.sites);
+/** @type {(node: StorageNode) => StorageNode | undefined} */
+const findPreviousNode = (node) => previousCluster?.nodes.find((other) => other.node === node.node);
 
 /** @type {(path: string) => Promise<any>} */
 async function fetchJson(path) {
@@ -76,7 +88,7 @@ function renderTable(id, headings, rows) {
  * @type {(node: StorageNode, cluster: Cluster) => Rates}
  */
 function computeRates(node, cluster) {
-  const before = previousCluster?.nodes.find((other) => other.node === node.node)?.replicas;
+  const before = findPreviousNode(node)?.replicas;
   const seconds = (cluster.time_millis - (previousCluster?.time_millis ?? 0)) / 1000;
   /** @type {(name: keyof Rates) => number} */
   const computeRate = (name) => {
@@ -91,13 +103,44 @@ function computeRates(node, cluster) {
   return { requests: computeRate("requests"), commits: computeRate("commits") };
 }
 
+/**
+ * Returns the samples since the previous poll. A node that was down or has restarted has none.
+ * @type {(node: StorageNode, operation: string) => Histogram[]}
+ */
+function computeNewSamples(node, operation) {
+  const [before, now] = [findPreviousNode(node), node].map((state) =>
+    state?.latencies?.find((histogram) => histogram.operation === operation),
+  );
+  if (!before || !now || now.count <= before.count) {
+    return [];
+  }
+  const buckets = now.buckets.map((bucket, index) => ({ ...bucket, count: bucket.count - before.buckets[index].count }));
+  return [{ operation, count: now.count - before.count, buckets }];
+}
+
+/**
+ * Returns the upper bound of the bucket that holds the percentile, or 0 without samples.
+ * @type {(nodes: StorageNode[], operation: string) => number}
+ */
+function computePercentile(nodes, operation) {
+  const histograms = nodes.flatMap((node) => computeNewSamples(node, operation));
+  const rank = PERCENTILE * sumValues(histograms.map((histogram) => histogram.count));
+  const bounds = histograms[0]?.buckets.map((bucket) => bucket.max_millis) ?? [0];
+  /** @type {(index: number) => number} */
+  const countSamples = (index) => sumValues(histograms.map((histogram) => histogram.buckets[index].count));
+  return bounds.find((_, index) => countSamples(index) >= rank) ?? Math.max(...bounds);
+}
+
 /** @type {(cluster: Cluster) => void} */
 function addSample(cluster) {
   const sites = cluster.sites.map((site) => {
-    const rates = getSiteNodes(cluster, site).map((node) => computeRates(node, cluster));
+    const nodes = getSiteNodes(cluster, site);
+    const rates = nodes.map((node) => computeRates(node, cluster));
     return {
       requests: sumValues(rates.map((rate) => rate.requests)),
       commits: sumValues(rates.map((rate) => rate.commits)),
+      read: computePercentile(nodes, "read"),
+      write: computePercentile(nodes, "write"),
       lag: Math.max(0, ...getLags(cluster, site).map((lag) => lag.lag_millis)),
     };
   });
@@ -112,7 +155,7 @@ function createShape(name, attributes) {
   return shape;
 }
 
-/** @type {(metric: "requests" | "commits" | "lag", cluster: Cluster) => void} */
+/** @type {(metric: Metric, cluster: Cluster) => void} */
 function renderChart(metric, cluster) {
   const maximum = Math.max(1, ...samples.flatMap((sample) => sample.sites.map((site) => site[metric])));
   const spanMillis = Math.max(cluster.time_millis - samples[0].timeMillis, 1);
@@ -192,11 +235,29 @@ function renderNodes(cluster) {
       { problem: unprotected.map((replica) => replica.partition).join(", ") },
       formatNumber(rates.requests),
       formatNumber(rates.commits),
-      formatNumber(sumValues(leaders.map((replica) => replica.log_bytes)) / 2 ** 20),
+      formatMebibytes(sumValues(leaders.map((replica) => replica.log_bytes))),
     ];
   });
   const headings = ["Site", "Node", "State", "Leads", "Without standby", "Requests/s", "Commits/s", "Log MiB"];
   renderTable("nodes", headings, rows);
+}
+
+/** @type {(node: QueueNode) => Cell[]} */
+function describeQueueNode({ node, ready, journal }) {
+  if (!journal) {
+    return [node, { problem: "unreachable" }, "", ""];
+  }
+  const state = ready ? "ready" : { problem: "not ready" };
+  return [node, state, formatMebibytes(journal.size_bytes), formatMebibytes(journal.disk_free_bytes)];
+}
+
+/** @type {(cluster: Cluster) => void} */
+function renderQueueNodes(cluster) {
+  const rows = cluster.sites.flatMap((site) => {
+    const observer = getSiteNodes(cluster, site).find((node) => node.queue_nodes?.length);
+    return (observer?.queue_nodes ?? []).map((node) => [site, ...describeQueueNode(node)]);
+  });
+  renderTable("queue-nodes", ["Site", "Node", "State", "Journal MiB", "Free disk MiB"], rows);
 }
 
 /** @type {(cluster: Cluster) => void} */
@@ -213,8 +274,8 @@ async function pollCluster() {
     /** @type {Cluster} */
     const cluster = await fetchJson("v1/cluster");
     addSample(cluster);
-    [renderSummary, renderLegend, renderLagMatrix, renderNodes].forEach((render) => render(cluster));
-    /** @type {const} */ (["requests", "commits", "lag"]).forEach((metric) => renderChart(metric, cluster));
+    [renderSummary, renderLegend, renderLagMatrix, renderNodes, renderQueueNodes].forEach((render) => render(cluster));
+    METRICS.forEach((metric) => renderChart(metric, cluster));
     previousCluster = cluster;
   } catch (error) {
     setText(getElement("summary"), { problem: `This node does not answer; the data is stale. ${error}` });

@@ -1,5 +1,6 @@
 package io.lineal.queue.journal;
 
+import java.util.concurrent.atomic.LongAdder;
 import static io.lineal.queue.journal.SegmentFormat.BATCH_HEADER_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.BLOCK_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
@@ -33,6 +34,8 @@ final class JournalWriter {
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
   private final ByteBuffer buffer = DirectIo.allocateBuffer(MAX_BATCH_BYTES);
   private final SecureRandom random = new SecureRandom();
+  private final LongAdder writeCount = new LongAdder();
+  private final LongAdder writeNanos = new LongAdder();
   private @Nullable Segment active;
   private int offset;
   private volatile long progress;
@@ -59,6 +62,14 @@ final class JournalWriter {
   /** Returns a number that grows with every write, across restarts. */
   long getProgress() {
     return progress;
+  }
+
+  long getWriteCount() {
+    return writeCount.sum();
+  }
+
+  long getWriteNanos() {
+    return writeNanos.sum();
   }
 
   /** Waits while the queue is full. Records become durable in the order of submission. */
@@ -160,7 +171,10 @@ final class JournalWriter {
         0,
         (record, location) ->
             SegmentFormat.encodeRecord(buffer, Locations.getOffset(location), salt, record));
+    long startNanos = System.nanoTime();
     segment.write(buffer, offset);
+    writeNanos.add(System.nanoTime() - startNanos);
+    writeCount.increment();
     segment.visitRecords(records, offset, index::add);
     if (!records.isEmpty()) {
       offset += batchSize;

@@ -215,6 +215,11 @@ public final class LedgerStore implements Closeable {
     return writer.getProgress();
   }
 
+  public JournalStatistics getStatistics() {
+    return new JournalStatistics(
+        pool.getSizeBytes(), pool.getDiskFreeBytes(), writer.getWriteCount(), writer.getWriteNanos());
+  }
+
   @Override
   public void close() throws IOException {
     closed = true;

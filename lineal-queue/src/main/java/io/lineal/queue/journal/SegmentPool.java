@@ -74,6 +74,14 @@ final class SegmentPool implements Closeable {
     return segments.get(number);
   }
 
+  long getSizeBytes() {
+    return (long) segments.size() * SEGMENT_BYTES;
+  }
+
+  long getDiskFreeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
   @Nullable Segment takeSpare() throws InterruptedException {
     lastTakeNanos = System.nanoTime();

@@ -1,5 +1,6 @@
 package io.lineal.server.replica;
 
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
@@ -32,7 +33,8 @@ public record ReplicaEnvironment(
     Shard controlShard,
     SiteMonitor monitor,
     StoreEngine stores,
-    QueueClient queue) {
+    QueueClient queue,
+    ReplicaLatencies latencies) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   Shard getShard(int partition) {

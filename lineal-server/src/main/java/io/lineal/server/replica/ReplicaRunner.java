@@ -46,12 +46,14 @@ public final class ReplicaRunner {
   private final PartitionStore store;
   private final PartitionTransport transport;
   private final CloseableLog log;
+  private final LatencySampler sampler;
   private final Replica replica;
 
   /** Opens the store, which blocks, so the caller is not a shard. */
   ReplicaRunner(ReplicaEnvironment environment, int partition) throws IOException {
     this.environment = environment;
     this.partition = partition;
+    this.sampler = new LatencySampler(environment.latencies());
     this.shard = environment.getShard(partition);
     this.scheduler = new ReplicaScheduler(shard, this::terminate);
     this.transport = environment.createTransport(partition);
@@ -100,7 +102,7 @@ public final class ReplicaRunner {
       return;
     }
     try {
-      pendingRequests.submit(replica::handleRequest, request, responder);
+      pendingRequests.submit(replica::handleRequest, request, sampler.wrapResponder(request, responder));
     } catch (Throwable failure) {
       terminate(failure);
     }

@@ -1,0 +1,75 @@
+package io.lineal.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.lineal.config.SiteConfig;
+import io.lineal.frontend.QueueNodeStatus;
+import io.lineal.queue.QueueNode;
+import io.lineal.queue.QueueNodeAddress;
+import io.lineal.queue.QueueNodeHealth;
+import io.lineal.queue.journal.JournalStatistics;
+import io.lineal.security.NodeTls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls the queue nodes of a site, which have no HTTP port, so that storage nodes can report them.
+ * It polls in the background, because a status request must not wait for a frozen queue node.
+ */
+final class QueueMonitor implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("queue-monitor").daemon().factory());
+  private final SiteConfig site;
+  private final @Nullable NodeTls tls;
+  private volatile List<QueueNodeStatus> statuses = List.of();
+
+  QueueMonitor(SiteConfig site, @Nullable NodeTls tls) {
+    this.site = site;
+    this.tls = tls;
+    var _ =
+        poller.scheduleWithFixedDelay(this::pollNodes, 0, POLL_INTERVAL.toMillis(), MILLISECONDS);
+  }
+
+  /** Returns the result of the last poll; before the first has ended, an empty list. */
+  List<QueueNodeStatus> getStatuses() {
+    return statuses;
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+
+  private void pollNodes() {
+    List<QueueNodeAddress> addresses = QueueAddresses.listForSite(site);
+    statuses =
+        IntStream.range(0, addresses.size())
+            .mapToObj(index -> fetchStatus(site.queueNodes().get(index).name(), addresses.get(index)))
+            .toList();
+  }
+
+  private QueueNodeStatus fetchStatus(String name, QueueNodeAddress address) {
+    Optional<QueueNodeHealth> health = QueueNode.fetchHealth(address, tls);
+    if (health.isEmpty()) {
+      return new QueueNodeStatus(name, false, null);
+    }
+    JournalStatistics journal = health.get().journal();
+    return new QueueNodeStatus(
+        name,
+        health.get().ready(),
+        new QueueNodeStatus.Journal(
+            journal.sizeBytes(),
+            journal.diskFreeBytes(),
+            journal.writeCount(),
+            journal.writeNanos() / NANOS_PER_SECOND));
+  }
+}
