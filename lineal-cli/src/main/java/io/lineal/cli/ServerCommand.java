@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.Machine;
 import io.lineal.cluster.Ports;
@@ -59,10 +60,7 @@ final class ServerCommand implements Callable<Integer> {
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
     Ports.checkAvailable(node.name(), node.getAddresses());
-    // Records include password hashes, so other local users must not read the node's files.
-    Files.createDirectories(
-        node.dataDirectory(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    FileTrees.createDataDirectory(node.dataDirectory());
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
       case QueueNodeConfig queueNode -> runQueueNode(config, queueNode);

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static io.lineal.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,6 +119,8 @@ class ClusterCommandTest {
     runClusterCommand("start-node", name).assertFailure(1, "already running");
     cluster.killNode(name);
     cluster.wipeNode(name);
+    assertThat(Files.getPosixFilePermissions(cluster.getConfig().getNode(name).dataDirectory()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     JsonNode status = runClusterCommand("status", "--json").parseJson();
     assertThat(status.at("/sites/0/nodes/0/pid").isNull()).isTrue();
     assertThat(status.at("/problems/0").asText()).isEqualTo(name + " is down");

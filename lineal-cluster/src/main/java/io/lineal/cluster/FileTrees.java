@@ -1,5 +1,6 @@
 package io.lineal.cluster;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -17,6 +18,13 @@ public final class FileTrees {
   private static final int SECTOR_BYTES = 512;
 
   private FileTrees() {}
+
+  /** Records include password hashes, so other local users must not read a node's files. */
+  public static void createDataDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
 
   public static void deleteTree(Path root) throws IOException {
     if (!Files.exists(root)) {

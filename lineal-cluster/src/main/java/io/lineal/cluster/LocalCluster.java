@@ -182,7 +182,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     Path dataDirectory = config.getNode(name).dataDirectory();
     FileTrees.deleteTree(dataDirectory);
-    Files.createDirectories(dataDirectory);
+    FileTrees.createDataDirectory(dataDirectory);
   }
 
   public boolean isRunning(String name) {

@@ -1,6 +1,6 @@
 package io.lineal.server.replica;
 
-import io.lineal.core.Responder;
+import io.lineal.core.spi.Responder;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Request;
 
