@@ -21,13 +21,6 @@ import java.util.concurrent.CompletionException;
  * import neither overwrites a live record nor revives a deleted one, and repeating it is harmless.
  */
 public final class Importer {
-  /** Enough for 100,000 rows/s at a round trip of 150 ms to the site that orders inserts. */
-  private static final int MAX_WINDOW_ROWS = 16_384;
-
-  private static final int MAX_WINDOW_BYTES = 32 << 20;
-  private static final int MAX_RETRY_COUNT = 6;
-  private static final long FIRST_BACKOFF_MILLIS = 50;
-
   /**
    * The settings of one import.
    *
@@ -53,13 +46,10 @@ public final class Importer {
     void onProgress(Progress progress);
   }
 
-  private record PendingRow(long lineNumber, int byteCount, CompletableFuture<Boolean> inserted) {}
-
   private final LinealClient client;
   private final Settings settings;
   private final Listener listener;
-  private final Queue<PendingRow> window = new ArrayDeque<>();
-  private long windowBytes;
+  private final WriteWindow window;
   private long importedCount;
   private long skippedCount;
   private long rejectedCount;
@@ -69,6 +59,7 @@ public final class Importer {
     this.client = client;
     this.settings = settings;
     this.listener = listener;
+    this.window = new WriteWindow(client, "line", this::countRow);
     this.resumeLine = settings.startLine();
   }
 
@@ -79,17 +70,12 @@ public final class Importer {
    */
   public void importRows(RowReader reader) throws IOException {
     try {
-      while (submitNextRow(reader)) {
-        while (window.size() >= MAX_WINDOW_ROWS
-            || windowBytes >= MAX_WINDOW_BYTES
-            || isOldestRowDone()) {
-          awaitOldestRow();
-        }
+      boolean hasMoreRows = true;
+      while (hasMoreRows) {
+        hasMoreRows = submitNextRow(reader);
       }
     } finally {
-      while (!window.isEmpty()) {
-        awaitOldestRow();
-      }
+      window.awaitAll();
     }
   }
 
@@ -112,7 +98,7 @@ public final class Importer {
     }
   }
 
-  private void submitRow(Row row, long lineNumber) {
+  private void submitRow(Row row, long lineNumber) throws IOException {
     Key key = row.decodeKey();
     byte[] fields = row.encodeFields();
     String siteName = row.masterSite();
@@ -121,9 +107,7 @@ public final class Importer {
             ? settings.defaultMasterSite()
             : Sites.findSite(client.getSiteNames(), siteName);
     Write write = Write.replace(fields).ifVersion(0).withMasterSite(masterSite);
-    int byteCount = key.getBytes().length + fields.length;
-    window.add(new PendingRow(lineNumber, byteCount, insertRecord(key, write, 0)));
-    windowBytes += byteCount;
+    window.submit(key, write, fields.length, lineNumber);
   }
 
   private void rejectRow(long lineNumber, String cause) throws IOException {
@@ -133,44 +117,13 @@ public final class Importer {
     }
   }
 
-  /** The result is false if the key has a version. The condition makes every retry safe. */
-  private CompletableFuture<Boolean> insertRecord(Key key, Write write, int retryCount) {
-    return client
-        .writeAsync(key, write)
-        .thenApply(_ -> true)
-        .exceptionallyCompose(
-            failure -> {
-              if (LinealException.unwrap(failure) instanceof ConditionFailedException) {
-                return completedFuture(false);
-              }
-              if (retryCount == MAX_RETRY_COUNT) {
-                return failedFuture(failure);
-              }
-              return CompletableFuture.runAsync(
-                      () -> {}, delayedExecutor(FIRST_BACKOFF_MILLIS << retryCount, MILLISECONDS))
-                  .thenCompose(_ -> insertRecord(key, write, retryCount + 1));
-            });
-  }
-
-  private boolean isOldestRowDone() {
-    return !window.isEmpty() && window.element().inserted().isDone();
-  }
-
-  private void awaitOldestRow() throws IOException {
-    PendingRow row = window.remove();
-    windowBytes -= row.byteCount();
-    try {
-      if (row.inserted().join()) {
-        importedCount++;
-      } else {
-        skippedCount++;
-      }
-    } catch (CompletionException e) {
-      window.clear();
-      throw new IOException(
-          "line " + row.lineNumber() + ": " + LinealException.unwrap(e).getMessage(), e);
+  private void countRow(long lineNumber, boolean inserted) {
+    if (inserted) {
+      importedCount++;
+    } else {
+      skippedCount++;
     }
-    resumeLine = row.lineNumber() + 1;
+    resumeLine = lineNumber + 1;
     listener.onProgress(getProgress());
   }
 }
