@@ -71,7 +71,8 @@ final class DemoCommand implements Callable<Integer> {
     }
     if (!report.passed() && report.violationCount() == 0) {
       narration.println(
-          "Every answer was correct. The limits are set for five data centers; here all sites share %d cores."
+          ("Every answer was correct, so the demo succeeds. The failed limits above are speed targets"
+                  + " for five data centers; here all sites share %d cores.")
               .formatted(Machine.detect().coreCount()));
     }
     narration.println("All processes are stopped and their data is deleted.");

@@ -1,7 +1,7 @@
 package io.lineal.frontend;
 
-import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import java.util.List;
 
 /**
@@ -9,4 +9,8 @@ import java.util.List;
  *
  * @param cacheBytes the memory that the record caches of all replicas use
  */
-public record NodeStatus(List<ReplicaStatus> replicas, long cacheBytes, ReplicaLatencies latencies, List<QueueNodeStatus> queueNodes) {}
+public record NodeStatus(
+    List<ReplicaStatus> replicas,
+    long cacheBytes,
+    ReplicaLatencies latencies,
+    List<QueueNodeStatus> queueNodes) {}

@@ -1,6 +1,5 @@
 package io.lineal.frontend;
 
-import io.lineal.frontend.monitor.ReplicaLatencies;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.client.ReadOptions;
@@ -11,6 +10,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.spi.Responder;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
@@ -165,7 +165,8 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),
             new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1),
             "");
-    return CompletableFuture.completedFuture(new NodeStatus(List.of(replica), 2048, new ReplicaLatencies("eu", "eu-a"), List.of()));
+    return CompletableFuture.completedFuture(
+        new NodeStatus(List.of(replica), 2048, new ReplicaLatencies("eu", "eu-a"), List.of()));
   }
 
   @Override

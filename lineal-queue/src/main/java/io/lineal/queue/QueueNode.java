@@ -1,6 +1,5 @@
 package io.lineal.queue;
 
-import java.util.Optional;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.LedgerStore;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,8 @@ public final class QueueNode implements AutoCloseable {
   }
 
   /** Returns the report of the node at {@code address}, or nothing if it does not answer. */
-  public static Optional<QueueNodeHealth> fetchHealth(QueueNodeAddress address, @Nullable NodeTls tls) {
+  public static Optional<QueueNodeHealth> fetchHealth(
+      QueueNodeAddress address, @Nullable NodeTls tls) {
     try {
       return Optional.of(new RepairClient(address, tls).fetchHealth());
     } catch (IOException unreachable) {

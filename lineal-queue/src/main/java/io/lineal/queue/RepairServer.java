@@ -73,7 +73,8 @@ final class RepairServer {
       Encoding.checkVersion(input.readByte(), VERSION);
       int type = input.readByte();
       switch (type) {
-        case HEALTH_REQUEST -> new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
+        case HEALTH_REQUEST ->
+            new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
         case STATUS_REQUEST -> status.get().write(output);
         case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
         case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);

@@ -1,10 +1,10 @@
 package io.lineal.server;
 
-import io.lineal.frontend.QueueNodeStatus;
-import io.lineal.frontend.monitor.ReplicaLatencies;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.lineal.frontend.QueueNodeStatus;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.server.replica.ReplicaReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,8 +36,8 @@ record NodeReport(
       boolean ready,
       long crossSiteBytesSent,
       List<ReplicaReport> replicas,
-    List<ReplicaLatencies.Histogram> latencies,
-    List<QueueNodeStatus> queueNodes) {
+      List<ReplicaLatencies.Histogram> latencies,
+      List<QueueNodeStatus> queueNodes) {
     ProcessHandle process = ProcessHandle.current();
     double cpuSeconds = process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
     return new NodeReport(
@@ -48,7 +48,9 @@ record NodeReport(
         cpuSeconds,
         readResidentBytes(),
         crossSiteBytesSent,
-        replicas, latencies, queueNodes);
+        replicas,
+        latencies,
+        queueNodes);
   }
 
   String toJson() {

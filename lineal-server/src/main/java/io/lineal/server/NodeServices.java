@@ -1,6 +1,5 @@
 package io.lineal.server;
 
-import io.lineal.frontend.monitor.ReplicaLatencies;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.config.ClusterConfig;
@@ -8,6 +7,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.NodeView;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Slots;
@@ -169,7 +169,13 @@ final class NodeServices
         .thenApplyAsync(
             reports ->
                 NodeReport.create(
-                        self.name(), siteName, isReady(), network.getCrossSiteBytesSent(), reports, latencies.getHistograms(), queueMonitor.getStatuses())
+                        self.name(),
+                        siteName,
+                        isReady(),
+                        network.getCrossSiteBytesSent(),
+                        reports,
+                        latencies.getHistograms(),
+                        queueMonitor.getStatuses())
                     .toJson());
   }
 
@@ -226,6 +232,8 @@ final class NodeServices
             reports ->
                 new NodeStatus(
                     reports.stream().map(ReplicaReport::status).toList(),
-                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum(), latencies, queueMonitor.getStatuses()));
+                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum(),
+                    latencies,
+                    queueMonitor.getStatuses()));
   }
 }

@@ -53,7 +53,8 @@ final class QueueMonitor implements AutoCloseable {
     List<QueueNodeAddress> addresses = QueueAddresses.listForSite(site);
     statuses =
         IntStream.range(0, addresses.size())
-            .mapToObj(index -> fetchStatus(site.queueNodes().get(index).name(), addresses.get(index)))
+            .mapToObj(
+                index -> fetchStatus(site.queueNodes().get(index).name(), addresses.get(index)))
             .toList();
   }
 

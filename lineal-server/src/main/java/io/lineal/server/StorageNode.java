@@ -107,7 +107,8 @@ public final class StorageNode implements AutoCloseable {
     QueueClient queue =
         resources.add(
             new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site())), tls));
-    QueueMonitor queueMonitor = resources.add(new QueueMonitor(config.sites().get(self.site()), tls));
+    QueueMonitor queueMonitor =
+        resources.add(new QueueMonitor(config.sites().get(self.site()), tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     NodeServices services =
         new NodeServices(config, self, threads, directory, stores, queue, queueMonitor, security);

@@ -1,20 +1,9 @@
 package io.lineal.transfer;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.delayedExecutor;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
-import io.lineal.client.LinealException;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /**
  * Inserts rows through a window of concurrent writes. Each write is conditional on version 0, so an

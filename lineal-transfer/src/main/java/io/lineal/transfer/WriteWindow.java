@@ -100,7 +100,8 @@ public final class WriteWindow {
     } catch (CompletionException e) {
       pendingWrites.clear();
       throw new IOException(
-          "%s %d: %s".formatted(positionName, write.position(), LinealException.unwrap(e).getMessage()),
+          "%s %d: %s"
+              .formatted(positionName, write.position(), LinealException.unwrap(e).getMessage()),
           e);
     }
   }

@@ -67,9 +67,7 @@ public final class NodeMetrics {
 
   static PrometheusMeterRegistry createRegistry(String siteName, String nodeName) {
     PrometheusMeterRegistry result = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    result
-        .config()
-        .commonTags("site", siteName, "node", nodeName);
+    result.config().commonTags("site", siteName, "node", nodeName);
     return result;
   }
 }

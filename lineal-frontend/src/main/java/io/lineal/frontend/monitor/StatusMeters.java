@@ -1,9 +1,9 @@
 package io.lineal.frontend.monitor;
 
-import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeStatus;
+import io.lineal.frontend.QueueNodeStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

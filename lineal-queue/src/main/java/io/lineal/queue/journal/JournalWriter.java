@@ -1,6 +1,5 @@
 package io.lineal.queue.journal;
 
-import java.util.concurrent.atomic.LongAdder;
 import static io.lineal.queue.journal.SegmentFormat.BATCH_HEADER_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.BLOCK_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
@@ -17,6 +16,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

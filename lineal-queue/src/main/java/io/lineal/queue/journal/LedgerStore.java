@@ -217,7 +217,10 @@ public final class LedgerStore implements Closeable {
 
   public JournalStatistics getStatistics() {
     return new JournalStatistics(
-        pool.getSizeBytes(), pool.getDiskFreeBytes(), writer.getWriteCount(), writer.getWriteNanos());
+        pool.getSizeBytes(),
+        pool.getDiskFreeBytes(),
+        writer.getWriteCount(),
+        writer.getWriteNanos());
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.lineal.server.replica;
 
-import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Slots;
 import io.lineal.queue.QueueClient;
 import io.lineal.server.net.Shard;

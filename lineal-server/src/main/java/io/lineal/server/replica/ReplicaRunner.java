@@ -102,7 +102,8 @@ public final class ReplicaRunner {
       return;
     }
     try {
-      pendingRequests.submit(replica::handleRequest, request, sampler.wrapResponder(request, responder));
+      pendingRequests.submit(
+          replica::handleRequest, request, sampler.wrapResponder(request, responder));
     } catch (Throwable failure) {
       terminate(failure);
     }
