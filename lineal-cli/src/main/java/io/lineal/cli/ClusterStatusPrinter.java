@@ -58,7 +58,7 @@ final class ClusterStatusPrinter {
     return ROW_FORMAT
         .formatted(
             node.name(),
-            node.pid() == null ? "down" : runningState,
+            node.pid() == null && !node.ready() ? "down" : runningState,
             Objects.toString(node.pid(), ""),
             Objects.toString(node.nativeAddress(), ""),
             Objects.toString(node.http(), ""),

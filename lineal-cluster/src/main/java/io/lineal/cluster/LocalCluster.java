@@ -1,5 +1,6 @@
 package io.lineal.cluster;
 
+import io.lineal.config.Address;
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
@@ -219,7 +220,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Fails if the proxy is down, because another cluster may be using its ports. */
   public WanControl getWan() throws IOException {
-    var _ = getProcess(PROXY_NAME);
+    Optional<Address> remoteProxy = config.wanProxy().filter(address -> !address.isLocal());
+    if (remoteProxy.isEmpty()) {
+      var _ = getProcess(PROXY_NAME);
+    }
     return new WanControl(config.wanProxy().orElseThrow());
   }
 
@@ -246,7 +250,7 @@ public final class LocalCluster implements AutoCloseable {
     return specs.stream()
         .filter(spec -> spec.name().equals(exactName))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("the configuration sets no wan_proxy"));
+        .orElseThrow(() -> new IllegalArgumentException("the configuration has no %s on this machine".formatted(exactName)));
   }
 
   private Optional<ProcessHandle> findProcess(String name) {

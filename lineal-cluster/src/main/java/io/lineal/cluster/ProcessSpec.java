@@ -24,7 +24,7 @@ record ProcessSpec(
   /** Named instead of referenced, because the module of the commands depends on this one. */
   private static final String SERVER_MAIN_CLASS = "io.lineal.cli.Lineal";
 
-  /** Returns the proxy, the queue nodes and the storage nodes, in that order. */
+  /** Returns this machine's proxy, queue nodes and storage nodes, in that order. */
   static List<ProcessSpec> listProcesses(ClusterConfig config, ClusterDirectory directory) {
     Machine machine = Machine.detect();
     CpuPlan cpuPlan = CpuPlan.forThisMachine(config);
@@ -61,6 +61,6 @@ record ProcessSpec(
               JvmOptions.forNode(config, node, machine),
               arguments));
     }
-    return List.copyOf(processes);
+    return processes.stream().filter(spec -> spec.addresses().getFirst().isLocal()).toList();
   }
 }

@@ -93,9 +93,14 @@ final class StatusCollector {
   private void probeNodes(Collection<? extends NodeConfig> nodes) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       nodes.stream()
-          .filter(node -> processes.containsKey(node.name()))
+          .filter(this::mayBeRunning)
           .forEach(node -> executor.execute(() -> probeNode(node)));
     }
+  }
+
+  /** Only a probe tells whether a node on another machine runs. */
+  private boolean mayBeRunning(NodeConfig node) {
+    return processes.containsKey(node.name()) || !node.getAddresses().getFirst().isLocal();
   }
 
   private void probeNode(NodeConfig node) {
@@ -114,7 +119,8 @@ final class StatusCollector {
   }
 
   private void probeProxy(WanControl control) {
-    if (!processes.containsKey(LocalCluster.PROXY_NAME)) {
+    if (!processes.containsKey(LocalCluster.PROXY_NAME)
+        && config.wanProxy().orElseThrow().isLocal()) {
       problems.add(LocalCluster.PROXY_NAME + " is down");
       return;
     }
@@ -126,7 +132,7 @@ final class StatusCollector {
   }
 
   private void checkNode(NodeConfig node) {
-    if (!processes.containsKey(node.name())) {
+    if (!mayBeRunning(node)) {
       problems.add(node.name() + " is down");
     } else if (!readyNodes.contains(node.name())) {
       List<String> causes =

@@ -1,5 +1,8 @@
 package io.lineal.config;
 
+import java.net.SocketException;
+import java.net.NetworkInterface;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
@@ -28,6 +31,19 @@ public record Address(String host, int port) {
       return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
     } catch (IllegalArgumentException notLiteral) {
       return false;
+    }
+  }
+
+  /** Returns true if the host resolves to an address of this machine. */
+  public boolean isLocal() {
+    InetAddress address = toSocketAddress().getAddress();
+    try {
+      return isLoopback()
+          || (address != null
+              && (address.isLoopbackAddress()
+                  || NetworkInterface.getByInetAddress(address) != null));
+    } catch (SocketException e) {
+      throw new UncheckedIOException("cannot list the network interfaces", e);
     }
   }
 

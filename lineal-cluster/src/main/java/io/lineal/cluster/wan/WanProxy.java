@@ -66,9 +66,9 @@ public final class WanProxy implements AutoCloseable {
     Address address =
         config
             .wanProxy()
-            .filter(Address::isLoopback)
+            .filter(candidate -> candidate.isLoopback() || config.insecure())
             .orElseThrow(
-                () -> new IllegalArgumentException("wan_proxy must be a loopback address"));
+                () -> new IllegalArgumentException("wan_proxy must be a loopback address, unless insecure = true"));
     WanProxy proxy = new WanProxy(new LinkTable(config, stateFile));
     try {
       proxy.startServices(config, address);
