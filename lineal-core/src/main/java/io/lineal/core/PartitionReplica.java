@@ -1,5 +1,6 @@
 package io.lineal.core;
 
+import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.message.Message;
@@ -63,9 +64,7 @@ public final class PartitionReplica implements Replica {
             partition,
             log,
             new CopySource(partition),
-            copyReceiver,
-            eligibility,
-            this::transitionTo);
+            copyReceiver, eligibility, new StatusInbox(host), this::transitionTo);
     this.role = Standby.createInitial(context);
   }
 
@@ -108,6 +107,8 @@ public final class PartitionReplica implements Replica {
       copyReceiver.handlePage(page);
     } else if (message instanceof Message.CopyProgress progress) {
       copyReceiver.setCommittedProgress(progress);
+    } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
+      context.statusInbox().add(node, status);
     } else if (message instanceof Message.Forward forward && !(role instanceof Leader)) {
       // Tells the sender that this attempt is over, so that its retry can still fail definitely.
       host.send(

@@ -38,6 +38,11 @@ public record Progress(
     required.write(output);
   }
 
+  /** Returns how many of the imports that the log refers to the replica lacks. */
+  public long countMissingImports() {
+    return cursor.countUncovered(required);
+  }
+
   /** B5: returns false if the log refers to an import whose payload the replica lacks. */
   public boolean isComplete() {
     return cursor.covers(required);

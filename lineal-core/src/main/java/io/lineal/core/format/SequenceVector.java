@@ -50,6 +50,15 @@ public final class SequenceVector {
     return sequences[origin] >= sequence;
   }
 
+  /** Returns the number of sequences that {@code other} covers and this vector does not. */
+  public long countUncovered(SequenceVector other) {
+    long count = 0;
+    for (int origin = 0; origin < sequences.length; origin++) {
+      count += Math.max(other.sequences[origin] - sequences[origin], 0);
+    }
+    return count;
+  }
+
   public boolean covers(SequenceVector other) {
     for (int origin = 0; origin < sequences.length; origin++) {
       if (!covers(origin, other.sequences[origin])) {

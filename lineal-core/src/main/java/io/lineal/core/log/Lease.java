@@ -11,6 +11,7 @@ public final class Lease {
   private final long durationNanos;
   private long expiryNanos;
   private boolean active;
+  private boolean pending = true;
 
   public Lease(Host host) {
     this.host = host;
@@ -28,7 +29,13 @@ public final class Lease {
     return active;
   }
 
+  /** Returns true during the takeover wait, unless the leader has started to hand over. */
+  public boolean isPending() {
+    return pending;
+  }
+
   public void setActive(boolean active) {
+    this.pending = false;
     this.active = active;
   }
 

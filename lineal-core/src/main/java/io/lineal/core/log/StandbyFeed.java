@@ -1,5 +1,6 @@
 package io.lineal.core.log;
 
+import java.util.OptionalLong;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
@@ -58,6 +59,13 @@ public final class StandbyFeed {
         && !status.copying()
         && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
         && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
+  }
+
+  /** B5: returns how many imports the standby lacks, if it has applied {@code minPosition}. */
+  public OptionalLong findMissingImportCount(long minPosition) {
+    return status == null || status.appliedPosition() < minPosition
+        ? OptionalLong.empty()
+        : OptionalLong.of(status.missingImportCount());
   }
 
   /** Returns true if the standby is applying pushes, but more slowly than entries are appended. */

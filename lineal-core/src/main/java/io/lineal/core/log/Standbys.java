@@ -1,5 +1,6 @@
 package io.lineal.core.log;
 
+import java.util.function.Predicate;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Partition;
 import java.util.Collection;
@@ -66,9 +67,14 @@ public final class Standbys {
 
   /** Returns the most preferred node that could take over, or null. */
   public @Nullable Integer findSuccessor() {
+    return findSuccessor(_ -> true);
+  }
+
+  /** Returns the most preferred node that could take over and whose feed matches, or null. */
+  public @Nullable Integer findSuccessor(Predicate<StandbyFeed> filter) {
     for (int node : partition.host().getLocalNodes()) {
       StandbyFeed feed = feeds.get(node);
-      if (feed != null && feed.isSynchronized()) {
+      if (feed != null && feed.isSynchronized() && filter.test(feed)) {
         return node;
       }
     }

@@ -40,6 +40,7 @@ public sealed interface Message {
    * @param generation raised to make the leader push again from {@code receivedPosition + 1}
    * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
+   * @param missingImportCount {@link Progress#countMissingImports} at {@code appliedPosition}
    */
   record StandbyStatus(
       long epoch,
@@ -49,8 +50,8 @@ public sealed interface Message {
       long appliedPosition,
       long checkpointPosition,
       boolean copying,
-      boolean promotable)
-      implements Message {}
+      boolean promotable,
+      long missingImportCount) implements Message {}
 
   /**
    * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the
@@ -107,7 +108,7 @@ public sealed interface Message {
    * @param receiverEpoch the leader on whose clock the request's deadline is stated
    * @param routeVersion the version that names the receiver's site as the master
    * @param localVersion the version that the sender has
-   * @param needsCopy S6: true if the sender's stream has not delivered the version that it awaits
+   * @param needsCopy S6: true if the sender's stream is backlogged, or has not delivered the version that it awaits
    */
   record Forward(
       int site,

@@ -152,6 +152,7 @@ public final class MessageCodec {
     output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
     output.putLong(status.checkpointPosition());
     output.putBoolean(status.copying()).putBoolean(status.promotable());
+    output.putLong(status.missingImportCount());
   }
 
   private static StandbyStatus readStandbyStatus(ByteBuffer input) {
@@ -162,8 +163,7 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        readBoolean(input),
-        readBoolean(input));
+        readBoolean(input), readBoolean(input), input.getLong());
   }
 
   private static void writeSiteStatus(ByteSink output, SiteStatus status) {

@@ -66,6 +66,10 @@ final class Importer {
     return generations;
   }
 
+  boolean isBehind(int streamIndex) {
+    return streams.get(streamIndex).isBehind();
+  }
+
   void handleBatch(StreamBatch batch) {
     for (InboundStream stream : streams) {
       if (stream.getOrigin().getSite() == batch.origin()) {
@@ -101,6 +105,7 @@ final class Importer {
     for (InboundStream stream : streams) {
       selectSource(stream);
       stream.restartIfStalled();
+      stream.sampleBacklog();
     }
     if (copy == null) {
       streams.stream().filter(this::needsCopy).findFirst().ifPresent(this::startCopy);

@@ -24,6 +24,8 @@ final class InboundStream {
   private long activityNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private boolean unavailable;
+  private long sampledSequence;
+  private boolean behind;
 
   InboundStream(Host host, Appender appender, RemoteSite origin) {
     this.host = host;
@@ -53,6 +55,17 @@ final class InboundStream {
   /** S1: returns true if the source covers the next mutation but no longer holds it. */
   boolean isUnavailable() {
     return unavailable;
+  }
+
+  /** Returns true if a mutation that the origin had announced was not imported within a tick. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  /** Runs once per tick. */
+  void sampleBacklog() {
+    behind = getAppendedSequence() < sampledSequence;
+    sampledSequence = origin.getStatus().cursor().get(origin.getSite());
   }
 
   /** Returns the next mutation if it is waiting for its {@code after} (X3), else null. */

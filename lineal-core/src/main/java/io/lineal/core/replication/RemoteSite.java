@@ -11,6 +11,7 @@ public final class RemoteSite {
   // Longer than a failover at that site, which requests wait out.
   private static final long REACHABILITY_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long BROADCAST_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final double MIN_CLOCK_RATE = 0.98;
   private static final int UNKNOWN_NODE = -1;
 
@@ -19,6 +20,7 @@ public final class RemoteSite {
   private int leaderNode = UNKNOWN_NODE;
   private long statusNanos;
   private long contactNanos;
+  private long broadcastNanos;
 
   RemoteSite(Host host, int site) {
     SequenceVector zero = new SequenceVector(host.settings().siteCount());
@@ -26,6 +28,7 @@ public final class RemoteSite {
     this.status = new SiteStatus(site, 0, 0, false, zero, zero, zero, zero, false, false);
     this.statusNanos = host.getNanos();
     this.contactNanos = statusNanos;
+    this.broadcastNanos = statusNanos;
   }
 
   public int getSite() {
@@ -87,9 +90,21 @@ public final class RemoteSite {
     return true;
   }
 
-  /** Sends to every replica of the site unless its leader has been heard from recently. */
+  /** Starts from a status that arrived before this epoch. */
+  void initialize(StatusInbox.Item item) {
+    status = item.status();
+    leaderNode = item.node();
+    statusNanos = item.receivedNanos();
+  }
+
+  /**
+   * Sends to every replica of the site if its leader is silent, and now and then for their {@link
+   * StatusInbox}. Otherwise sends to the leader.
+   */
   void sendStatus(SiteStatus ownStatus) {
-    if (leaderNode == UNKNOWN_NODE || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS) {
+    if (leaderNode == UNKNOWN_NODE || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS
+        || host.hasReached(broadcastNanos + BROADCAST_INTERVAL_NANOS)) {
+      broadcastNanos = host.getNanos();
       host.broadcast(getSite(), ownStatus);
     } else {
       send(ownStatus);

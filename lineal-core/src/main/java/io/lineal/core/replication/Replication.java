@@ -63,6 +63,11 @@ public final class Replication {
     }
   }
 
+  /** Adopts the other sites' leaders and clocks. Their subscriptions need a newer status. */
+  public void initializeSites(StatusInbox inbox) {
+    inbox.getRecentItems().forEach(item -> getSite(item.status().site()).initialize(item));
+  }
+
   /** Returns every site except this one. */
   public List<RemoteSite> getSites() {
     return sites;
@@ -75,6 +80,11 @@ public final class Replication {
   /** M5, S6: returns true if a mutation committed now would not reach {@code site} promptly. */
   public boolean isLagging(int site) {
     return !getSite(site).isReachable() || exporters.get(getIndex(site)).isLagging();
+  }
+
+  /** S6: returns true if this site's import of the mutations of {@code site} is backlogged. */
+  public boolean isBehind(int site) {
+    return importer.isBehind(getIndex(site));
   }
 
   public long getLogBytes() {

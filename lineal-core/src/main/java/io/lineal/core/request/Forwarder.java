@@ -114,8 +114,7 @@ final class Forwarder {
             attempt.epoch,
             routeVersion,
             localVersion,
-            attempt.needsCopy,
-            request));
+            attempt.needsCopy || replication.isBehind(site), request));
   }
 
   void handleReply(ForwardReply reply) {

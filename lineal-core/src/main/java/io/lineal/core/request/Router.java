@@ -199,7 +199,11 @@ public final class Router {
 
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!lease.isActive()) {
-      return; // F3
+      // F3 holds back the acknowledgement, but the round trip to the master can overlap the wait.
+      if (lease.isPending() && !isForwarded(call) && call.acknowledgement == null) {
+        routeToMaster(call, handle);
+      }
+      return;
     }
     ForwardReply acknowledgement = call.acknowledgement;
     if (call.awaitedWrite != null) {

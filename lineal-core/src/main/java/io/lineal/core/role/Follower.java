@@ -129,7 +129,8 @@ final class Follower {
             copy == null ? partition.state().getPosition() : copy.target.position(),
             partition.checkpointer().getCheckpoint().position(),
             isCopying(),
-            context.eligibility().isPromotable()));
+            context.eligibility().isPromotable(),
+            partition.state().getProgress().countMissingImports()));
   }
 
   private long getReceivedPosition() {

@@ -9,8 +9,6 @@ import io.lineal.core.partition.Partition;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.Router;
 import io.lineal.core.spi.PartitionLog;
-import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +16,6 @@ import org.slf4j.LoggerFactory;
 /** One epoch as the log's writer: from the end of the lease wait until it fails or hands over. */
 public final class Leader implements Role, Appender.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
-
-  // Lets a returning node warm its cache and code before it takes its partitions back.
-  private static final long REBALANCE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final RoleContext context;
   private final Partition partition;
@@ -32,7 +27,7 @@ public final class Leader implements Role, Appender.Listener {
   private final Standbys standbys;
   private final Replication replication;
   private final Router router;
-  private long balancedNanos;
+  private final Rebalancer rebalancer;
   private boolean leaseWaitEnded;
   private @Nullable Integer successor;
   private boolean closed;
@@ -51,7 +46,7 @@ public final class Leader implements Role, Appender.Listener {
     this.router =
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
-    this.balancedNanos = host.getNanos();
+    this.rebalancer = new Rebalancer(partition, standbys, writer.getRecoveredPosition());
   }
 
   public Router getRouter() {
@@ -74,6 +69,7 @@ public final class Leader implements Role, Appender.Listener {
         writer.getEpoch(),
         writer.getRecoveredPosition());
     writer.setListener(appender);
+    replication.initializeSites(context.statusInbox());
     partition.applier().setChangeListener(router::handleRecordChange);
     host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::activate);
     tick();
@@ -189,13 +185,11 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void rebalance() {
-    Integer candidate = standbys.findSuccessor();
-    List<Integer> nodes = host.getLocalNodes();
-    int ownRank = nodes.indexOf(host.settings().node());
-    if (candidate == null || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
-      balancedNanos = host.getNanos();
-    } else if (host.hasReached(balancedNanos + REBALANCE_DELAY_NANOS)) {
-      startHandover();
+    if (successor == null) {
+      successor = rebalancer.selectSuccessor();
+      if (successor != null) {
+        startHandover();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.partition.Partition;
@@ -17,4 +18,5 @@ public record RoleContext(
     CopySource copySource,
     CopyReceiver copyReceiver,
     Eligibility eligibility,
+    StatusInbox statusInbox,
     Consumer<Role> transition) {}

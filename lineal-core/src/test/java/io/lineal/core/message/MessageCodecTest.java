@@ -55,7 +55,8 @@ class MessageCodecTest {
             drawLong(),
             drawLong(),
             random.nextBoolean(),
-            random.nextBoolean()),
+            random.nextBoolean(),
+            drawLong()),
         new Message.KeepAlive(drawLong()),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),

@@ -1,0 +1,35 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The last status of each other site that reached a replica while it did not lead. With them, a new
+ * leader forwards requests one round trip sooner (journal/failover.md).
+ */
+public final class StatusInbox {
+  private static final long MAX_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Host host;
+  private final Map<Integer, Item> itemsBySite = new TreeMap<>();
+
+  record Item(int node, SiteStatus status, long receivedNanos) {}
+
+  public StatusInbox(Host host) {
+    this.host = host;
+  }
+
+  public void add(int node, SiteStatus status) {
+    itemsBySite.put(status.site(), new Item(node, status, host.getNanos()));
+  }
+
+  List<Item> getRecentItems() {
+    return itemsBySite.values().stream()
+        .filter(item -> !host.hasReached(item.receivedNanos() + MAX_AGE_NANOS))
+        .toList();
+  }
+}
