@@ -1,5 +1,6 @@
 package io.lineal.core.catchup;
 
+import io.lineal.protocol.RecordFormat;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Progress;
@@ -43,12 +44,25 @@ public final class CopySource {
   }
 
   /**
-   * S6: returns {@code record} with its key's recent writes, or null if they cannot be sent yet.
+   * S6: returns {@code record} for another site, or null if its write IDs cannot be sent yet. Only
+   * a move needs them, because the receiver cannot become the master without one (B3).
    */
   public @Nullable Change createCopy(Key key, byte[] record) {
-    List<RecentWrite> writes =
-        hasAllWriteIds() ? partition.state().getRecentWrites().collect(key) : null;
-    return writes == null ? null : Change.createCopy(key, record, writes);
+    boolean isMove = RecordFormat.getOrigin(record, 0) != RecordFormat.getMasterSite(record, 0);
+    return isMove ? createCopyWithWriteIds(key, record) : Change.createCopy(key, record, List.of());
+  }
+
+  private @Nullable Change createCopyWithWriteIds(Key key, byte[] record) {
+    if (!hasAllWriteIds()) {
+      return null;
+    }
+    List<RecentWrite> writes = partition.state().getRecentWrites().collect(key);
+    if (writes == null) {
+      partition.state().getHotKeyLimiter().limitKey(key);
+      return null;
+    }
+    partition.state().getHotKeyLimiter().releaseKey(key);
+    return Change.createCopy(key, record, writes);
   }
 
   /**
@@ -115,7 +129,11 @@ public final class CopySource {
           sendPage(null);
           return;
         }
-        Change copy = copies.size() < PAGE_BYTES ? createCopy(entry.key(), entry.record()) : null;
+        Change copy = copies.size() < PAGE_BYTES ? encodeEntry(entry) : null;
+        if (copy == null && copies.size() == 0) {
+          activePageCount--; // With no reply, the receiver backs off before it asks again.
+          return;
+        }
         if (copy == null) {
           sendPage(reached);
           return;
@@ -131,6 +149,13 @@ public final class CopySource {
       } else {
         scanFrom(next);
       }
+    }
+
+    /** A replica of this site may lead next, so it needs the write IDs of every record. */
+    private @Nullable Change encodeEntry(ScanPage.Entry entry) {
+      return request.minPosition() > 0
+          ? createCopyWithWriteIds(entry.key(), entry.record())
+          : createCopy(entry.key(), entry.record());
     }
 
     private void sendPage(@Nullable ScanPosition next) {

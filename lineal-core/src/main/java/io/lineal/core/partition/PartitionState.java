@@ -13,6 +13,7 @@ public final class PartitionState {
   private final Host host;
   private final Records records;
   private final RecentWrites recentWrites;
+  private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
   private final long[] lastCommitTimeMillis;
@@ -26,6 +27,7 @@ public final class PartitionState {
     this.host = host;
     this.records = records;
     this.recentWrites = new RecentWrites(host::getNanos);
+    this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.lastCommitTimeMillis = new long[siteCount];
@@ -63,6 +65,10 @@ public final class PartitionState {
 
   public RecentWrites getRecentWrites() {
     return recentWrites;
+  }
+
+  public HotKeyLimiter getHotKeyLimiter() {
+    return hotKeyLimiter;
   }
 
   public History getHistory() {

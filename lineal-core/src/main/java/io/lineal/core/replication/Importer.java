@@ -34,6 +34,7 @@ final class Importer {
   private final Standbys standbys;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
+  private final LogTrimmer trimmer;
   private final List<InboundStream> streams;
   private @Nullable SiteCopy copy;
   private long copySourceNanos;
@@ -44,7 +45,8 @@ final class Importer {
       Lease lease,
       Standbys standbys,
       CopyReceiver copyReceiver,
-      List<RemoteSite> sites) {
+      List<RemoteSite> sites,
+      LogTrimmer trimmer) {
     this.partition = partition;
     this.host = partition.host();
     this.appender = appender;
@@ -52,6 +54,7 @@ final class Importer {
     this.standbys = standbys;
     this.copyReceiver = copyReceiver;
     this.sites = sites;
+    this.trimmer = trimmer;
     this.streams = sites.stream().map(site -> new InboundStream(host, appender, site)).toList();
   }
 
@@ -83,12 +86,24 @@ final class Importer {
   void importChanges() {
     boolean imported = lease.isActive() && !isCheckpointBehind();
     while (imported && appender.hasImportCapacity()) {
-      // A copy that outran a standby would leave the site without one, until that had copied too.
-      imported = copy != null && !standbys.isAnyBacklogged() && copy.importRecords(TURN_BYTES);
+      imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
       for (InboundStream stream : streams) {
         imported |= stream.importMutations(TURN_BYTES);
       }
     }
+  }
+
+  /** A copy that outran a standby would leave the site without one, until that had copied too. */
+  private boolean isCopyPaused() {
+    return standbys.isAnyBacklogged() || (trimmer.isNearlyFull() && hasCurrentSite());
+  }
+
+  /**
+   * Returns true if a site can checkpoint this site's mutations, which frees the log (S4). Full
+   * sites that all waited for each other would never catch up.
+   */
+  private boolean hasCurrentSite() {
+    return sites.stream().anyMatch(site -> site.isReachable() && !site.getStatus().catchingUp());
   }
 
   /** X6: a fast copy must not fill the log, which would refuse client writes. */

@@ -76,6 +76,12 @@ final class LogTrimmer {
     return partition.state().getProgress().loggedBytes() - trimmedBytes;
   }
 
+  /** Returns true if little of the log is left before writes are refused. */
+  boolean isNearlyFull() {
+    ReplicaSettings settings = host.settings();
+    return getLogBytes() > (getExtendedRetentionBytes(settings) + settings.maxLogBytes()) / 2;
+  }
+
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
     long ownSequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());

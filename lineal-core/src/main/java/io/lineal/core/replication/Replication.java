@@ -49,8 +49,8 @@ public final class Replication {
     this.exporters =
         sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
-    this.importer = new Importer(partition, appender, lease, standbys, copyReceiver, sites);
     this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
+    this.importer = new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
   }
 
   /**

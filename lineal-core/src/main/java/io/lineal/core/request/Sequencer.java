@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.log.Appender;
@@ -28,6 +29,7 @@ final class Sequencer {
   private final Replication replication;
   private final PendingCalls calls;
   private final MovePolicy movePolicy;
+  private final HotKeyLimiter hotKeyLimiter;
   private final Overlay overlay = new Overlay();
 
   Sequencer(Partition partition, Appender appender, Replication replication, PendingCalls calls) {
@@ -37,10 +39,12 @@ final class Sequencer {
     this.replication = replication;
     this.calls = calls;
     this.movePolicy = new MovePolicy(host, replication);
+    this.hotKeyLimiter = partition.state().getHotKeyLimiter();
   }
 
   void tick() {
     movePolicy.tick();
+    hotKeyLimiter.removeExpiredLimits();
   }
 
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
@@ -83,7 +87,8 @@ final class Sequencer {
     boolean movesExplicitly =
         write.masterSite() != WriteRequest.AUTOMATIC_MASTER && write.masterSite() != host.getSite();
     if (!appender.hasCapacity()
-        || overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY) {
+        || overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
+        || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
     } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
@@ -109,6 +114,7 @@ final class Sequencer {
     List<RecentWrite> carried = nextMaster == host.getSite() ? List.of() : collectRecentWrites(key);
     if (carried == null) {
       if (!automatic) {
+        hotKeyLimiter.limitKey(key);
         calls.fail(call, Status.OVERLOADED);
         return;
       }
