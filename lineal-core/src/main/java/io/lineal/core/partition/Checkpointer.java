@@ -1,5 +1,6 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import java.time.Duration;
@@ -8,8 +9,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * C4: persists the records, then the progress that they cover, so that the log can be trimmed.
  *
- * <p>Write IDs are not stored. Instead a checkpoint takes effect only after every write before its
- * position has left the retention of {@link RecentWrites}; replay restores the later ones.
+ * <p>Write IDs are normally not stored. Instead a checkpoint takes effect only after every write before its
+ * position has left the retention of {@link RecentWrites}; replay restores the later ones. An overdue checkpoint
+ * stores them and skips that wait, which would limit a copy to one log size per retention.
  */
 public final class Checkpointer {
   private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
@@ -19,6 +21,9 @@ public final class Checkpointer {
   // A flush that fills most of the interval keeps the disk load even.
   private static final double FLUSH_FRACTION = 0.85;
 
+  // Encoding this many occupies the thread for a few milliseconds.
+  private static final int MAX_STORED_WRITE_COUNT = 100_000;
+
   private final Host host;
   private final RecordStore store;
   private final PartitionState state;
@@ -27,6 +32,7 @@ public final class Checkpointer {
   private long startedNanos;
   private long startedAppliedBytes;
   private boolean inProgress;
+  private boolean awaitingWriteExpiry;
   private boolean requested;
 
   Checkpointer(Host host, RecordStore store, PartitionState state) {
@@ -51,7 +57,9 @@ public final class Checkpointer {
   public void tick() {
     long elapsedNanos = host.getNanos() - startedNanos;
     boolean overdue = requested || isSizeReached();
-    if (inProgress) {
+    if (awaitingWriteExpiry) {
+      saveIfPossible(overdue);
+    } else if (inProgress) {
       if (overdue) {
         store.expediteFlush();
       }
@@ -85,15 +93,23 @@ public final class Checkpointer {
     started = state.getProgress();
     startedNanos = host.getNanos();
     startedAppliedBytes = state.getAppliedBytes();
-    store.flush(Math.max(durationNanos, MIN_DURATION_NANOS), this::handleFlushed);
+    store.flush(Math.max(durationNanos, MIN_DURATION_NANOS), () -> awaitingWriteExpiry = true);
   }
 
-  private void handleFlushed() {
-    long remainingNanos = startedNanos + MIN_DURATION_NANOS - host.getNanos();
-    host.scheduler()
-        .schedule(
-            Math.max(remainingNanos, 0),
-            () -> store.saveMetadata(started.encodeCheckpoint(), this::handleSaved));
+  private void saveIfPossible(boolean overdue) {
+    RecentWrites writes = state.getRecentWrites();
+    if (host.hasReached(startedNanos + MIN_DURATION_NANOS)) {
+      saveCheckpoint(new RecentWrites(host::getNanos));
+    } else if (overdue && writes.countWrites() <= MAX_STORED_WRITE_COUNT) {
+      saveCheckpoint(writes);
+    }
+  }
+
+  private void saveCheckpoint(RecentWrites writes) {
+    awaitingWriteExpiry = false;
+    ByteSink metadata = new ByteSink(0).put(started.encodeCheckpoint());
+    writes.write(metadata);
+    store.saveMetadata(metadata.finish(), this::handleSaved);
   }
 
   private void handleSaved() {

@@ -21,6 +21,9 @@ public record Partition(
             : Progress.parseCheckpoint(metadata);
     Records records = new Records(host.settings(), store);
     PartitionState state = new PartitionState(host, records, checkpoint);
+    if (metadata != null) {
+      state.getRecentWrites().restore(metadata);
+    }
     return new Partition(
         host,
         store,

@@ -1,5 +1,9 @@
 package io.lineal.core.partition;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import io.lineal.protocol.Bytes;
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Key;
@@ -31,6 +35,8 @@ public final class RecentWrites {
   private static final int PREVIOUS_BY_KEY = 5;
   private static final int ENTRY_LENGTH = 6;
 
+  private static final int ENCODED_ENTRY_BYTES = 3 * Long.BYTES + Short.BYTES;
+
   private final LongSupplier clockNanos;
   private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
   private long[] newestById = new long[INITIAL_CAPACITY];
@@ -43,19 +49,58 @@ public final class RecentWrites {
   }
 
   public void add(Key key, RecentWrite write) {
-    long nowNanos = clockNanos.getAsLong();
+    add(key.getHash(), write.writeId(), write.version() << Short.SIZE | write.affectedCount(), write.remainingMillis());
+  }
+
+  /** Returns an upper bound on the number of writes that have not expired. */
+  long countWrites() {
+    removeExpired(clockNanos.getAsLong());
+    return next - oldest;
+  }
+
+  /** Appends the writes that have not expired, and then their number. */
+  void write(ByteSink output) {
+    int count = 0;
+    for (long number = oldest; number < next; number++) {
+      int offset = getOffset(number);
+      RecentWrite write = getUnexpired(offset);
+      if (write != null) {
+        output.putLong(entries[offset + KEY_HASH]).putLong(write.writeId());
+        output.putLong(entries[offset + RESULT]).putShort(write.remainingMillis());
+        count++;
+      }
+    }
+    output.putInt(count);
+  }
+
+  /** Adds the writes with which {@code bytes} end, as {@link #write} encoded them. */
+  void restore(byte[] bytes) {
+    int endOffset = bytes.length - Integer.BYTES;
+    int length = Bytes.getInt(bytes, endOffset) * ENCODED_ENTRY_BYTES;
+    ByteBuffer input = ByteBuffer.wrap(bytes, endOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
+    while (input.hasRemaining()) {
+      add(input.getLong(), input.getLong(), input.getLong(), input.getChar());
+    }
+  }
+
+  private void removeExpired(long nowNanos) {
     while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
       oldest++;
     }
+  }
+
+  private void add(long keyHash, long writeId, long result, int remainingMillis) {
+    long nowNanos = clockNanos.getAsLong();
+    removeExpired(nowNanos);
     if (next - oldest == newestById.length) {
       grow();
     }
     int offset = getOffset(next);
-    entries[offset + KEY_HASH] = key.getHash();
-    entries[offset + WRITE_ID] = write.writeId();
-    entries[offset + RESULT] = write.version() << Short.SIZE | write.affectedCount();
+    entries[offset + KEY_HASH] = keyHash;
+    entries[offset + WRITE_ID] = writeId;
+    entries[offset + RESULT] = result;
     entries[offset + EXPIRY_NANOS] =
-        nowNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
+        nowNanos + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
     link(next++);
   }
 

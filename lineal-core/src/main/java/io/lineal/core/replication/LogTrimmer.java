@@ -24,6 +24,8 @@ final class LogTrimmer {
 
   private static final long INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
   private final Partition partition;
   private final Host host;
   private final PartitionLog.Writer log;
@@ -32,7 +34,7 @@ final class LogTrimmer {
   private final List<RemoteSite> sites;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0);
   private long trimmedBytes;
-  private long nextSearchNanos;
+  private long searchNanos;
   private boolean searching;
   private boolean closed;
 
@@ -64,7 +66,7 @@ final class LogTrimmer {
     this.sites = sites;
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = partition.checkpointer().getCheckpoint().loggedBytes();
-    this.nextSearchNanos = host.getNanos() + INTERVAL_NANOS;
+    this.searchNanos = host.getNanos();
   }
 
   /** S2: returns the log that is kept while another site takes a copy, for its replay. */
@@ -94,10 +96,11 @@ final class LogTrimmer {
   }
 
   void tick() {
-    if (searching || !host.hasReached(nextSearchNanos)) {
+    long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
+    if (searching || !host.hasReached(searchNanos + intervalNanos)) {
       return;
     }
-    nextSearchNanos = host.getNanos() + INTERVAL_NANOS;
+    searchNanos = host.getNanos();
     Bounds bounds = computeBounds();
     if (!bounds.equals(searchedBounds)) {
       searching = true;

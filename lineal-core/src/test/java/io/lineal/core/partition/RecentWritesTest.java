@@ -1,5 +1,6 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.ByteSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.RecentWrite;
@@ -23,6 +24,21 @@ class RecentWritesTest {
     assertThat(writes.find(ALICE, 7)).isEqualTo(write);
     assertThat(writes.find(BOB, 7)).isNull();
     assertThat(writes.find(ALICE, 8)).isNull();
+  }
+
+  @Test
+  void restoresTheUnexpiredWritesFromTheEndOfACheckpoint() {
+    writes.add(BOB, new RecentWrite(8, 1, 0, 100));
+    writes.add(ALICE, new RecentWrite(7, 3, 2, 1000));
+    nowNanos += Duration.ofMillis(400).toNanos();
+    ByteSink checkpoint = new ByteSink(0).putLong(-1);
+    writes.write(checkpoint);
+
+    RecentWrites restored = new RecentWrites(() -> 0);
+    restored.restore(checkpoint.finish());
+
+    assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 2, 600));
+    assertThat(restored.countWrites()).isEqualTo(1);
   }
 
   @Test
