@@ -119,6 +119,40 @@ class ScenarioTest {
   }
 
   @Test
+  void newLeaderForwardsWriteBeforeItHearsFromTheMaster() {
+    environment.loop.runFor(SECOND);
+    cluster.selectLeader(1).crash();
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source.site == 0 && target.site == 1, /* buffersMessages= */ true);
+
+    Client.Call call = update(1, KEY, "forwarded");
+    waitUntil(() -> cluster.timelines.getLatest(KEY).fields().containsKey("forwarded"));
+
+    heal.run();
+    assertThat(awaitVersion(call)).isEqualTo(2);
+  }
+
+  @Test
+  void incompleteLeaderHandsOverToStandbyThatHasTheImports() {
+    Node preferred = cluster.selectLeader(1);
+    Node standby = cluster.getNodes(1).getLast();
+    cluster.network.isolateSite(1);
+    standby.getProcess().pause();
+    preferred.crash();
+    preferred.start();
+    waitUntil(preferred::isLeader);
+
+    standby.getProcess().resume();
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(standby.isLeader()).isEqualTo(!cluster.configuration.importsByValue());
+    ReadRequest read =
+        new ReadRequest(0, KEY, environment.loop.getNanos() + TIMEOUT, ReadLevel.MONOTONIC, 0);
+    assertThat(awaitVersion(client.read(1, read))).isEqualTo(1);
+  }
+
+  @Test
   void thirdSiteRelaysMutationsAroundCutLink() {
     cluster.network.cutLinks(
         (source, target) -> source.site != 1 && target.site != 1 && source.site != target.site,
