@@ -119,6 +119,7 @@ final class ClusterPlanner {
         roundDownToMebibytes(cacheBytes),
         defaults.importsByValue(),
         roundDownToMebibytes(heapBytes / 8),
+        defaults.copyBytesPerSecond(),
         defaults.appendInterval(),
         // With a dozen JVMs per core, a healthy leader can wait longer than the default for a CPU.
         machine.isSmall() ? Duration.ofSeconds(2) : defaults.suspicionTimeout(),

@@ -1,7 +1,7 @@
 package io.lineal.cluster;
 
-import io.lineal.config.Address;
 import io.lineal.cluster.wan.WanControl;
+import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import java.io.Closeable;
@@ -250,7 +250,10 @@ public final class LocalCluster implements AutoCloseable {
     return specs.stream()
         .filter(spec -> spec.name().equals(exactName))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("the configuration has no %s on this machine".formatted(exactName)));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the configuration has no %s on this machine".formatted(exactName)));
   }
 
   private Optional<ProcessHandle> findProcess(String name) {

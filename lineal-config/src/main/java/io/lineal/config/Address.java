@@ -1,10 +1,10 @@
 package io.lineal.config;
 
-import java.net.SocketException;
-import java.net.NetworkInterface;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 
 /** A host and a TCP port. The text form is {@code host:port}. */
 public record Address(String host, int port) {

@@ -13,6 +13,8 @@ import java.util.Objects;
  * @param batchInterval the shortest time between two polls of the sockets by one shard thread
  * @param cacheBytes the record cache of each storage node
  * @param historyBytes the memory for recent log entries, per storage node
+ * @param copyBytesPerSecond the rate at which one storage node sends checkpoint copies to other
+ *     sites
  * @param rebuildDelay how long a storage node is down before other nodes rebuild its replicas
  * @param retentionBytes the uncompressed log that a site keeps for other sites
  * @param maxLogBytes the uncompressed log, per site, at which writes are refused
@@ -24,6 +26,7 @@ public record Settings(
     long cacheBytes,
     boolean importsByValue,
     long historyBytes,
+    long copyBytesPerSecond,
     Duration appendInterval,
     Duration suspicionTimeout,
     Duration leaseDuration,
@@ -37,6 +40,7 @@ public record Settings(
   public static final String CACHE_SIZE = "storage.cache_size";
   public static final String IMPORTS = "replication.imports";
   public static final String HISTORY_SIZE = "replication.history_size";
+  public static final String COPY_BANDWIDTH = "replication.copy_bandwidth";
   public static final String APPEND_INTERVAL = "replication.append_interval";
   public static final String SUSPICION_TIMEOUT = "failover.suspicion_timeout";
   public static final String LEASE = "failover.lease";
@@ -59,6 +63,7 @@ public record Settings(
           Units.GIB,
           false,
           256 * Units.MIB,
+          64 * Units.MIB,
           Duration.ofMillis(6),
           Duration.ofMillis(300),
           Duration.ofMillis(150),
@@ -72,6 +77,7 @@ public record Settings(
     checkDuration(BATCH_INTERVAL, batchInterval, Duration.ZERO, MAX_BATCH_INTERVAL);
     checkSize(CACHE_SIZE, cacheBytes);
     checkSize(HISTORY_SIZE, historyBytes);
+    checkSize(COPY_BANDWIDTH, copyBytesPerSecond);
     checkSize(RETENTION_SIZE, retentionBytes);
     checkSize(MAX_SIZE, maxLogBytes);
     checkDuration(APPEND_INTERVAL, appendInterval, Duration.ZERO);
@@ -93,6 +99,7 @@ public record Settings(
         Units.parseSize(getValue(values, CACHE_SIZE)),
         parseImportsByValue(getValue(values, IMPORTS)),
         Units.parseSize(getValue(values, HISTORY_SIZE)),
+        Units.parseSize(getValue(values, COPY_BANDWIDTH)),
         Units.parseDuration(getValue(values, APPEND_INTERVAL)),
         Units.parseDuration(getValue(values, SUSPICION_TIMEOUT)),
         Units.parseDuration(getValue(values, LEASE)),
@@ -123,6 +130,7 @@ public record Settings(
     values.put(CACHE_SIZE, Units.formatSize(cacheBytes));
     values.put(IMPORTS, importsByValue ? "value" : "reference");
     values.put(HISTORY_SIZE, Units.formatSize(historyBytes));
+    values.put(COPY_BANDWIDTH, Units.formatSize(copyBytesPerSecond));
     values.put(APPEND_INTERVAL, Units.formatDuration(appendInterval));
     values.put(SUSPICION_TIMEOUT, Units.formatDuration(suspicionTimeout));
     values.put(LEASE, Units.formatDuration(leaseDuration));

@@ -1,6 +1,5 @@
 package io.lineal.core;
 
-import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.message.Message;
@@ -8,6 +7,7 @@ import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.request.StaleReader;
 import io.lineal.core.role.Eligibility;
 import io.lineal.core.role.Leader;
@@ -64,7 +64,10 @@ public final class PartitionReplica implements Replica {
             partition,
             log,
             new CopySource(partition),
-            copyReceiver, eligibility, new StatusInbox(host), this::transitionTo);
+            copyReceiver,
+            eligibility,
+            new StatusInbox(host),
+            this::transitionTo);
     this.role = Standby.createInitial(context);
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param leaseDuration R2; must be equal on all nodes of a site
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
+ * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites
  * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
  * @param maxLogBytes S4: the log size at which writes are refused
  */
@@ -27,5 +28,12 @@ public record ReplicaSettings(
     Duration leaseDuration,
     Duration appendInterval,
     long historyBytes,
+    long copyBytesPerSecond,
     long retentionBytes,
-    long maxLogBytes) {}
+    long maxLogBytes) {
+
+  /** S2: returns the log that is kept during a copy, at its sources and at its receiver. */
+  public long getExtendedRetentionBytes() {
+    return (retentionBytes + maxLogBytes) / 2;
+  }
+}

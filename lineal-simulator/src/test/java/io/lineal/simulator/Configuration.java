@@ -21,6 +21,9 @@ record Configuration(
     FaultRates rates) {
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(4);
 
+  /** Delays a page of a few tiny records by some milliseconds. */
+  private static final long COPY_BYTES_PER_SECOND = 50_000;
+
   static Configuration draw(Environment environment) {
     int siteCount = environment.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 3, 4, 5));
     List<Integer> replicaCounts =
@@ -62,6 +65,7 @@ record Configuration(
         leaseDuration,
         APPEND_INTERVAL,
         historyBytes,
+        COPY_BYTES_PER_SECOND,
         retentionBytes,
         maxLogBytes);
   }

@@ -126,6 +126,7 @@ class ScenarioTest {
         cluster.network.cutLinks(
             (source, target) -> source.site == 0 && target.site == 1, /* buffersMessages= */ true);
 
+    waitUntil(cluster.getNodes(1).getLast()::isLeader);
     Client.Call call = update(1, KEY, "forwarded");
     waitUntil(() -> cluster.timelines.getLatest(KEY).fields().containsKey("forwarded"));
 

@@ -156,6 +156,10 @@ final class SiteCut implements Scenario {
           Figure.create(
               "records copied",
               observer.countCopiedRecords(after) - observer.countCopiedRecords(before)));
+      figures.add(
+          Figure.create(
+              "longest gap of local writes meanwhile, ms",
+              Probes.computeLongestGapMillis(localWriters, catchUpPeriod)));
       figures.addAll(Objects.requireNonNull(traveller).summarizeVisits(catchUpPeriod));
     }
     return figures;

@@ -68,7 +68,9 @@ public final class WanProxy implements AutoCloseable {
             .wanProxy()
             .filter(candidate -> candidate.isLoopback() || config.insecure())
             .orElseThrow(
-                () -> new IllegalArgumentException("wan_proxy must be a loopback address, unless insecure = true"));
+                () ->
+                    new IllegalArgumentException(
+                        "wan_proxy must be a loopback address, unless insecure = true"));
     WanProxy proxy = new WanProxy(new LinkTable(config, stateFile));
     try {
       proxy.startServices(config, address);

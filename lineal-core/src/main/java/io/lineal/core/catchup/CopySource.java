@@ -1,6 +1,5 @@
 package io.lineal.core.catchup;
 
-import io.lineal.protocol.RecordFormat;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Progress;
@@ -11,6 +10,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
@@ -33,12 +33,14 @@ public final class CopySource {
   private final Host host;
   private final long writeIdExpiryNanos;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
+  private final RateLimiter rateLimiter;
   private int activePageCount;
   private int activeScanCount;
 
   public CopySource(Partition partition) {
     this.partition = partition;
     this.host = partition.host();
+    this.rateLimiter = new RateLimiter(host.scheduler(), host.settings().copyBytesPerSecond());
     this.writeIdExpiryNanos =
         host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
   }
@@ -84,6 +86,11 @@ public final class CopySource {
     }
   }
 
+  private void finishScan() {
+    activeScanCount--;
+    startWaitingScans();
+  }
+
   private void startWaitingScans() {
     while (activeScanCount < MAX_CONCURRENT_SCANS && !waitingScans.isEmpty()) {
       activeScanCount++;
@@ -116,9 +123,10 @@ public final class CopySource {
               SCAN_BYTES,
               (origin, sequence) -> !request.base().covers(origin, sequence),
               page -> {
+                int previousSize = copies.size();
                 addRecords(from, page);
-                activeScanCount--;
-                startWaitingScans();
+                rateLimiter.runAfterBytes(
+                    isLocal() ? 0 : copies.size() - previousSize, CopySource.this::finishScan);
               });
     }
 
@@ -151,9 +159,13 @@ public final class CopySource {
       }
     }
 
+    private boolean isLocal() {
+      return request.minPosition() > 0;
+    }
+
     /** A replica of this site may lead next, so it needs the write IDs of every record. */
     private @Nullable Change encodeEntry(ScanPage.Entry entry) {
-      return request.minPosition() > 0
+      return isLocal()
           ? createCopyWithWriteIds(entry.key(), entry.record())
           : createCopy(entry.key(), entry.record());
     }

@@ -1,6 +1,5 @@
 package io.lineal.core.log;
 
-import java.util.OptionalLong;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
@@ -9,6 +8,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes a leader's entries to one standby, and tracks that standby's progress. */

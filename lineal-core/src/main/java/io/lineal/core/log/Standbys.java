@@ -1,12 +1,12 @@
 package io.lineal.core.log;
 
-import java.util.function.Predicate;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Partition;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's feeds to the other replicas of its site. */

@@ -51,7 +51,8 @@ public sealed interface Message {
       long checkpointPosition,
       boolean copying,
       boolean promotable,
-      long missingImportCount) implements Message {}
+      long missingImportCount)
+      implements Message {}
 
   /**
    * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the
@@ -108,7 +109,8 @@ public sealed interface Message {
    * @param receiverEpoch the leader on whose clock the request's deadline is stated
    * @param routeVersion the version that names the receiver's site as the master
    * @param localVersion the version that the sender has
-   * @param needsCopy S6: true if the sender's stream is backlogged, or has not delivered the version that it awaits
+   * @param needsCopy S6: true if the sender's stream is backlogged, or has not delivered the
+   *     version that it awaits
    */
   record Forward(
       int site,

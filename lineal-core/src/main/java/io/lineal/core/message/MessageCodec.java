@@ -163,7 +163,9 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        readBoolean(input), readBoolean(input), input.getLong());
+        readBoolean(input),
+        readBoolean(input),
+        input.getLong());
   }
 
   private static void writeSiteStatus(ByteSink output, SiteStatus status) {

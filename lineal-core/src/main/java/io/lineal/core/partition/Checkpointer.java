@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * C4: persists the records, then the progress that they cover, so that the log can be trimmed.
  *
- * <p>Write IDs are normally not stored. Instead a checkpoint takes effect only after every write before its
- * position has left the retention of {@link RecentWrites}; replay restores the later ones. An overdue checkpoint
- * stores them and skips that wait, which would limit a copy to one log size per retention.
+ * <p>Write IDs are normally not stored. Instead a checkpoint takes effect only after every write
+ * before its position has left the retention of {@link RecentWrites}; replay restores the later
+ * ones. An overdue checkpoint stores them and skips that wait, which would limit a copy to one log
+ * size per retention.
  */
 public final class Checkpointer {
   private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
@@ -31,6 +32,7 @@ public final class Checkpointer {
   private Progress started;
   private long startedNanos;
   private long startedAppliedBytes;
+  private long startedCopiedBytes;
   private boolean inProgress;
   private boolean awaitingWriteExpiry;
   private boolean requested;
@@ -77,14 +79,18 @@ public final class Checkpointer {
   /**
    * A log spans up to two checkpoint intervals, and must fit in the retention. Other sites keep
    * their logs for this replica too (S5), hence the limit on imports, which assumes that the
-   * busiest site has 1.5 times the mean share of the writes.
+   * busiest site has 1.5 times the mean share of the writes. A copy may use the extended retention,
+   * so that checkpoints do not slow it down.
    */
   private boolean isSizeReached() {
     long retentionBytes = host.settings().retentionBytes();
+    long copiedBytes = state.getCopiedBytes() - startedCopiedBytes;
     long loggedBytes = state.getProgress().loggedBytes() - started.loggedBytes();
     long appliedBytes = state.getAppliedBytes() - startedAppliedBytes;
-    return loggedBytes >= retentionBytes / 2
-        || appliedBytes >= retentionBytes * Math.max(host.settings().siteCount(), 2) / 3;
+    return loggedBytes >= host.settings().getExtendedRetentionBytes() / 2
+        || loggedBytes - copiedBytes >= retentionBytes / 2
+        || appliedBytes - copiedBytes
+            >= retentionBytes * Math.max(host.settings().siteCount(), 2) / 3;
   }
 
   private void startCheckpoint(long durationNanos) {
@@ -93,6 +99,7 @@ public final class Checkpointer {
     started = state.getProgress();
     startedNanos = host.getNanos();
     startedAppliedBytes = state.getAppliedBytes();
+    startedCopiedBytes = state.getCopiedBytes();
     store.flush(Math.max(durationNanos, MIN_DURATION_NANOS), () -> awaitingWriteExpiry = true);
   }
 

@@ -20,6 +20,7 @@ public final class PartitionState {
   private Progress progress;
   private boolean complete;
   private long appliedBytes;
+  private long copiedBytes;
   private long multiSiteCount;
 
   PartitionState(Host host, Records records, Progress checkpoint) {
@@ -51,6 +52,11 @@ public final class PartitionState {
   /** Returns the size of the changes that this process has applied, imports included. */
   long getAppliedBytes() {
     return appliedBytes;
+  }
+
+  /** Returns the part of {@link #getAppliedBytes} that was record copies in the log. */
+  long getCopiedBytes() {
+    return copiedBytes;
   }
 
   /** Returns when {@code origin} committed the last of its mutations that was applied, or 0. */
@@ -92,6 +98,7 @@ public final class PartitionState {
       checkVersion(change, key, currentVersion);
       advanceCursor(change);
     }
+    copiedBytes += inSequence ? 0 : change.getLength();
     rememberWrites(change, key);
     if (change.getVersion() <= currentVersion) {
       return false; // C4, S2, S6: the record is ahead of the log.

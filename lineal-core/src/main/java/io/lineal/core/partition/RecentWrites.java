@@ -1,13 +1,13 @@
 package io.lineal.core.partition;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import io.lineal.protocol.Bytes;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +49,11 @@ public final class RecentWrites {
   }
 
   public void add(Key key, RecentWrite write) {
-    add(key.getHash(), write.writeId(), write.version() << Short.SIZE | write.affectedCount(), write.remainingMillis());
+    add(
+        key.getHash(),
+        write.writeId(),
+        write.version() << Short.SIZE | write.affectedCount(),
+        write.remainingMillis());
   }
 
   /** Returns an upper bound on the number of writes that have not expired. */
@@ -77,7 +81,8 @@ public final class RecentWrites {
   void restore(byte[] bytes) {
     int endOffset = bytes.length - Integer.BYTES;
     int length = Bytes.getInt(bytes, endOffset) * ENCODED_ENTRY_BYTES;
-    ByteBuffer input = ByteBuffer.wrap(bytes, endOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
+    ByteBuffer input =
+        ByteBuffer.wrap(bytes, endOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
     while (input.hasRemaining()) {
       add(input.getLong(), input.getLong(), input.getLong(), input.getChar());
     }
@@ -99,8 +104,7 @@ public final class RecentWrites {
     entries[offset + KEY_HASH] = keyHash;
     entries[offset + WRITE_ID] = writeId;
     entries[offset + RESULT] = result;
-    entries[offset + EXPIRY_NANOS] =
-        nowNanos + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
+    entries[offset + EXPIRY_NANOS] = nowNanos + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
     link(next++);
   }
 

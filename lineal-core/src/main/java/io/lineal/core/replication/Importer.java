@@ -112,8 +112,7 @@ final class Importer {
         partition.state().getProgress().loggedBytes()
             - partition.checkpointer().getCheckpoint().loggedBytes();
     return uncheckpointedBytes
-        > Math.max(
-            LogTrimmer.getExtendedRetentionBytes(host.settings()), MIN_UNCHECKPOINTED_LIMIT_BYTES);
+        > Math.max(host.settings().getExtendedRetentionBytes(), MIN_UNCHECKPOINTED_LIMIT_BYTES);
   }
 
   void tick() {

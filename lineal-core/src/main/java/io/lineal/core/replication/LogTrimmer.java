@@ -69,11 +69,6 @@ final class LogTrimmer {
     this.searchNanos = host.getNanos();
   }
 
-  /** S2: returns the log that is kept while another site takes a copy, for its replay. */
-  static long getExtendedRetentionBytes(ReplicaSettings settings) {
-    return (settings.retentionBytes() + settings.maxLogBytes()) / 2;
-  }
-
   long getLogBytes() {
     return partition.state().getProgress().loggedBytes() - trimmedBytes;
   }
@@ -81,13 +76,13 @@ final class LogTrimmer {
   /** Returns true if little of the log is left before writes are refused. */
   boolean isNearlyFull() {
     ReplicaSettings settings = host.settings();
-    return getLogBytes() > (getExtendedRetentionBytes(settings) + settings.maxLogBytes()) / 2;
+    return getLogBytes() > (settings.getExtendedRetentionBytes() + settings.maxLogBytes()) / 2;
   }
 
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
     long ownSequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());
-    return getLogBytes() > getExtendedRetentionBytes(host.settings())
+    return getLogBytes() > host.settings().getExtendedRetentionBytes()
         && searchedBounds.requiredSequence() < ownSequence;
   }
 
@@ -126,7 +121,7 @@ final class LogTrimmer {
         sites.stream().anyMatch(site -> site.isReachable() && site.getStatus().catchingUp());
     long retentionBytes =
         anyCatchingUp
-            ? getExtendedRetentionBytes(host.settings())
+            ? host.settings().getExtendedRetentionBytes()
             : host.settings().retentionBytes();
     long expiredBytes =
         getLogBytes() > retentionBytes

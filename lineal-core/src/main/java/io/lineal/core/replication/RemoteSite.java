@@ -102,7 +102,8 @@ public final class RemoteSite {
    * StatusInbox}. Otherwise sends to the leader.
    */
   void sendStatus(SiteStatus ownStatus) {
-    if (leaderNode == UNKNOWN_NODE || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS
+    if (leaderNode == UNKNOWN_NODE
+        || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS
         || host.hasReached(broadcastNanos + BROADCAST_INTERVAL_NANOS)) {
       broadcastNanos = host.getNanos();
       host.broadcast(getSite(), ownStatus);

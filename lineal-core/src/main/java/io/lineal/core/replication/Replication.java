@@ -50,7 +50,8 @@ public final class Replication {
         sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
     this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
-    this.importer = new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
+    this.importer =
+        new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
   }
 
   /**

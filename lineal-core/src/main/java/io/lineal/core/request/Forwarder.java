@@ -114,7 +114,8 @@ final class Forwarder {
             attempt.epoch,
             routeVersion,
             localVersion,
-            attempt.needsCopy || replication.isBehind(site), request));
+            attempt.needsCopy || replication.isBehind(site),
+            request));
   }
 
   void handleReply(ForwardReply reply) {

@@ -1,10 +1,10 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.log.Appender;
 import io.lineal.core.partition.Host;
+import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.replication.RemoteSite;

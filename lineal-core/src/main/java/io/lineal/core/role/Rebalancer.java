@@ -46,6 +46,8 @@ final class Rebalancer {
   /** A standby below the recovered position has not seen all that this replica lacks. */
   private @Nullable Integer findStandbyLackingAtMost(long maxImportCount) {
     return standbys.findSuccessor(
-        feed -> feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE) <= maxImportCount);
+        feed ->
+            feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)
+                <= maxImportCount);
   }
 }

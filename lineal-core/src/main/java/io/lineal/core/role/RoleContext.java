@@ -1,9 +1,9 @@
 package io.lineal.core.role;
 
-import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.spi.PartitionLog;
 import java.util.function.Consumer;
 

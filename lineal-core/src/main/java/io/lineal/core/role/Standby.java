@@ -36,6 +36,7 @@ public final class Standby implements Role {
   private @Nullable Follower follower;
   private long silenceNanos;
   private long lastTickNanos;
+  private long openingNanos;
   private long handoverEpoch = NO_EPOCH;
   private boolean leaseReleased;
   private boolean opening;
@@ -167,6 +168,7 @@ public final class Standby implements Role {
       return;
     }
     opening = true;
+    openingNanos = host.getNanos();
     announceCandidacy();
     context.log().open(getPosition() + 1, this::handleOpened, this::handleOpenFailure);
   }
@@ -196,6 +198,11 @@ public final class Standby implements Role {
       writer.close();
       return;
     }
+    LOGGER.info(
+        "Partition {} fenced the log in {} ms, with {} entries left to apply",
+        host.settings().partition(),
+        Duration.ofNanos(host.getNanos() - openingNanos).toMillis(),
+        writer.getRecoveredPosition() - context.partition().state().getPosition());
     boolean handedOver = writer.getEpoch() == handoverEpoch + 1;
     if (writer.getEpoch() > 1 && !handedOver) {
       host.metrics().failovers++;

@@ -1,8 +1,8 @@
 package io.lineal.core.partition;
 
-import io.lineal.core.format.ByteSink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Key;
 import java.time.Duration;

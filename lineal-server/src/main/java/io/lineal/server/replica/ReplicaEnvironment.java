@@ -69,6 +69,7 @@ public record ReplicaEnvironment(
         settings.leaseDuration(),
         settings.appendInterval(),
         settings.historyBytes() / localReplicaCount,
+        settings.copyBytesPerSecond() / Math.ceilDiv(localReplicaCount, config.replicaCount()),
         settings.retentionBytes() / config.partitionCount(),
         settings.maxLogBytes() / config.partitionCount());
   }
