@@ -14,11 +14,15 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>bin/common.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/*/README.md</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
         <include>journal/**</include>
         <include>workloads/**</include>
       </includes>

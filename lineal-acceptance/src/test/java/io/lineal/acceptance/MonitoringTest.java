@@ -1,0 +1,185 @@
+package io.lineal.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.Write;
+import io.lineal.cluster.ClusterOptions;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Key;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Watches two sites of real processes through Prometheus and Chromium. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class MonitoringTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final String QUEUE_NODE = "us-west-queue-3";
+
+  private final LocalCluster cluster =
+      LocalCluster.start(ClusterOptions.forTemporaryDirectory().withSiteCount(2));
+  private final StorageNodeConfig node = cluster.getConfig().getStorageNodes().getFirst();
+
+  @AutoClose private final StatusPage page = new StatusPage(node.getHttpAddress());
+
+  @AutoClose
+  private final LinealClient client =
+      LinealClient.builder()
+          .seeds(List.of(node.getNativeAddress().toString()))
+          .timeout(REQUEST_TIMEOUT)
+          .connectTimeout(TIMEOUT)
+          .connect();
+
+  private final PrometheusServer prometheus =
+      new PrometheusServer(cluster.getConfig(), cluster.getDirectory());
+
+  MonitoringTest() throws IOException {}
+
+  @BeforeEach
+  void restoreCluster() throws IOException {
+    if (!cluster.isRunning(QUEUE_NODE)) {
+      cluster.startNode(QUEUE_NODE);
+    }
+    cluster.waitUntilReady(TIMEOUT);
+  }
+
+  /** Prometheus writes into the cluster's directory, so it stops first. */
+  @AfterAll
+  void stopProcesses() throws IOException {
+    prometheus.close();
+    cluster.close();
+  }
+
+  @Test
+  void prometheusScrapesEveryMetricThatTheRulesUse() throws IOException {
+    String rules = Files.readString(PrometheusServer.RULES_FILE);
+    waitUntilAsserted(
+        () -> assertThat(prometheus.queryValues("up")).containsExactly(1.0, 1.0, 1.0, 1.0));
+    for (String metric : findMatches("lineal_\\w+", rules)) {
+      waitUntilAsserted(() -> assertThat(prometheus.queryValues(metric)).as(metric).isNotEmpty());
+    }
+    waitUntilAsserted(
+        () -> {
+          List<JsonNode> loadedRules = prometheus.fetchRules();
+          assertThat(loadedRules)
+              .map(rule -> rule.path("name").asText())
+              .isEqualTo(findMatches("(?<=alert: )\\w+", rules));
+          assertThat(loadedRules).map(rule -> rule.path("health").asText()).containsOnly("ok");
+        });
+  }
+
+  @Test
+  void latencyOfNativeRequestsReachesPrometheusAndTheChart() {
+    waitUntilAsserted(
+        () -> {
+          sendRequests();
+          assertThat(
+                  prometheus.queryValues(
+                      "histogram_quantile(0.5, sum by (operation, le) (lineal_request_seconds_bucket)) > 0"))
+              .hasSize(3);
+          // The chart's first label is its maximum, which is 1 without samples.
+          assertThat(page.readTexts("#write text").stream().findFirst())
+              .hasValueSatisfying(maximum -> assertThat(maximum).isNotEqualTo("1"));
+        });
+  }
+
+  @Test
+  void lostQueueNodeRaisesAnAlertAndShowsOnThePage() throws IOException {
+    String alerts = "ALERTS{alertname='LinealQueueNodeNotReady'}";
+    waitUntilAsserted(
+        () -> {
+          assertThat(prometheus.queryValues("min(lineal_queue_ready)")).containsExactly(1.0);
+          assertThat(prometheus.queryValues(alerts)).isEmpty();
+        });
+    cluster.killNode(QUEUE_NODE);
+    waitUntilAsserted(
+        () -> {
+          assertThat(prometheus.queryValues(alerts)).hasSize(1);
+          assertThat(page.readTexts("#queue-nodes tr:has(.problem)"))
+              .singleElement()
+              .asString()
+              .contains(QUEUE_NODE, "unreachable");
+        });
+  }
+
+  @Test
+  void pageShowsAllSitesAndNodes() {
+    waitUntilAsserted(
+        () -> {
+          assertThat(page.readTexts("#legend li")).containsExactly("us-west", "us-east");
+          assertThat(page.readTexts("#nodes td:nth-child(3)")).hasSize(4).containsOnly("ready");
+          assertThat(page.readTexts("#queue-nodes td:nth-child(3)"))
+              .hasSize(6)
+              .containsOnly("ready");
+          assertThat(page.readTagNames(".charts polyline")).hasSize(10);
+        });
+    assertThat(page.readConsole()).noneMatch(message -> message.contains("status.js"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<b>bold</b>",
+        "<img src=x onerror=\"document.title='changed'\">",
+        "</p><script>document.title='changed'</script>",
+        "a&amp;b/../c?d=%41#e+f Zoë"
+      })
+  void keyWithMarkupStaysText(String key) {
+    client.update(key, Map.of("name", "Ada"));
+    waitUntilAsserted(
+        () -> {
+          page.locateKey(key);
+          assertThat(page.readTexts("#location"))
+              .singleElement()
+              .asString()
+              .startsWith(key + ": version 1, master us-");
+          assertThat(page.readTexts("#replicas td:nth-child(3)"))
+              .containsExactly("1", "1", "1", "1");
+        });
+    assertThat(page.readTagNames("#location *, #replicas td *")).isEmpty();
+    assertThat(page.readTexts("title")).containsExactly("Lineal status");
+  }
+
+  /** A write for two sites takes the WAN's round trip, so its latency is well above 1 ms. */
+  private void sendRequests() {
+    IntStream.range(0, 200)
+        .mapToObj(index -> Key.of("load:" + index))
+        .flatMap(
+            key ->
+                Stream.of(
+                    client.writeAsync(key, Write.update(Map.of("a", "1")).withSiteCount(2)),
+                    client.getAsync(key, ReadOptions.ANY),
+                    client.getAsync(key, ReadOptions.LATEST)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static List<String> findMatches(String regex, String text) {
+    return Pattern.compile(regex).matcher(text).results().map(MatchResult::group).toList();
+  }
+
+  private static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(250)).untilAsserted(assertion);
+  }
+}

@@ -1,0 +1,77 @@
+package io.lineal.acceptance;
+
+import com.sun.security.auth.module.UnixSystem;
+import io.lineal.config.Address;
+import java.util.List;
+import java.util.Objects;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** The status page in headless Chromium. */
+final class StatusPage implements AutoCloseable {
+  private final ChromeDriver browser;
+
+  StatusPage(Address httpAddress) {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(Programs.findProgram("chromium").toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox"); // Chromium refuses to run as root without it.
+    }
+    ChromeDriverService service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
+            .build();
+    browser = new ChromeDriver(service, options);
+    browser.get("http://" + httpAddress + "/");
+  }
+
+  /**
+   * Returns the text of each match of {@code selector}, in one step, as the page keeps changing.
+   */
+  List<String> readTexts(String selector) {
+    return mapElements(selector, "element => element.innerText ?? element.textContent");
+  }
+
+  List<String> readTagNames(String selector) {
+    return mapElements(selector, "element => element.localName");
+  }
+
+  void locateKey(String key) {
+    WebElement input = browser.findElement(By.id("key"));
+    input.clear();
+    input.sendKeys(key);
+    browser.findElement(By.cssSelector("#lookup button")).click();
+  }
+
+  /** Returns the console's messages, which include script errors and blocked scripts. */
+  List<String> readConsole() {
+    return browser.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    browser.quit();
+  }
+
+  private List<String> mapElements(String selector, String function) {
+    String script = "return [...document.querySelectorAll(arguments[0])].map(" + function + ")";
+    List<?> results = (List<?>) Objects.requireNonNull(browser.executeScript(script, selector));
+    return results.stream().map(String::valueOf).toList();
+  }
+}
