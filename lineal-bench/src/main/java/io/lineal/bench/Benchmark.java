@@ -2,18 +2,21 @@ package io.lineal.bench;
 
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.generator.Traffic;
+import io.lineal.bench.report.Findings;
 import io.lineal.bench.report.Report;
+import io.lineal.bench.report.Report.GeneratorUse;
 import io.lineal.bench.report.RunRecord;
 import io.lineal.bench.verify.Audit;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.InitialScan;
+import io.lineal.bench.verify.Violations;
+import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
@@ -23,6 +26,9 @@ public final class Benchmark {
   private final Workload workload;
   private final int exclusiveConnectionCount;
   private final PrintWriter progress;
+
+  /** What a run measured, and what its checks found. */
+  public record Outcome(RunRecord record, GeneratorUse generator, Findings findings) {}
 
   /**
    * Creates a benchmark. Nothing else may write the workload's keys while it runs.
@@ -36,6 +42,11 @@ public final class Benchmark {
       throw new IllegalArgumentException(
           "sites.weights of workload %s has %d entries, but the cluster has %d sites"
               .formatted(workload.name(), workload.getSiteCount(), driver.getSiteCount()));
+    }
+    if (driver.getShare().count() > driver.getPartitionCount()) {
+      throw new IllegalArgumentException(
+          "the run has %d shares, but the cluster has only %d partitions"
+              .formatted(driver.getShare().count(), driver.getPartitionCount()));
     }
     this.driver = driver;
     this.workload = workload;
@@ -51,13 +62,21 @@ public final class Benchmark {
   /** Offers {@code rate} operations per second, and informs {@code listener}. */
   public Report run(double rate, TrafficListener listener)
       throws IOException, InterruptedException {
+    Outcome outcome = measureAndAudit(rate, listener);
+    return outcome.record().createReport(outcome.generator(), outcome.findings());
+  }
+
+  /** Runs the driver's share of {@code rate} operations per second, without judging the limits. */
+  public Outcome measureAndAudit(double rate, TrafficListener listener)
+      throws IOException, InterruptedException {
     ExpectedState state = prepareStore(rate);
     long initialFailoverCount = driver.getFailoverCount();
     int initialReplicaCount = countReplicas();
     printProgress(
         "Offering %,.0f operations/s: %d s of warm-up, then %d s measured"
             .formatted(rate, workload.warmupSeconds(), workload.durationSeconds()));
-    RunRecord record = measureTraffic(state, rate, listener);
+    RunRecord record = new RunRecord(workload, rate);
+    GeneratorUse generator = measureTraffic(state, rate, record, listener);
     listener.onEnd();
     long failoverCount = Math.max(0, driver.getFailoverCount() - initialFailoverCount);
 
@@ -71,7 +90,12 @@ public final class Benchmark {
       failures.add(lostReplicaCount + " partition replicas stopped and were not audited");
     }
     Audit.Summary audit = new Audit(driver, state).checkReplicas();
-    return record.createReport(state.getViolations(), audit, failoverCount, failures);
+    Violations violations = state.getViolations();
+    return new Outcome(
+        record,
+        generator,
+        new Findings(
+            violations.getCount(), violations.getExamples(), audit, failoverCount, failures));
   }
 
   static void requireConvergence(Driver driver) throws InterruptedException {
@@ -86,13 +110,14 @@ public final class Benchmark {
     Thread.sleep(driver.getTimeout());
     requireConvergence(driver);
     printProgress("Scanning for the versions and masters of existing records");
-    ExpectedState state = new ExpectedState(workload, rate);
+    KeyOwnership ownership = new KeyOwnership(workload, driver::ownsKey);
+    ExpectedState state = new ExpectedState(workload, rate, ownership);
     int[] incompleteUsers = InitialScan.scanStore(driver, state).getIncompleteUsers();
     if (incompleteUsers.length == 0) {
       return state;
     }
     loadUsers(state, incompleteUsers);
-    ExpectedState loadedState = new ExpectedState(workload, rate);
+    ExpectedState loadedState = new ExpectedState(workload, rate, ownership);
     int absentCount = InitialScan.scanStore(driver, loadedState).getIncompleteUsers().length;
     if (absentCount > 0) {
       throw new IllegalStateException(
@@ -114,22 +139,24 @@ public final class Benchmark {
     }
   }
 
-  private RunRecord measureTraffic(ExpectedState state, double rate, TrafficListener listener)
+  private GeneratorUse measureTraffic(
+      ExpectedState state, double rate, RunRecord record, TrafficListener listener)
       throws IOException, InterruptedException {
     try (Traffic traffic = new Traffic(driver, state, rate)) {
-      long startNanos = traffic.startSending(exclusiveConnectionCount);
-      RunRecord record =
-          new RunRecord(workload, rate, traffic.getThreadCount(), exclusiveConnectionCount);
+      traffic.connectGenerators(exclusiveConnectionCount);
+      listener.onReady();
+      long startNanos = traffic.startSending();
       listener.onStart(startNanos);
       new Measurement(driver, workload, traffic, record, listener, progress)
           .followTraffic(startNanos);
-      return record;
+      return new GeneratorUse(
+          record.computeGeneratorCores(), traffic.getThreadCount(), exclusiveConnectionCount);
     }
   }
 
   private int countReplicas() {
-    return IntStream.range(0, driver.getPartitionCount())
-        .map(partition -> driver.getReplicas(partition).size())
+    return driver.listOwnPartitions().stream()
+        .mapToInt(partition -> driver.getReplicas(partition).size())
         .sum();
   }
 

@@ -88,6 +88,7 @@ final class Measurement {
         });
     if (collectedSeconds > workload.warmupSeconds()) {
       record.addSecond(tally);
+      listener.onMeasuredSecond(tally);
     }
     display.addSecond(
         collectedSeconds, tally, uncollected.remove(), collectedSeconds == totalSeconds);

@@ -5,11 +5,17 @@ import java.io.IOException;
 
 /** Follows the traffic of a run. Every method is called on the thread that runs the benchmark. */
 public interface TrafficListener {
+  /** The records are loaded and the clients connected. The warm-up starts when this returns. */
+  default void onReady() throws InterruptedException {}
+
   /** The warm-up has started at {@code startNanos} of {@link System#nanoTime}. */
   default void onStart(long startNanos) {}
 
   /** Receives results of the requests that {@code site} was due to send in {@code endSecond}. */
   default void onTally(int endSecond, int site, Tally tally) {}
+
+  /** Receives the results of all sites for the next second after the warm-up. */
+  default void onMeasuredSecond(Tally tally) {}
 
   /** The traffic has ended. The audit starts when this method returns. */
   default void onEnd() throws IOException, InterruptedException {}

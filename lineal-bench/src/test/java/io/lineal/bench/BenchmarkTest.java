@@ -23,9 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BenchmarkTest {
-  private static final int RATE = 3000;
-  private static final int RECORD_COUNT = 300;
-  private static final Map<OperationType, Double> ALL_OPERATIONS =
+  static final int RATE = 3000;
+  static final int RECORD_COUNT = 300;
+  static final Map<OperationType, Double> ALL_OPERATIONS =
       Map.of(
           OperationType.READ_ANY, 0.1,
           OperationType.READ_MONOTONIC, 0.1,
@@ -198,11 +198,11 @@ class BenchmarkTest {
     return new Benchmark(driver, workload, connectionCount, new PrintWriter(Writer.nullWriter()));
   }
 
-  private static Workload createWorkload(Map<OperationType, Double> operations) {
+  static Workload createWorkload(Map<OperationType, Double> operations) {
     return createWorkload(operations, 300);
   }
 
-  private static Workload createWorkload(
+  static Workload createWorkload(
       Map<OperationType, Double> operations, double relocationsPerSecond) {
     return new Workload(
         "test",

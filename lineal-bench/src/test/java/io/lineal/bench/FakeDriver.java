@@ -5,12 +5,14 @@ import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.ReplicaScanner;
 import io.lineal.bench.driver.ResourceSample;
 import io.lineal.bench.workload.OperationType;
+import io.lineal.bench.workload.Share;
 import io.lineal.client.ReadResult;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.Slots;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,12 +26,20 @@ import java.util.stream.Stream;
 
 /** Five sites with no WAN delay, which all use one {@link FakeStore}. */
 public final class FakeDriver implements Driver {
+  private static final int PARTITION_COUNT = 4;
+
   private final FakeStore store;
   private final Duration roundTrip;
+  private final Share share;
   private final AtomicInteger maxInFlightCount = new AtomicInteger();
   private volatile Duration nextStall = Duration.ZERO;
 
   FakeDriver(FakeStore store) {
+    this(store, Share.WHOLE);
+  }
+
+  FakeDriver(FakeStore store, Share share) {
+    this.share = share;
     this.store = store;
     roundTrip = Duration.ZERO;
   }
@@ -37,6 +47,7 @@ public final class FakeDriver implements Driver {
   /** Creates a driver that reports {@code roundTrip} between sites, but delays nothing. */
   public FakeDriver(Duration roundTrip) {
     store = new FakeStore(FakeStore.Bug.NONE);
+    share = Share.WHOLE;
     this.roundTrip = roundTrip;
   }
 
@@ -67,12 +78,17 @@ public final class FakeDriver implements Driver {
 
   @Override
   public int getPartitionCount() {
-    return 1;
+    return PARTITION_COUNT;
+  }
+
+  @Override
+  public Share getShare() {
+    return share;
   }
 
   @Override
   public int getPartition(Key key) {
-    return 0;
+    return Slots.getPartition(key.getSlot(), PARTITION_COUNT);
   }
 
   @Override
@@ -96,7 +112,7 @@ public final class FakeDriver implements Driver {
 
   @Override
   public List<ReplicaScanner> getReplicas(int partition) {
-    return List.of(new FakeReplica(store, 0), new FakeReplica(store, 1));
+    return List.of(new FakeReplica(store, partition, 0), new FakeReplica(store, partition, 1));
   }
 
   @Override
@@ -128,7 +144,7 @@ public final class FakeDriver implements Driver {
     }
   }
 
-  private record FakeReplica(FakeStore store, int index) implements ReplicaScanner {
+  private record FakeReplica(FakeStore store, int partition, int index) implements ReplicaScanner {
     @Override
     public String getName() {
       return "replica-" + index;
@@ -136,7 +152,10 @@ public final class FakeDriver implements Driver {
 
     @Override
     public void scanRecords(Consumer<VersionedRecord> consumer) {
-      store.listRecords(index).forEach(consumer);
+      store.listRecords(index).stream()
+          .filter(
+              record -> Slots.getPartition(record.getKey().getSlot(), PARTITION_COUNT) == partition)
+          .forEach(consumer);
     }
   }
 

@@ -3,12 +3,14 @@ package io.lineal.cli;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.RateSearch;
+import io.lineal.bench.distributed.ShareRun;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
 import io.lineal.bench.fault.FaultBenchmark;
 import io.lineal.bench.fault.FaultReport;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.report.TextReport;
+import io.lineal.bench.workload.Share;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
@@ -16,6 +18,7 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,6 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
+    subcommands = BenchMergeCommand.class,
     description = {
       "Loads records if they are absent, sends a workload, checks every answer and audits all"
           + " replicas.",
@@ -74,6 +78,9 @@ final class BenchCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable FaultOptions faultOptions;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable ShareOptions shareOptions;
+
   @Option(names = "--json", description = "Prints the report as JSON.")
   private boolean json;
 
@@ -90,11 +97,15 @@ final class BenchCommand implements Callable<Integer> {
     }
     workloadOptions.checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
     Workload workload = workloadOptions.readWorkload();
+    if (shareOptions != null) {
+      return runShare(shareOptions, workload);
+    }
     if (faultOptions != null) {
       return runFaultBenchmark(faultOptions, workload);
     }
     if (configFile != null) {
-      return runBenchmark(LinealDriver.forConfig(ClusterConfig.read(configFile)), workload);
+      return runBenchmark(
+          LinealDriver.forConfig(ClusterConfig.read(configFile), Share.WHOLE), workload);
     }
     if (directory != null) {
       return runBenchmark(LinealDriver.forLocalCluster(directory), workload);
@@ -128,6 +139,26 @@ final class BenchCommand implements Callable<Integer> {
       }
       return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
+  }
+
+  /** The limits apply to the whole run, so only {@code bench merge} judges them. */
+  private int runShare(ShareOptions options, Workload workload)
+      throws IOException, InterruptedException {
+    if (configFile == null || findMax || faultOptions != null || json) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--share requires --config, and excludes --find-max, --fault and --json");
+    }
+    // Fails before the run if the file cannot be written, and discards an earlier run's result.
+    Files.writeString(options.getResultFile(), "");
+    try (Driver driver =
+        LinealDriver.forConfig(ClusterConfig.read(configFile), options.getShare())) {
+      PrintWriter progress = spec.commandLine().getErr();
+      ShareRun.runShare(options.getRunName(), driver, workload, connectionCount, rate, progress)
+          .write(options.getResultFile());
+    }
+    printProgress("Wrote " + options.getResultFile() + "; 'lineal bench merge' gives the verdict");
+    return ExitCode.OK;
   }
 
   private int runFaultBenchmark(FaultOptions options, Workload workload)

@@ -1,5 +1,6 @@
 package io.lineal.bench.driver;
 
+import io.lineal.bench.workload.Share;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,20 @@ public interface Driver extends AutoCloseable {
   Duration getTimeout();
 
   int getPartitionCount();
+
+  /** Returns this generator's share. Convergence and failovers are those of its partitions. */
+  default Share getShare() {
+    return Share.WHOLE;
+  }
+
+  default List<Integer> listOwnPartitions() {
+    return getShare().listPartitions(getPartitionCount());
+  }
+
+  /** Does not block. */
+  default boolean ownsKey(Key key) {
+    return getShare().containsPartition(getPartition(key), getPartitionCount());
+  }
 
   /** Does not block. */
   int getPartition(Key key);

@@ -2,6 +2,7 @@ package io.lineal.bench.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.bench.workload.Share;
 import io.lineal.client.Admin;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
@@ -28,13 +29,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a running Lineal cluster through the Java client. */
 public final class LinealDriver implements Driver {
   private final ClusterConfig config;
+  private final Share share;
   private final @Nullable LocalResources resources;
 
   /** One client per site, for status requests and scans. */
@@ -44,9 +45,10 @@ public final class LinealDriver implements Driver {
 
   private record ReplicaReport(int partition, List<Long> cursor, Map<String, Long> counters) {}
 
-  private LinealDriver(ClusterConfig config, @Nullable LocalResources resources)
+  private LinealDriver(ClusterConfig config, Share share, @Nullable LocalResources resources)
       throws IOException {
     this.config = config;
+    this.share = share;
     this.resources = resources;
     for (SiteConfig site : config.sites()) {
       try {
@@ -62,11 +64,11 @@ public final class LinealDriver implements Driver {
   /** Connects to the local cluster in {@code directory}, whose resource use it can measure. */
   public static LinealDriver forLocalCluster(Path directory) throws IOException {
     LocalCluster cluster = LocalCluster.attach(directory);
-    return new LinealDriver(cluster.getConfig(), new LocalResources(cluster));
+    return new LinealDriver(cluster.getConfig(), Share.WHOLE, new LocalResources(cluster));
   }
 
-  public static LinealDriver forConfig(ClusterConfig config) throws IOException {
-    return new LinealDriver(config, null);
+  public static LinealDriver forConfig(ClusterConfig config, Share share) throws IOException {
+    return new LinealDriver(config, share, null);
   }
 
   @Override
@@ -87,6 +89,11 @@ public final class LinealDriver implements Driver {
   @Override
   public int getPartitionCount() {
     return config.partitionCount();
+  }
+
+  @Override
+  public Share getShare() {
+    return share;
   }
 
   @Override
@@ -127,7 +134,7 @@ public final class LinealDriver implements Driver {
   @Override
   public boolean isConverged() {
     Map<Integer, NodeReport> reports = fetchReports();
-    for (int partition = 0; partition < getPartitionCount(); partition++) {
+    for (int partition : listOwnPartitions()) {
       Set<Optional<List<Long>>> cursors = new HashSet<>();
       Set<Admin> sites = new HashSet<>();
       for (LinealReplica replica : listReplicas(partition)) {
@@ -147,6 +154,7 @@ public final class LinealDriver implements Driver {
   public long getFailoverCount() {
     return fetchReports().values().stream()
         .flatMap(report -> report.replicas().stream())
+        .filter(replica -> share.containsPartition(replica.partition(), getPartitionCount()))
         .mapToLong(replica -> replica.counters().getOrDefault("failovers", 0L))
         .sum();
   }
@@ -183,8 +191,8 @@ public final class LinealDriver implements Driver {
   /** Returns the status of each node that has a readable replica and answers, by node ID. */
   private Map<Integer, NodeReport> fetchReports() {
     Map<Integer, CompletableFuture<String>> requests = new HashMap<>();
-    IntStream.range(0, getPartitionCount())
-        .mapToObj(this::listReplicas)
+    listOwnPartitions().stream()
+        .map(this::listReplicas)
         .flatMap(List::stream)
         .forEach(
             replica ->

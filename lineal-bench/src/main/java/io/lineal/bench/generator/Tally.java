@@ -1,10 +1,13 @@
 package io.lineal.bench.generator;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** The latencies and counts of the requests that were scheduled in one period. Not thread-safe. */
@@ -18,6 +21,12 @@ public final class Tally {
   private final Histogram[] histograms = new Histogram[LatencyClass.values().length];
   private final long[] counts = new long[Counter.values().length];
   private final Map<String, Long> errorCountsByCause = new TreeMap<>();
+
+  /** The stored form. Each histogram is in HdrHistogram's compressed encoding. */
+  public record Snapshot(
+      Map<LatencyClass, byte[]> histograms,
+      Map<Counter, Long> counts,
+      Map<String, Long> errorCountsByCause) {}
 
   public Tally() {
     Arrays.setAll(histograms, index -> new Histogram(INFINITE_MICROS, SIGNIFICANT_DIGITS));
@@ -35,7 +44,7 @@ public final class Tally {
   public void recordError(LatencyClass latencyClass, String cause) {
     recordLatency(latencyClass, Long.MAX_VALUE);
     addCount(Counter.ERRORS, 1);
-    errorCountsByCause.merge(cause, 1L, Long::sum);
+    addErrorCount(cause, 1);
   }
 
   @SuppressWarnings("EnumOrdinal") // An array is the cheapest map on this hot path.
@@ -48,8 +57,30 @@ public final class Tally {
       histograms[index].add(other.histograms[index]);
     }
     Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
-    other.errorCountsByCause.forEach(
-        (cause, count) -> errorCountsByCause.merge(cause, count, Long::sum));
+    other.errorCountsByCause.forEach(this::addErrorCount);
+  }
+
+  public Snapshot createSnapshot() {
+    Map<LatencyClass, byte[]> encodings = new EnumMap<>(LatencyClass.class);
+    for (LatencyClass latencyClass : LatencyClass.values()) {
+      Histogram histogram = getHistogram(latencyClass);
+      ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+      encodings.put(latencyClass, Arrays.copyOf(buffer.array(), length));
+    }
+    Map<Counter, Long> countsByCounter = new EnumMap<>(Counter.class);
+    for (Counter counter : Counter.values()) {
+      countsByCounter.put(counter, getCount(counter));
+    }
+    return new Snapshot(encodings, countsByCounter, Map.copyOf(errorCountsByCause));
+  }
+
+  public void addSnapshot(Snapshot snapshot) {
+    snapshot
+        .histograms()
+        .forEach((latencyClass, bytes) -> getHistogram(latencyClass).add(decodeHistogram(bytes)));
+    snapshot.counts().forEach(this::addCount);
+    snapshot.errorCountsByCause().forEach(this::addErrorCount);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -68,6 +99,18 @@ public final class Tally {
 
   public Map<String, Long> getErrorCountsByCause() {
     return Collections.unmodifiableMap(errorCountsByCause);
+  }
+
+  private void addErrorCount(String cause, long count) {
+    errorCountsByCause.merge(cause, count, Long::sum);
+  }
+
+  private static Histogram decodeHistogram(byte[] bytes) {
+    try {
+      return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0);
+    } catch (DataFormatException e) {
+      throw new IllegalArgumentException("a histogram is corrupt: " + e.getMessage(), e);
+    }
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -32,6 +32,7 @@ public final class Traffic implements AutoCloseable {
   private final double rate;
   private final List<Worker> workers = new ArrayList<>();
   private final CompletableFuture<?> fatalFailure = new CompletableFuture<>();
+  private List<Generator> generators = List.of();
   private long relocationCount;
 
   public Traffic(Driver driver, ExpectedState state, double rate) {
@@ -42,21 +43,24 @@ public final class Traffic implements AutoCloseable {
   }
 
   /**
-   * Connects and starts sending.
+   * Opens the connections.
    *
    * @param exclusiveConnectionCount the number of connections that each have one request in flight,
    *     or 0 for one pipelined connection per thread
-   * @return the {@link System#nanoTime} at which the warm-up starts
    */
-  public long startSending(int exclusiveConnectionCount) {
+  public void connectGenerators(int exclusiveConnectionCount) {
     List<RequestStream> streams = connectWorkers(exclusiveConnectionCount);
-    List<Generator> generators =
+    generators =
         IntStream.range(0, workers.size())
             .mapToObj(
                 index ->
                     new Generator(workers.get(index), workers, streams.get(index), driver, state))
             .toList();
     pinWorkers();
+  }
+
+  /** Returns the {@link System#nanoTime} at which the warm-up starts. */
+  public long startSending() {
     long startNanos = System.nanoTime();
     workers.forEach(worker -> worker.setStartNanos(startNanos));
     for (int index = 0; index < workers.size(); index++) {
@@ -105,7 +109,14 @@ public final class Traffic implements AutoCloseable {
                     driver.connectGroup(site, Math.max(1, connectionShare)), driver.getTimeout());
         workers.add(new Worker(site, connection, workload.warmupSeconds(), fatalFailure));
         streams.add(
-            new RequestStream(workload, rate, state.getHomes(), site, index, threadCounts[site]));
+            new RequestStream(
+                workload,
+                rate,
+                state.getHomes(),
+                state.getOwnership(),
+                site,
+                index,
+                threadCounts[site]));
       }
     }
     return streams;
@@ -118,7 +129,8 @@ public final class Traffic implements AutoCloseable {
     int limit = reservedCount > 0 ? reservedCount : Runtime.getRuntime().availableProcessors();
     double[] siteRates =
         IntStream.range(0, siteCount)
-            .mapToDouble(site -> rate * RequestStream.estimateSiteShare(workload, site))
+            .mapToDouble(
+                site -> rate * RequestStream.estimateSiteShare(workload, site, driver.getShare()))
             .toArray();
     int[] counts = new int[siteCount];
     Arrays.fill(counts, 1);

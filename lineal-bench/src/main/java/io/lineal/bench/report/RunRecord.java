@@ -7,8 +7,6 @@ import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report.GeneratorUse;
 import io.lineal.bench.report.Report.Latency;
 import io.lineal.bench.report.Report.Window;
-import io.lineal.bench.verify.Audit;
-import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,19 +23,15 @@ public final class RunRecord {
 
   private final Workload workload;
   private final double rate;
-  private final int threadCount;
-  private final int exclusiveConnectionCount;
   private final Tally total = new Tally();
   private final List<Window> windows = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
   private Tally windowTally = new Tally();
   private int secondCount;
 
-  public RunRecord(Workload workload, double rate, int threadCount, int exclusiveConnectionCount) {
+  public RunRecord(Workload workload, double rate) {
     this.workload = workload;
     this.rate = rate;
-    this.threadCount = threadCount;
-    this.exclusiveConnectionCount = exclusiveConnectionCount;
   }
 
   /** Adds the observation at the start of the measured period, or at the end of its next second. */
@@ -45,7 +39,7 @@ public final class RunRecord {
     observations.add(observation);
   }
 
-  /** Adds the next measured second, whose observation must have been added. */
+  /** Adds the next measured second, after its observation if the run has observations. */
   public void addSecond(Tally tally) {
     total.addTally(tally);
     windowTally.addTally(tally);
@@ -56,21 +50,21 @@ public final class RunRecord {
     }
   }
 
-  /** Returns the report; {@code otherFailures} are limits that the caller found to have failed. */
-  public Report createReport(
-      Violations violations, Audit.Summary audit, long failoverCount, List<String> otherFailures) {
+  public double computeGeneratorCores() {
+    return observations.getLast().computeGeneratorCores(observations.getFirst());
+  }
+
+  public Report createReport(GeneratorUse generator, Findings findings) {
     double recordGrowth = (double) total.getCount(Counter.NEW_KEYS) / workload.recordCount();
     Flatness flatness = Flatness.compareWindows(windows, secondCount, recordGrowth);
     List<String> failedLimits = LimitRules.checkRun(total, windows);
     failedLimits.addAll(flatness.findFailedLimits());
-    failedLimits.addAll(otherFailures);
+    failedLimits.addAll(findings.failures());
     double goodRate = computeRate(Counter.GOOD_OPERATIONS);
-    Observation first = observations.getFirst();
-    Observation last = observations.getLast();
-    Optional<Double> serverCores = last.computeServerCores(first);
+    Optional<Double> serverCores = computeServerCores(observations);
     return new Report(
-        failedLimits.isEmpty() && violations.getCount() == 0,
-        violations.getCount(),
+        failedLimits.isEmpty() && findings.violationCount() == 0,
+        findings.violationCount(),
         goodRate,
         serverCores.orElse(null),
         serverCores.map(cores -> goodRate / cores).orElse(null),
@@ -79,26 +73,27 @@ public final class RunRecord {
         rate,
         getCounts(),
         total.getErrorCountsByCause(),
-        failoverCount,
-        new GeneratorUse(last.computeGeneratorCores(first), threadCount, exclusiveConnectionCount),
+        findings.failoverCount(),
+        generator,
         Resources.summarizeObservations(
-                observations, audit.storedCopyCount(), computeRate(Counter.COMMITS))
+                observations, findings.audit().storedCopyCount(), computeRate(Counter.COMMITS))
             .orElse(null),
         flatness,
-        audit,
-        violations.getExamples(),
+        findings.audit(),
+        findings.violations(),
         windows,
         workload);
   }
 
   private Window createWindow(int startSecond) {
-    List<Observation> period = observations.subList(startSecond, secondCount + 1);
+    List<Observation> period =
+        observations.isEmpty() ? List.of() : observations.subList(startSecond, secondCount + 1);
     return new Window(
         startSecond,
         (double) windowTally.getCount(Counter.GOOD_OPERATIONS) / (secondCount - startSecond),
         windowTally.getCount(Counter.ERRORS),
         mapClasses(latencyClass -> windowTally.getPercentileMillis(latencyClass, 99)),
-        period.getLast().computeServerCores(period.getFirst()).orElse(null),
+        computeServerCores(period).orElse(null),
         findPeak(period, ResourceSample::getResidentBytes),
         findPeak(period, ResourceSample::getDiskBytes),
         LimitRules.checkPeriod(windowTally));
@@ -133,6 +128,12 @@ public final class RunRecord {
       summaries.put(latencyClass.getKey(), summary.apply(latencyClass));
     }
     return summaries;
+  }
+
+  private static Optional<Double> computeServerCores(List<Observation> period) {
+    return period.isEmpty()
+        ? Optional.empty()
+        : period.getLast().computeServerCores(period.getFirst());
   }
 
   private static @Nullable Long findPeak(

@@ -7,10 +7,12 @@ import io.lineal.bench.workload.Hashes;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.client.VersionedRecord;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 
 /**
  * The check after a run: scans every replica, compares the replicas with each other and with every
@@ -21,7 +23,7 @@ public final class Audit {
   private final ExpectedState state;
   private final KeyTable table;
   private final Violations violations;
-  private final List<List<ReplicaScanner>> replicasByPartition;
+  private final Map<Integer, List<ReplicaScanner>> replicasByPartition;
 
   /** Per row: the version in the high half and a hash of the rest, from the first replica. */
   private final AtomicLongArray digests;
@@ -51,21 +53,27 @@ public final class Audit {
     table = state.getTable();
     violations = state.getViolations();
     replicasByPartition =
-        IntStream.range(0, driver.getPartitionCount()).mapToObj(driver::getReplicas).toList();
+        driver.listOwnPartitions().stream()
+            .collect(Collectors.toMap(partition -> partition, driver::getReplicas));
     digests = new AtomicLongArray(state.getUsedRowCount());
     copyCounts = new AtomicIntegerArray(state.getUsedRowCount());
   }
 
   public Summary checkReplicas() {
     Scans.runInParallel(
-        replicasByPartition.stream().flatMap(List::stream).toList(),
+        replicasByPartition.values().stream().flatMap(List::stream).toList(),
         replica -> {
           ReadChecker checker = new ReadChecker(state);
           replica.scanRecords(record -> checkCopy(replica, record, checker));
         });
+    int keyCount = 0;
     int historyKeyCount = 0;
     long historyVersionCount = 0;
     for (int row = 0; row < digests.length(); row++) {
+      if (!state.ownsRow(row)) {
+        continue;
+      }
+      keyCount++;
       checkCopyCount(row);
       KeyHistory history = state.findHistory(row);
       if (history != null) {
@@ -74,8 +82,8 @@ public final class Audit {
       }
     }
     return new Summary(
-        replicasByPartition.stream().mapToInt(List::size).min().orElseThrow(),
-        digests.length(),
+        replicasByPartition.values().stream().mapToInt(List::size).min().orElseThrow(),
+        keyCount,
         storedCopyCount.sum(),
         state.getHistoryInterval(),
         historyKeyCount,
@@ -128,7 +136,7 @@ public final class Audit {
   private void checkCopyCount(int row) {
     long keyId = state.getKeyId(row);
     int partition = driver.getPartition(state.getKeySpace().createKey(keyId));
-    int replicaCount = replicasByPartition.get(partition).size();
+    int replicaCount = Objects.requireNonNull(replicasByPartition.get(partition)).size();
     int copyCount = copyCounts.get(row);
     boolean committed = table.getInt(row, KeyTable.SEEN_VERSION) > 0;
     if (copyCount != replicaCount && (committed || copyCount > 0)) {

@@ -1,6 +1,7 @@
 package io.lineal.bench.verify;
 
 import io.lineal.bench.workload.Hashes;
+import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.Ranking;
@@ -8,7 +9,6 @@ import io.lineal.bench.workload.UserHomes;
 import io.lineal.bench.workload.Workload;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +33,19 @@ public final class ExpectedState {
   private final BitSet sampledUsers = new BitSet();
   private final @Nullable KeyHistory[] histories;
   private final AtomicInteger historyCount = new AtomicInteger();
-  private final AtomicLong firstInsertId = new AtomicLong(KeySpace.FIRST_INSERT_ID);
-  private final AtomicInteger insertCount = new AtomicInteger();
+  private final KeyOwnership ownership;
+  private final InsertedKeys insertedKeys;
 
-  public ExpectedState(Workload workload, double rate) {
+  public ExpectedState(Workload workload, double rate, KeyOwnership ownership) {
     this.workload = workload;
+    this.ownership = ownership;
     keySpace = new KeySpace(workload.record());
     violations = new Violations(keySpace);
     homes = new UserHomes(workload);
     double requestCount = rate * (workload.warmupSeconds() + workload.durationSeconds());
-    table = new KeyTable(computeRowCount(workload, requestCount), workload.getSiteCount());
+    int rowCount = computeRowCount(workload, requestCount);
+    table = new KeyTable(rowCount, workload.getSiteCount());
+    insertedKeys = new InsertedKeys(ownership, rowCount - workload.recordCount());
     double stateCount = workload.recordCount() + requestCount * workload.getWriteShare();
     double fieldCount = stateCount * Math.max(16, workload.record().fieldCount());
     historyInterval = (int) Math.max(MIN_HISTORY_INTERVAL, fieldCount / HISTORY_FIELD_BUDGET);
@@ -66,6 +69,10 @@ public final class ExpectedState {
     return homes;
   }
 
+  public KeyOwnership getOwnership() {
+    return ownership;
+  }
+
   public KeyTable getTable() {
     return table;
   }
@@ -75,24 +82,27 @@ public final class ExpectedState {
     if (keyId < workload.recordCount()) {
       return (int) keyId;
     }
-    long insertIndex = keyId - firstInsertId.get();
-    return insertIndex >= 0 && insertIndex < insertCount.get()
-        ? workload.recordCount() + (int) insertIndex
-        : NO_ROW;
+    int insertIndex = insertedKeys.findIndex(keyId);
+    return insertIndex < 0 ? NO_ROW : workload.recordCount() + insertIndex;
   }
 
   /** Returns the ID of a key that never existed, and assigns a row to it. */
   public long allocateInsertId() {
-    return firstInsertId.get() + insertCount.getAndIncrement();
+    return insertedKeys.allocateKeyId();
   }
 
   int getUsedRowCount() {
-    return workload.recordCount() + insertCount.get();
+    return workload.recordCount() + insertedKeys.getCount();
+  }
+
+  /** Returns false for the unused row of another generator's user. */
+  boolean ownsRow(int row) {
+    return row >= workload.recordCount() || ownership.ownsUser(row);
   }
 
   long getKeyId(int row) {
     int insertIndex = row - workload.recordCount();
-    return insertIndex < 0 ? row : firstInsertId.get() + insertIndex;
+    return insertIndex < 0 ? row : insertedKeys.getKeyId(insertIndex);
   }
 
   int getHistoryInterval() {
@@ -114,7 +124,7 @@ public final class ExpectedState {
 
   /** Excludes the ID of a key that an earlier run inserted from this run's inserts. */
   void reserveInsertId(long keyId) {
-    firstInsertId.accumulateAndGet(keyId + 1, Math::max);
+    insertedKeys.reserveKeyId(keyId);
   }
 
   /** Records the version that all replicas have before the run. Its master is the user's home. */

@@ -20,15 +20,15 @@ public final class InitialScan {
     this.state = state;
     this.fixedMasters = fixedMasters;
     userCount = state.getWorkload().recordCount();
-    incompleteUsers.set(0, userCount);
+    IntStream.range(0, userCount).filter(state::ownsRow).forEach(incompleteUsers::set);
   }
 
-  /** Scans one replica of each partition into {@code state}. */
+  /** Scans one replica of each of the driver's partitions into {@code state}. */
   public static InitialScan scanStore(Driver driver, ExpectedState state) {
     InitialScan scan = new InitialScan(state, driver.hasFixedMasters());
     Scans.runInParallel(
-        IntStream.range(0, driver.getPartitionCount())
-            .mapToObj(partition -> selectReplica(driver, partition))
+        driver.listOwnPartitions().stream()
+            .map(partition -> selectReplica(driver, partition))
             .toList(),
         replica -> {
           ReadChecker checker = new ReadChecker(state);

@@ -30,7 +30,7 @@ public final class ReadChecker {
     if (KeySpace.isMissing(keyId)) {
       return 0;
     }
-    return type == OperationType.READ_ANY
+    return type == OperationType.READ_ANY || !state.ownsRow((int) keyId)
         ? 1
         : table.getInt((int) keyId, getMinVersionColumn(type, site));
   }
@@ -52,6 +52,9 @@ public final class ReadChecker {
           getStaleKind(type),
           keyId,
           "version %d at site %d; expected %d or higher".formatted(version, site, minVersion));
+    } else if (!state.ownsRow(row)) {
+      // A multi-read spans all shares, and only a key's own generator knows its writes.
+      decodeRecord(keyId, record);
     } else if (checkRecord(keyId, row, record)) {
       table.raiseInt(row, KeyTable.SEEN_VERSION, (int) version);
       table.raiseInt(row, getMinVersionColumn(type, site), (int) version);

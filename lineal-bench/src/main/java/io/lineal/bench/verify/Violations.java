@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Counts wrong answers, and keeps the first few as examples. Thread-safe. */
 public final class Violations {
-  private static final int MAX_EXAMPLE_COUNT = 20;
+  public static final int MAX_EXAMPLE_COUNT = 20;
 
   private final KeySpace keySpace;
   private final List<Violation> examples = new ArrayList<>();

@@ -7,9 +7,10 @@ import java.util.Arrays;
  *
  * <p>Request {@code n} of the whole run is due at {@code n / rate}, and its type and user are a
  * hash of {@code n}. A thread evaluates every {@code stride}-th request and keeps those that are
- * sent at its site. The sites' loads thus follow the hot keys and the relocations exactly, with no
- * hand-off between threads. It works in batches without unpredictable branches, so that the cache
- * misses on the users' homes overlap (journal/benchmark-method.md).
+ * sent at its site for a user of its {@link Share}. The sites' loads thus follow the hot keys and
+ * the relocations exactly, with no hand-off between threads. It works in batches without
+ * unpredictable branches, so that the cache misses on the users' homes overlap
+ * (journal/benchmark-method.md).
  */
 public final class RequestStream {
   private static final OperationType[] TYPES = OperationType.values();
@@ -18,6 +19,7 @@ public final class RequestStream {
 
   private final Workload workload;
   private final UserHomes homes;
+  private final KeyOwnership ownership;
   private final int site;
   private final int stride;
   private final int siteCount;
@@ -44,9 +46,16 @@ public final class RequestStream {
 
   /** Creates stream {@code index} of the {@code stride} streams of {@code site}. */
   public RequestStream(
-      Workload workload, double rate, UserHomes homes, int site, int index, int stride) {
+      Workload workload,
+      double rate,
+      UserHomes homes,
+      KeyOwnership ownership,
+      int site,
+      int index,
+      int stride) {
     this.workload = workload;
     this.homes = homes;
+    this.ownership = ownership;
     this.site = site;
     this.stride = stride;
     siteCount = workload.getSiteCount();
@@ -68,12 +77,12 @@ public final class RequestStream {
     nextNumber = index;
   }
 
-  /** Returns the share of all requests that {@code site} sends if the hottest user lives there. */
-  public static double estimateSiteShare(Workload workload, int site) {
+  /** Returns the fraction of all requests that {@code site} sends if it has the hottest user. */
+  public static double estimateSiteShare(Workload workload, int site, Share share) {
     double topShare =
         new ZipfSampler(workload.recordCount(), workload.keys().zipfExponent()).getTopProbability();
     double weight = Math.max(workload.sites().weights().get(site), 0.5 / workload.getSiteCount());
-    return topShare + (1 - topShare) * weight;
+    return topShare + (1 - topShare) * weight / share.count();
   }
 
   /** Returns true if part of the schedule before {@code elapsedNanos} has not been evaluated. */
@@ -112,7 +121,9 @@ public final class RequestStream {
     int ownCount = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       ownSlots[ownCount] = slot;
-      ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
+      if (ownership.ownsUser(users[slot])) {
+        ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
+      }
     }
     return ownCount;
   }

@@ -6,6 +6,8 @@ import io.lineal.bench.FakeDriver;
 import io.lineal.bench.generator.MasterTracker.Route;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.KeyTable;
+import io.lineal.bench.workload.KeyOwnership;
+import io.lineal.bench.workload.Workload;
 import io.lineal.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +24,9 @@ class MasterTrackerTest {
 
   MasterTrackerTest() throws IOException {
     FakeDriver driver = new FakeDriver(Duration.ofMillis(100));
-    KeyTable table = new ExpectedState(WorkloadFile.readPeak().withRecordCount(1), 1).getTable();
+    Workload workload = WorkloadFile.readPeak().withRecordCount(1);
+    KeyTable table =
+        new ExpectedState(workload, 1, new KeyOwnership(workload, key -> true)).getTable();
     oldSite = new MasterTracker(driver, table, 0);
     newSite = new MasterTracker(driver, table, 1);
     thirdSite = new MasterTracker(driver, table, 2);

@@ -6,7 +6,6 @@ import io.lineal.bench.driver.ResourceSample;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.verify.Audit;
-import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.workload.Workload;
 import io.lineal.bench.workload.WorkloadFile;
 import java.io.IOException;
@@ -56,7 +55,7 @@ class RunRecordTest {
   private static Report createReport(int seconds, IntPredicate slow, IntToLongFunction diskBytes)
       throws IOException {
     Workload workload = WorkloadFile.readPeak().withRecordCount(1).withDurationSeconds(seconds);
-    RunRecord record = new RunRecord(workload, RATE, 1, 0);
+    RunRecord record = new RunRecord(workload, RATE);
     record.addObservation(createObservation(0, diskBytes));
     for (int second = 0; second < seconds; second++) {
       Tally tally = new Tally();
@@ -68,10 +67,8 @@ class RunRecordTest {
       record.addSecond(tally);
     }
     return record.createReport(
-        new ExpectedState(workload, RATE).getViolations(),
-        new Audit.Summary(10, 1, 10, 1, 1, 1),
-        0,
-        List.of());
+        new Report.GeneratorUse(0, 1, 0),
+        new Findings(0, List.of(), new Audit.Summary(10, 1, 10, 1, 1, 1), 0, List.of()));
   }
 
   private static Observation createObservation(int second, IntToLongFunction diskBytes) {

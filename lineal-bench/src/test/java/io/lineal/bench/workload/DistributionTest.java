@@ -46,13 +46,15 @@ class DistributionTest {
   void streamsPartitionTheScheduleAndFollowTheShares() throws IOException {
     Workload workload = WorkloadFile.readPeak().withRecordCount(10_000);
     UserHomes homes = new UserHomes(workload);
+    KeyOwnership ownership = new KeyOwnership(workload, key -> true);
     // Indexed by 0 for reads and 1 for writes.
     double[] counts = new double[2];
     double[] remoteCounts = new double[2];
     double missingCount = 0;
     for (int thread = 0; thread < 10; thread++) {
       int site = thread / 2;
-      RequestStream stream = new RequestStream(workload, DRAW_COUNT, homes, site, thread % 2, 2);
+      RequestStream stream =
+          new RequestStream(workload, DRAW_COUNT, homes, ownership, site, thread % 2, 2);
       while (stream.hasBacklog(1_000_000_000)) {
         int requestCount = stream.drawBatch(1_000_000_000);
         for (int index = 0; index < requestCount; index++) {
