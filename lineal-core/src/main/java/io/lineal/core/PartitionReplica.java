@@ -135,7 +135,17 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
+  public void handleCommand(SiteCommand command) {
+    if (role instanceof Leader leader) {
+      leader.getReplication().handleCommand(command);
+    } else if (role instanceof Standby standby && command == SiteCommand.REBUILD) {
+      standby.handleRebuildOrder();
+    }
+  }
+
+  @Override
   public ReplicaStatus getStatus() {
+    SiteCondition condition = getCondition();
     Leader leader = role instanceof Leader current ? current : null;
     return new ReplicaStatus(
         host.settings().partition(),
@@ -149,7 +159,21 @@ public final class PartitionReplica implements Replica {
         leader == null ? 0 : leader.getStandbys().countSynchronized(),
         leader == null ? List.of() : leader.getReplication().getLags(),
         host.metrics().getCounters(),
-        eligibility.getProblem());
+        leader == null || partition.state().isServing()
+            ? eligibility.getProblem()
+            : condition.describeProblem(),
+        condition);
+  }
+
+  private SiteCondition getCondition() {
+    if (role instanceof Leader leader) {
+      return leader.getRouter().getCondition();
+    }
+    SiteCondition condition =
+        SiteCondition.describe(partition.state().getMembership(), host.getSite());
+    return role instanceof Standby standby && standby.isLost()
+        ? condition.withState(SiteCondition.State.LOST)
+        : condition;
   }
 
   @Override
@@ -161,7 +185,7 @@ public final class PartitionReplica implements Replica {
   }
 
   private boolean isReadable() {
-    return eligibility.isReadable() && !stopped;
+    return eligibility.isReadable() && partition.state().isServing() && !stopped;
   }
 
   private void tick() {

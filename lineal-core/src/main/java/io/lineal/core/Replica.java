@@ -36,6 +36,9 @@ public interface Replica {
   /** Hints that the process of {@code node} has exited, which shortens failure detection. */
   void handleDisconnect(int node);
 
+  /** Acts on {@code command} if it applies. The caller repeats it until the status shows it. */
+  void handleCommand(SiteCommand command);
+
   ReplicaStatus getStatus();
 
   /**

@@ -26,7 +26,8 @@ public record ReplicaStatus(
     int synchronizedStandbyCount,
     List<SiteLag> sites,
     Counters counters,
-    String problem) {
+    String problem,
+    SiteCondition siteCondition) {
 
   /**
    * Replication from one origin site.

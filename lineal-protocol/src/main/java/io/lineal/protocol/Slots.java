@@ -27,8 +27,11 @@ public final class Slots {
     return (partition * COUNT + partitionCount - 1) / partitionCount;
   }
 
-  /** M4: returns the site that masters the keys of {@code partition} that never existed. */
-  public static int getInsertSite(int partition, int siteCount) {
+  /**
+   * M4: returns the site that masters the keys of {@code partition} that never existed, unless it
+   * is drained.
+   */
+  public static int getDefaultInsertSite(int partition, int siteCount) {
     return partition % siteCount;
   }
 

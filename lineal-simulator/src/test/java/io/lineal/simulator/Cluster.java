@@ -14,6 +14,7 @@ final class Cluster {
   final ReplyChecker replyChecker;
   final MessageObserver messageObserver;
   final SimulatedNetwork network;
+  final Operator operator;
   final Prober prober = new Prober(this);
   final List<Node> nodes = new ArrayList<>();
 
@@ -31,12 +32,7 @@ final class Cluster {
     int firstId = 0;
     for (int replicaCount : configuration.replicaCounts()) {
       int site = logs.size();
-      logs.add(
-          new SimulatedLog(
-              environment,
-              configuration.rates(),
-              entry -> timelines.recordEntry(site, entry),
-              entry -> checkTrimmedEntry(site, entry)));
+      logs.add(createLog(site));
       nodeIdsBySite.add(IntStream.range(firstId, firstId + replicaCount).boxed().toList());
       firstId += replicaCount;
     }
@@ -45,6 +41,22 @@ final class Cluster {
         nodes.add(new Node(this, id, site));
       }
     }
+    this.operator = new Operator(this);
+  }
+
+  private SimulatedLog createLog(int site) {
+    return new SimulatedLog(
+        environment,
+        configuration.rates(),
+        entry -> timelines.recordEntry(site, entry),
+        entry -> checkTrimmedEntry(site, entry));
+  }
+
+  /** F8: gives {@code site}, whose processes have all exited, an empty queue. */
+  void replaceLog(int site) {
+    logs.set(site, createLog(site)).destroy();
+    timelines.replaceLog(site);
+    network.closeLocalConnections(site);
   }
 
   void setTransitionListener(Consumer<Node> listener) {
@@ -83,8 +95,10 @@ final class Cluster {
   /** S4, B9: a site's mutation leaves its log only after another site has checkpointed it. */
   private void checkTrimmedEntry(int site, byte[] entry) {
     long sequence = LogEntry.parse(entry).required().get(site);
+    // F8: a rebuild has given up, or exported, all mutations of the earlier incarnations.
     Violation.require(
         getSiteCount() == 1
+            || timelines.getMembership(site).isRetired(site, sequence)
             || nodes.stream()
                 .anyMatch(node -> node.site != site && node.hasEverCheckpointed(site, sequence)),
         "trimmed too early",

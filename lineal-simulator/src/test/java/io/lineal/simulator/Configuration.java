@@ -51,7 +51,7 @@ record Configuration(
     return 1_800_000_000_000L + 60_000L * site;
   }
 
-  /** The only partition is 0, so site 0 masters the keys that never existed. */
+  /** The only partition is 0, so site 0 is the default insert site. */
   ReplicaSettings createSettings(int site, int node, long incarnation) {
     return new ReplicaSettings(
         site,

@@ -31,5 +31,22 @@ enum Coverage {
   CACHE_MISS,
   CACHE_FULL,
   EMPTY_DISK,
-  OLD_DISK
+  OLD_DISK,
+  INSERT_AT_OTHER_SITE,
+  DRAIN_MOVE,
+  DRAINED,
+  REBUILD,
+  REBUILD_WITH_LOG,
+  REISSUE_OF_MOVED_RECORD,
+  LOST_WRITE,
+  LOST_INSERT,
+  HIDDEN_INSERT;
+
+  /** Returns false for a path that only a few seeds in a thousand reach. A scripted test has it. */
+  boolean isCommon() {
+    return this != REBUILD_WITH_LOG
+        && this != REISSUE_OF_MOVED_RECORD
+        && this != LOST_INSERT
+        && this != HIDDEN_INSERT;
+  }
 }

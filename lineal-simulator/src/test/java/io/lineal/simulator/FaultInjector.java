@@ -3,12 +3,14 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
+import io.lineal.core.format.LogEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts faults of processes, disks, links and queues, and ends each after a random time. */
@@ -29,7 +31,8 @@ final class FaultInjector {
     LOCAL_SPLIT,
     PLACEMENT_CHANGE,
     REPEATED_TAKEOVER,
-    RESTARTS_WHILE_CUT
+    RESTARTS_WHILE_CUT,
+    DRAIN
   }
 
   private final Cluster cluster;
@@ -38,6 +41,7 @@ final class FaultInjector {
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private final Map<Node, SimulatedDisk> oldDisks = new HashMap<>();
   private final Map<Integer, DiskLoss> lastDiskLosses = new HashMap<>();
+  private boolean exportsLog;
   private boolean ended;
 
   /** The loss of a node's disk while its site's log ended at {@code position}. */
@@ -87,7 +91,89 @@ final class FaultInjector {
       case PLACEMENT_CHANGE -> changePlacement(node);
       case REPEATED_TAKEOVER -> takeOverRepeatedly(node);
       case RESTARTS_WHILE_CUT -> restartWhileCut(site);
+      case DRAIN -> scheduleRepair(fault, cluster.operator.drain(site));
     }
+  }
+
+  /** F8: destroys every disk of {@code site}, often while it or others lag, and rebuilds it. */
+  void destroySite(int site) {
+    int other = environment.random.nextInt(cluster.getSiteCount());
+    if (environment.drawBoolean(0.7)) {
+      boolean sparesOther = environment.random.nextBoolean();
+      cut(
+          Fault.ONE_WAY_CUT,
+          (from, to) -> from.site == site && to.site != site && !(sparesOther && to.site == other));
+    }
+    scheduleFault(
+        environment.drawDuration(MILLISECOND, SECOND),
+        () -> {
+          if (!canLoseSite(site)) {
+            return;
+          }
+          environment.trace("site %d is destroyed", site);
+          wipeStorageNodes(site);
+          cluster.getNodes(site).forEach(oldDisks::remove);
+          cluster.replaceLog(site);
+          exportsLog = false;
+          // B4: replicas that forget the site's last mutations wait for them until the rebuild.
+          double crashProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
+          for (Node node : cluster.nodes) {
+            if (environment.drawBoolean(crashProbability)) {
+              scheduleFault(environment.drawDuration(MILLISECOND, 2 * SECOND), () -> crash(node));
+            }
+          }
+        });
+  }
+
+  /** F8: destroys the disks of all storage nodes of {@code site}, and keeps its queue. */
+  void destroyStorage(int site) {
+    if (!ended
+        && cluster.operator.getLostSite() == Operator.NO_SITE
+        && canLoseSite(site)
+        && isLogExportable(site)) {
+      environment.trace("site %d loses its storage disks", site);
+      wipeStorageNodes(site);
+      exportsLog = true;
+    }
+  }
+
+  /** Only one site at a time can be rebuilt, and none before the cluster has formed. */
+  private boolean canLoseSite(int site) {
+    int lostSite = cluster.operator.getLostSite();
+    return cluster.getSiteCount() > 1
+        && (lostSite == site
+            || (lostSite == Operator.NO_SITE
+                && IntStream.range(0, cluster.getSiteCount())
+                    .allMatch(
+                        each ->
+                            cluster.timelines.getMembership(each).getMember(each).isServing())));
+  }
+
+  /** Returns true if some other site can replay the log, whichever of its replicas leads. */
+  private boolean isLogExportable(int site) {
+    long firstSequence =
+        LogEntry.parse(cluster.getLog(site).getRetainedEntries().getFirst()).required().get(site);
+    long sequence =
+        Math.max(
+            firstSequence, cluster.timelines.getMembership(site).getMember(site).getBaseSequence());
+    return IntStream.range(0, cluster.getSiteCount())
+        .filter(other -> other != site)
+        .anyMatch(
+            other ->
+                cluster.getNodes(other).stream()
+                    .allMatch(node -> node.getCheckpoint().cursor().covers(site, sequence)));
+  }
+
+  private void wipeStorageNodes(int site) {
+    for (Node node : cluster.getNodes(site)) {
+      if (node.getProcess().isAlive()) {
+        node.crash();
+        handleExit(node);
+      }
+      node.replaceDisk(new SimulatedDisk());
+    }
+    lastDiskLosses.remove(site);
+    cluster.operator.rebuild(site);
   }
 
   /** Ends every fault now. A node that is still stopping restarts as soon as it has exited. */
@@ -174,6 +260,9 @@ final class FaultInjector {
 
   /** A site survives the loss only if the previous one is repaired and another disk can replay. */
   private boolean canLoseDisk(Node node) {
+    if (exportsLog && cluster.operator.getLostSite() != Operator.NO_SITE) {
+      return false;
+    }
     DiskLoss previous = lastDiskLosses.get(node.site);
     long trimPosition = cluster.getLog(node.site).getTrimPosition();
     return (previous == null || previous.node.getCheckpoint().position() >= previous.position)

@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.lineal.core.format.LogEntry;
@@ -21,6 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a cluster recovers once its faults have ended. */
 final class LivenessChecker {
@@ -72,7 +74,37 @@ final class LivenessChecker {
                 && areReplicasReadable()
                 && cluster.nodes.stream().allMatch(this::hasAppliedWholeLog)
                 && areReplicasIdentical()
-                && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1));
+                && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1)
+                && areCursorsEqual());
+    checkLostInsertsHidden();
+  }
+
+  private boolean areCursorsEqual() {
+    return cluster.nodes.stream().map(node -> node.getStatus().cursor()).distinct().count() == 1;
+  }
+
+  /** M6, F8: every rebuild ends, and every order to undrain takes effect. */
+  void checkSitesServing() {
+    waitUntil("site does not serve", 2 * RECOVERY_TIMEOUT, cluster.operator::isIdle);
+  }
+
+  /** M6: once {@code site} is drained, the others write every key without it, new keys too. */
+  void checkDrain(int site) {
+    Runnable undrain = cluster.operator.drain(site);
+    waitUntil("drain does not end", RECOVERY_TIMEOUT, () -> cluster.operator.isDrained(site));
+    Runnable heal = cluster.network.isolateSite(site);
+    cluster.timelines.getTimeline(Key.of("inserted while drained"));
+    int otherSite = (site + 1) % cluster.getSiteCount();
+    checkKeysServed(
+        "not writable without a drained site",
+        key -> write(otherSite, key, /* siteCount= */ 1),
+        this::isMasterLogFull);
+    heal.run();
+    undrain.run();
+    waitUntil(
+        "insert record does not return",
+        RECOVERY_TIMEOUT,
+        () -> cluster.operator.isIdle() && cluster.timelines.getInsertRecord().masterSite() == 0);
   }
 
   /** F6, B5: each site reads and writes the records that it masters, whatever else it lacks. */
@@ -83,7 +115,7 @@ final class LivenessChecker {
     checkKeysServed("mastered key not readable", this::readAtMaster, this::isInTransit);
     checkKeysServed(
         "mastered key not writable",
-        key -> write(cluster.timelines.getLatest(key).masterSite(), key, /* siteCount= */ 1),
+        key -> write(cluster.timelines.getMasterSite(key), key, /* siteCount= */ 1),
         key -> isInTransit(key) || isMasterLogFull(key));
   }
 
@@ -124,7 +156,7 @@ final class LivenessChecker {
   private Client.Call readAtMaster(Key key) {
     long deadlineNanos = environment.loop.getNanos() + CALL_TIMEOUT;
     return client.read(
-        cluster.timelines.getLatest(key).masterSite(),
+        cluster.timelines.getMasterSite(key),
         new ReadRequest(0, key, deadlineNanos, ReadLevel.MONOTONIC, 0));
   }
 
@@ -169,12 +201,16 @@ final class LivenessChecker {
   /** M2: nobody masters a record until the move has reached its new master. */
   private boolean isInTransit(Key key) {
     Version latest = cluster.timelines.getLatest(key);
-    return !cluster.timelines.isLogged(latest.masterSite(), key, latest.number());
+    if (latest.number() > 0) {
+      return !cluster.timelines.getTimeline(key).isLogged(latest.masterSite(), latest.number());
+    }
+    // B6: a site that has moved the insert record may be the only one with its inserts.
+    return cluster.timelines.getInsertRecord().version() > 0;
   }
 
   /** S4: a site that is cut off cannot trim, and refuses writes at the limit. */
   private boolean isMasterLogFull(Key key) {
-    Node leader = cluster.selectLeader(cluster.timelines.getLatest(key).masterSite());
+    Node leader = cluster.selectLeader(cluster.timelines.getMasterSite(key));
     return leader.getStatus().logBytes() >= cluster.configuration.maxLogBytes();
   }
 
@@ -199,8 +235,8 @@ final class LivenessChecker {
   private boolean areReplicasIdentical() {
     List<Node> nodes = cluster.nodes;
     for (Key key : cluster.timelines.getKeys()) {
-      byte[] expected = nodes.getFirst().getDisk().getValue(key);
-      if (!nodes.stream().allMatch(node -> Arrays.equals(node.getDisk().getValue(key), expected))) {
+      byte[] expected = findRecord(nodes.getFirst(), key);
+      if (!nodes.stream().allMatch(node -> Arrays.equals(findRecord(node, key), expected))) {
         return false;
       }
     }
@@ -210,15 +246,49 @@ final class LivenessChecker {
   /** Returns true if {@code node} has every version that a site other than the given committed. */
   private boolean hasCommittedVersions(Node node, int exceptSite) {
     for (Key key : cluster.timelines.getKeys()) {
-      byte[] record = node.getDisk().getValue(key);
+      byte[] record = findRecord(node, key);
       long stored = record == null ? 0 : RecordFormat.getVersion(record, 0);
-      for (long number = stored; number < cluster.timelines.getLatest(key).number(); number++) {
-        if (cluster.timelines.getVersion(key, number).masterSite() != exceptSite) {
+      for (Commit commit = cluster.timelines.getTimeline(key).getLatest();
+          commit.version.number() > stored;
+          commit = requireNonNull(commit.previous)) {
+        if (commit.origin != exceptSite) {
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** F8: a lost insert may stay on a disk. {@link #checkLostInsertsHidden} checks the reads. */
+  private byte @Nullable [] findRecord(Node node, Key key) {
+    return cluster.timelines.getLatest(key).number() == 0 ? null : node.getDisk().getValue(key);
+  }
+
+  /**
+   * Every replica has converged, so one that returned a lost insert would disagree with the rest.
+   */
+  private void checkLostInsertsHidden() {
+    for (Key key : cluster.timelines.getKeys()) {
+      for (Node node : cluster.nodes) {
+        if (cluster.timelines.getLatest(key).number() == 0
+            && node.getDisk().getValue(key) != null) {
+          environment.count(Coverage.HIDDEN_INSERT);
+          ReadRequest read =
+              new ReadRequest(0, key, environment.loop.getNanos() + CALL_TIMEOUT, ReadLevel.ANY, 0);
+          cluster.replyChecker.submitRead(
+              node,
+              read,
+              reply ->
+                  Violation.require(
+                      reply.status() != Status.OK
+                          || !cluster.timelines.getTimeline(key).isLost(reply.getVersion()),
+                      "lost insert returned",
+                      "%s has %s",
+                      node,
+                      key));
+        }
+      }
+    }
   }
 
   private void waitUntil(String property, long timeoutNanos, BooleanSupplier condition) {

@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.core.format.Member;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.protocol.WriteRequest;
@@ -52,12 +53,18 @@ final class MessageObserver {
     environment.count(Coverage.RESUMED_COPY, previous != null && previous != receiver ? 1 : 0);
   }
 
+  /** Returns the epoch by which other sites know {@code leader}, or 0 if it takes no requests. */
+  private long getSiteEpoch(Node leader) {
+    Member member = cluster.timelines.getMembership(leader.site).getMember(leader.site);
+    return member.isServing() ? member.qualifyEpoch(leader.getStatus().epoch()) : 0;
+  }
+
   /** A deadline that is rounded late by 1% would almost never show in the order of writes. */
   private void checkForward(Node target, Message.Forward forward) {
     environment.count(Coverage.FORWARD);
     if (forward.request() instanceof WriteRequest request
         && target.isLeader()
-        && target.getStatus().epoch() == forward.receiverEpoch()) {
+        && getSiteEpoch(target) == forward.receiverEpoch()) {
       Write write = cluster.timelines.getWrite(request.writeId());
       long excessNanos =
           request.deadlineNanos() - target.getProcess().toLocalNanos(write.request.deadlineNanos());

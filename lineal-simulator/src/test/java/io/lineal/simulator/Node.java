@@ -130,7 +130,7 @@ final class Node {
   Progress getCheckpoint() {
     byte[] metadata = disk.getMetadata();
     return metadata == null
-        ? Progress.createEmpty(cluster.getSiteCount())
+        ? Progress.createEmpty(0, cluster.getSiteCount())
         : Progress.parseCheckpoint(metadata);
   }
 

@@ -157,14 +157,14 @@ final class ReplyChecker {
     if (reply.status() == Status.VERSION_NOT_FOUND) {
       environment.count(Coverage.VERSION_NOT_FOUND);
       timelines.checkHeader(key, reply.record());
-      requireAtLeast("existing version not found", key, read.minVersion(), attempt.latestFloor + 1);
+      requireAtLeast("existing version not found", key, read.minVersion() - 1, attempt.latestFloor);
     }
     if (reply.status() != Status.OK) {
       return;
     }
     long version = timelines.checkRecord(key, reply.record()).number();
     environment.count(Coverage.STALE_READ, version < attempt.latestFloor ? 1 : 0);
-    requireAtLeast("below the minimum version", key, version, read.minVersion());
+    require(version >= read.minVersion(), "below the minimum version", "%s got %s", read, reply);
     requireAtLeast("replica went back", key, version, attempt.nodeFloor);
     switch (read.level()) {
       case ANY -> {}
@@ -209,7 +209,7 @@ final class ReplyChecker {
         write,
         reply.affectedCount(),
         version);
-    long siteCount = timelines.countSitesWith(attempt.key, write.version);
+    long siteCount = timelines.getTimeline(attempt.key).countSitesThatLogged(write.version);
     require(
         siteCount >= write.request.siteCount(),
         "too few sites",
@@ -262,7 +262,14 @@ final class ReplyChecker {
         reply);
   }
 
-  private static void requireAtLeast(String property, Key key, long version, long floor) {
-    require(version >= floor, property, "%s version %d; expected at least %d", key, version, floor);
+  /** F8: a version that a rebuild has given up is no floor. */
+  private void requireAtLeast(String property, Key key, long version, long floor) {
+    require(
+        version >= floor || timelines.getTimeline(key).isLost(floor),
+        property,
+        "%s version %d; expected at least %d",
+        key,
+        version,
+        floor);
   }
 }

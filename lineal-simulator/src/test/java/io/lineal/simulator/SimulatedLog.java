@@ -58,6 +58,12 @@ final class SimulatedLog {
     return () -> outages.remove(affected);
   }
 
+  /** Ends the log, whose processes have all exited. Nothing commits afterwards. */
+  void destroy() {
+    currentWriter = null;
+    outages.add(_ -> true);
+  }
+
   long getLastPosition() {
     return entries.size();
   }

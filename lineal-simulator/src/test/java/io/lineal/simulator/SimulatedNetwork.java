@@ -20,6 +20,7 @@ final class SimulatedNetwork {
   private final List<Node> nodes;
   private final List<Cut> cuts = new ArrayList<>();
   private final long[][] siteLatencies;
+  private final int[] siteGenerations;
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
 
   /** {@code nodes} is indexed by node ID, and may be filled after this call. */
@@ -29,6 +30,7 @@ final class SimulatedNetwork {
     this.nodes = nodes;
     int siteCount = configuration.getSiteCount();
 
+    this.siteGenerations = new int[siteCount];
     this.siteLatencies = new long[siteCount][siteCount];
     for (int source = 0; source < siteCount; source++) {
       for (int target = 0; target < siteCount; target++) {
@@ -62,7 +64,9 @@ final class SimulatedNetwork {
           lastArrivalNanos.merge(
               new Connection(source.id, target.id, lane), arrivalNanos, Math::max);
     }
-    environment.loop.schedule(arrivalNanos - nanos, () -> deliver(source, target, message));
+    int generation = siteGenerations[source.site];
+    environment.loop.schedule(
+        arrivalNanos - nanos, () -> deliver(source, target, generation, message));
   }
 
   /** Cuts the links whose (source, target) matches, and returns the action that heals them. */
@@ -86,15 +90,23 @@ final class SimulatedNetwork {
     return cutLinks((source, target) -> (source.site == site) != (target.site == site), false);
   }
 
+  /** Drops what is in flight inside {@code site}. What it sent to other sites may still arrive. */
+  void closeLocalConnections(int site) {
+    siteGenerations[site]++;
+  }
+
   Node getNode(int id) {
     return nodes.get(id);
   }
 
-  private void deliver(Node source, Node target, byte[] message) {
+  private void deliver(Node source, Node target, int generation, byte[] message) {
+    if (source.site == target.site && generation != siteGenerations[source.site]) {
+      return;
+    }
     for (Cut cut : cuts) {
       if (cut.links.test(source, target)) {
         if (cut.buffersMessages) {
-          cut.bufferedDeliveries.add(() -> deliver(source, target, message));
+          cut.bufferedDeliveries.add(() -> deliver(source, target, generation, message));
         }
         return;
       }

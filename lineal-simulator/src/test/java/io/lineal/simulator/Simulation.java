@@ -5,9 +5,13 @@ import static io.lineal.simulator.EventLoop.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** One seed's run: operations under faults, then recovery. */
 final class Simulation {
+  private static final double SITE_LOSS_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.siteLossProbability", "0.25"));
+
   private final Environment environment;
   private final Cluster cluster;
   private final Workload workload;
@@ -29,8 +33,16 @@ final class Simulation {
   /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
   void run() {
     boolean isLongRun = environment.drawBoolean(0.4);
-    runFaultPhase(environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1));
-    if (cluster.getSiteCount() > 1 && environment.drawBoolean(0.5)) {
+    long durationNanos = environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1);
+    boolean losesSites = environment.drawBoolean(SITE_LOSS_PROBABILITY);
+    if (losesSites) {
+      scheduleSiteLosses(durationNanos);
+    }
+    runFaultPhase(durationNanos);
+    if (!losesSites
+        && haveSitesJoined()
+        && cluster.getSiteCount() > 1
+        && environment.drawBoolean(0.5)) {
       int site = environment.random.nextInt(cluster.getSiteCount());
       environment.trace("faults end, except that site %d is cut off", site);
       Runnable heal = cluster.network.isolateSite(site);
@@ -41,7 +53,11 @@ final class Simulation {
     }
     environment.trace("all faults end");
     faults.repairAll();
+    liveness.checkSitesServing();
     liveness.checkConvergence();
+    if (cluster.getSiteCount() > 1 && environment.drawBoolean(0.1)) {
+      liveness.checkDrain(environment.random.nextInt(cluster.getSiteCount()));
+    }
     checkKeysWritable();
     liveness.checkConvergence();
     if (environment.drawBoolean(0.1)) {
@@ -59,6 +75,31 @@ final class Simulation {
 
   long getEventCount() {
     return environment.loop.getEventCount();
+  }
+
+  /** F8: a site that has not heard from all others yet serves nothing while one is cut off. */
+  private boolean haveSitesJoined() {
+    return IntStream.range(0, cluster.getSiteCount())
+        .allMatch(site -> cluster.timelines.getMembership(site).getMember(site).isServing());
+  }
+
+  /** Each loss follows a burst of operations, so that it has writes to lose. */
+  private void scheduleSiteLosses(long durationNanos) {
+    int firstSite = environment.random.nextInt(cluster.getSiteCount());
+    for (int lossCount = environment.random.nextInt(1, 6); lossCount > 0; lossCount--) {
+      int site =
+          environment.random.nextBoolean()
+              ? firstSite
+              : environment.random.nextInt(cluster.getSiteCount());
+      long startNanos = environment.random.nextLong(SECOND, durationNanos - SECOND);
+      environment.loop.schedule(
+          startNanos - 300 * MILLISECOND, () -> workload.scheduleOperations(60, SECOND));
+      environment.loop.schedule(
+          startNanos,
+          environment.drawBoolean(0.6)
+              ? () -> faults.destroySite(site)
+              : () -> faults.destroyStorage(site));
+    }
   }
 
   /** In some runs a leader stays disabled, so that its standby has to take the writes. */

@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -12,7 +13,8 @@ class SimulationTest {
     SeedRunner runner = new SeedRunner(0, SEED_COUNT);
 
     assertThat(runner.getFailures()).as("failures by seed; see docs/simulator.md").isEmpty();
-    assertThat(runner.getSeedCounts()).containsOnlyKeys(Coverage.values());
+    assertThat(runner.getSeedCounts().keySet())
+        .containsAll(Stream.of(Coverage.values()).filter(Coverage::isCommon).toList());
   }
 
   @Test

@@ -6,19 +6,25 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
-import io.lineal.protocol.Bytes;
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /** Each key's committed writes in version order, taken from the logs as their entries commit. */
 final class Timelines {
@@ -26,18 +32,14 @@ final class Timelines {
   private final int siteCount;
   private final Map<Long, Write> writesById = new HashMap<>();
   private final Map<Key, Timeline> timelines = new TreeMap<>();
-
-  private final class Timeline {
-    final List<Version> versions = new ArrayList<>(List.of(Version.NEVER_EXISTED));
-    final List<byte[]> encodedFields = new ArrayList<>(List.of(Bytes.EMPTY));
-
-    /** For each site, the highest version that its queue alone can reproduce. */
-    final long[] loggedVersions = new long[siteCount];
-  }
+  private final List<Membership> memberships;
+  private final Set<Integer> salvagedSites = new HashSet<>();
 
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
     this.siteCount = siteCount;
+    this.memberships =
+        new ArrayList<>(Collections.nCopies(siteCount, Membership.createInitial(0, siteCount)));
   }
 
   Write registerWrite(WriteRequest request) {
@@ -61,35 +63,41 @@ final class Timelines {
   }
 
   Version getLatest(Key key) {
-    return getTimeline(key).versions.getLast();
+    return getTimeline(key).getLatest().version;
   }
 
   Version getVersion(Key key, long number) {
-    long latest = getLatest(key).number();
-    require(
-        0 <= number && number <= latest,
-        "uncommitted version",
-        "%s has version %d; the latest committed is %d",
-        key,
-        number,
-        latest);
-    return getTimeline(key).versions.get((int) number);
+    return getTimeline(key).getCommit(number).version;
   }
 
-  /** Returns true if the queue of {@code site} alone can reproduce the version or a later one. */
-  boolean isLogged(int site, Key key, long version) {
-    return getTimeline(key).loggedVersions[site] >= version;
+  /** Returns the membership in the last entry of the log of {@code site}. */
+  Membership getMembership(int site) {
+    return memberships.get(site);
   }
 
-  long countSitesWith(Key key, long version) {
-    return IntStream.range(0, siteCount).filter(site -> isLogged(site, key, version)).count();
+  /** Returns the site that masters {@code key}, or will once a move has reached it. */
+  int getMasterSite(Key key) {
+    Version latest = getLatest(key);
+    return latest.number() > 0 ? latest.masterSite() : getInsertRecord().masterSite();
+  }
+
+  InsertRecord getInsertRecord() {
+    return memberships.stream()
+        .map(Membership::insertRecord)
+        .max(Comparator.comparingLong(InsertRecord::version))
+        .orElseThrow();
+  }
+
+  void replaceLog(int site) {
+    memberships.set(site, Membership.createInitial(0, siteCount));
+    salvagedSites.remove(site);
   }
 
   /** Checks that {@code header} is that of a committed version, and returns that version. */
   Version checkHeader(Key key, byte[] header) {
     Version version = getVersion(key, RecordFormat.getVersion(header, 0));
     require(
-        RecordFormat.getMasterSite(header, 0) == version.masterSite(),
+        version.number() == 0 || RecordFormat.getMasterSite(header, 0) == version.masterSite(),
         "wrong master",
         "%s names site %d; expected %s",
         key,
@@ -101,7 +109,7 @@ final class Timelines {
   /** Checks that a stored or returned record equals the fold of its timeline. */
   Version checkRecord(Key key, byte[] record) {
     Version version = checkHeader(key, record);
-    byte[] expected = getTimeline(key).encodedFields.get((int) version.number());
+    byte[] expected = getTimeline(key).getCommit(version.number()).encodedFields;
     require(
         RecordFormat.isPresent(record, 0) == version.isPresent()
             && Arrays.equals(
@@ -113,60 +121,136 @@ final class Timelines {
     return version;
   }
 
-  void recordEntry(int site, byte[] entry) {
-    for (ChangeReader changes = LogEntry.parse(entry).readChanges(); changes.hasNext(); ) {
-      Change change = changes.next();
-      if (change.getKind() == Change.Kind.COPY_END) {
-        environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());
-        environment.count(Coverage.CHECKPOINT_COPY);
-        continue;
-      }
-      Key key = change.getKey();
-      long version = change.getVersion();
-      environment.trace(
-          "site %d commits %s of %s version %d (%d:%d), next master %d",
-          site,
-          change.getKind(),
-          key,
-          version,
-          change.getOrigin(),
-          change.getSequence(),
-          change.getNextMasterSite());
-      if (change.isMutation() && change.getOrigin() == site) {
-        extendTimeline(key, change);
-      }
-      getVersion(key, version);
-      long[] loggedVersions = getTimeline(key).loggedVersions;
-      if (change.getKind() != Change.Kind.DELTA || loggedVersions[site] == version - 1) {
-        loggedVersions[site] = Math.max(loggedVersions[site], version);
-      }
+  void recordEntry(int site, byte[] bytes) {
+    LogEntry entry = LogEntry.parse(bytes);
+    Member member = entry.membership().getMember(site);
+    Member previous = memberships.set(site, entry.membership()).getMember(site);
+    if (member.incarnation() > previous.incarnation()) {
+      timelines.values().forEach(timeline -> timeline.startRebuild(site));
+    }
+    for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
+      recordChange(site, member, changes.next());
+    }
+    if (!member.equals(previous)) {
+      environment.trace("site %d commits %s", site, member);
+    }
+    if (member.phase() == Member.Phase.EXPORTING) {
+      salvagedSites.add(site);
+    } else if (member.isServing() && previous.phase() == Member.Phase.REBUILDING) {
+      finishRebuild(entry.membership().lostRanges().getLast());
+    }
+  }
+
+  private void recordChange(int site, Member member, Change change) {
+    if (change.getKind() == Change.Kind.COPY_END) {
+      environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());
+      environment.count(Coverage.CHECKPOINT_COPY);
+      return;
+    }
+    Key key = change.getKey();
+    environment.trace(
+        "site %d commits %s of %s version %d (%d:%d), next master %d",
+        site,
+        change.getKind(),
+        key,
+        change.getVersion(),
+        change.getOrigin(),
+        change.getSequence(),
+        change.getNextMasterSite());
+    if (change.getOrigin() == site && change.isMutation()) {
+      require(member.isServing(), "commit before the rebuild", "site %d is %s", site, member);
+      extendTimeline(key, change);
+    } else if (change.getOrigin() == site && change.getSequence() == member.getBaseSequence()) {
+      recordReissue(getTimeline(key), change, member.incarnation());
+    }
+    getTimeline(key).recordLogged(site, change);
+  }
+
+  private void recordReissue(Timeline timeline, Change copy, int incarnation) {
+    long number = copy.getVersion();
+    if (timeline.hasVersion(number)) {
+      environment.count(Coverage.REISSUE_OF_MOVED_RECORD);
+    } else {
+      Commit base = timeline.getCommit(number - incarnation * Membership.VERSION_STEP);
+      timeline.addCommit(
+          new Commit(
+              base.version.withNumber(number),
+              base,
+              copy.getOrigin(),
+              copy.getSequence(),
+              Long.MAX_VALUE,
+              null));
+    }
+    timeline.recordReissue(number);
+  }
+
+  private void finishRebuild(LostRange range) {
+    boolean hadLog = salvagedSites.remove(range.site());
+    environment.count(hadLog ? Coverage.REBUILD_WITH_LOG : Coverage.REBUILD);
+    for (Timeline timeline : timelines.values()) {
+      int lostCount = timeline.finishRebuild(range);
+      require(!hadLog || lostCount == 0, "logged write lost", "%s lost %d", range, lostCount);
+      environment.count(Coverage.LOST_WRITE, lostCount);
+      environment.count(
+          Coverage.LOST_INSERT, timeline.getLatest() == Commit.NEVER_EXISTED ? lostCount : 0);
     }
   }
 
   private void extendTimeline(Key key, Change mutation) {
-    Write write = getWrite(mutation.getWriteId());
-    require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
-    Version previous = getLatest(key);
-    checkCommit(write, mutation, previous);
-    Version version = previous.apply(write.request, mutation.getNextMasterSite());
-    write.version = version.number();
     Timeline timeline = getTimeline(key);
-    timeline.versions.add(version);
-    timeline.encodedFields.add(version.isPresent() ? version.encodeFields() : Bytes.EMPTY);
-    environment.count(Coverage.MOVE, version.masterSite() == previous.masterSite() ? 0 : 1);
+    Commit previous = timeline.getLatest();
+    checkOrder(mutation, previous.version);
+    Write write = writesById.get(mutation.getWriteId());
+    Version version;
+    if (write == null) {
+      checkDrainMove(mutation, previous.version);
+      version = previous.version.moveTo(mutation.getNextMasterSite());
+    } else {
+      require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
+      checkCommit(write, mutation, previous.version);
+      version = previous.version.apply(write.request, mutation.getNextMasterSite());
+      write.version = mutation.getVersion();
+    }
+    timeline.extend(
+        new Commit(
+            version.withNumber(mutation.getVersion()),
+            previous,
+            mutation.getOrigin(),
+            mutation.getSequence(),
+            mutation.getCommitTimeMillis(),
+            write));
+    environment.count(Coverage.MOVE, version.masterSite() == mutation.getOrigin() ? 0 : 1);
+  }
+
+  /** Any site may insert, as far as this check goes: two that both did would break it. */
+  private void checkOrder(Change mutation, Version previous) {
+    int site = mutation.getOrigin();
+    require(
+        previous.number() == 0
+            ? mutation.getVersion() % Membership.VERSION_STEP == 1
+            : mutation.getVersion() == previous.number() + 1 && site == previous.masterSite(),
+        "one write per version",
+        "site %d committed version %d of %s after %s",
+        site,
+        mutation.getVersion(),
+        mutation.getKey(),
+        previous);
+    environment.count(Coverage.INSERT_AT_OTHER_SITE, previous.number() == 0 && site != 0 ? 1 : 0);
+  }
+
+  private void checkDrainMove(Change mutation, Version previous) {
+    require(
+        previous.number() > 0 && mutation.getNextMasterSite() != mutation.getOrigin(),
+        "unknown write",
+        "no client sent version %d of %s",
+        mutation.getVersion(),
+        mutation.getKey());
+    environment.count(Coverage.DRAIN_MOVE);
   }
 
   private static void checkCommit(Write write, Change mutation, Version previous) {
     WriteRequest request = write.request;
     int site = mutation.getOrigin();
-    require(
-        mutation.getVersion() == previous.number() + 1 && site == previous.masterSite(),
-        "one write per version",
-        "site %d committed %s as version %d after %s",
-        site,
-        write,
-        mutation.getVersion(),
-        previous);
     require(
         !write.isCommitted(), "at most once", "%s already has version %d", write, write.version);
     require(write.openAttemptCount > 0, "refused write applied", "%s was refused", write);
@@ -193,7 +277,7 @@ final class Timelines {
         request.deadlineNanos() / MILLISECOND);
   }
 
-  private Timeline getTimeline(Key key) {
-    return timelines.computeIfAbsent(key, _ -> new Timeline());
+  Timeline getTimeline(Key key) {
+    return timelines.computeIfAbsent(key, _ -> new Timeline(key, siteCount));
   }
 }

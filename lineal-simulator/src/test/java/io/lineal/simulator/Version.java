@@ -38,6 +38,14 @@ record Version(
     return new Version(number + 1, nextMasterSite, present, result, affected);
   }
 
+  Version moveTo(int site) {
+    return new Version(number + 1, site, isPresent, fields, 0);
+  }
+
+  Version withNumber(long newNumber) {
+    return new Version(newNumber, masterSite, isPresent, fields, affectedCount);
+  }
+
   byte[] encodeFields() {
     FieldsBuilder builder = new FieldsBuilder();
     fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));

@@ -103,7 +103,7 @@ public final class LinealDriver implements Driver {
 
   @Override
   public int getInsertSite(Key key) {
-    return Slots.getInsertSite(getPartition(key), getSiteCount());
+    return Slots.getDefaultInsertSite(getPartition(key), getSiteCount());
   }
 
   @Override

@@ -14,24 +14,40 @@ import java.util.Arrays;
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
+ * @param membership as of this entry
  */
 public record LogEntry(
-    long epoch, long loggedBytes, SequenceVector required, byte[] bytes, int changesOffset) {
+    long epoch,
+    long loggedBytes,
+    SequenceVector required,
+    Membership membership,
+    byte[] bytes,
+    int changesOffset) {
   private static final int FORMAT_VERSION = 1;
 
   public static LogEntry create(
-      long epoch, long loggedBytes, SequenceVector required, ByteSink changes) {
-    ByteSink header = new ByteSink(64).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
+      long epoch,
+      long loggedBytes,
+      SequenceVector required,
+      Membership membership,
+      ByteSink changes) {
+    ByteSink header = new ByteSink(256).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
     required.write(header);
+    membership.write(header);
     byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
     changes.copyTo(bytes, header.size());
-    return new LogEntry(epoch, loggedBytes, required, bytes, header.size());
+    return new LogEntry(epoch, loggedBytes, required, membership, bytes, header.size());
   }
 
   public static LogEntry parse(byte[] bytes) {
     ByteBuffer input = Formats.open(bytes, FORMAT_VERSION, "log entry");
     return new LogEntry(
-        input.getLong(), input.getLong(), SequenceVector.read(input), bytes, input.position());
+        input.getLong(),
+        input.getLong(),
+        SequenceVector.read(input),
+        Membership.read(input),
+        bytes,
+        input.position());
   }
 
   public ChangeReader readChanges() {

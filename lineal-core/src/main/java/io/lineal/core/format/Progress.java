@@ -10,11 +10,20 @@ import java.nio.ByteBuffer;
  * @param required for each origin, the highest sequence that the log refers to
  */
 public record Progress(
-    long position, long loggedBytes, SequenceVector cursor, SequenceVector required) {
+    long position,
+    long loggedBytes,
+    SequenceVector cursor,
+    SequenceVector required,
+    Membership membership) {
   private static final int CHECKPOINT_FORMAT_VERSION = 1;
 
-  public static Progress createEmpty(int siteCount) {
-    return new Progress(0, 0, new SequenceVector(siteCount), new SequenceVector(siteCount));
+  public static Progress createEmpty(int partition, int siteCount) {
+    return new Progress(
+        0,
+        0,
+        new SequenceVector(siteCount),
+        new SequenceVector(siteCount),
+        Membership.createInitial(partition, siteCount));
   }
 
   public static Progress parseCheckpoint(byte[] metadata) {
@@ -23,7 +32,11 @@ public record Progress(
 
   public static Progress read(ByteBuffer input) {
     return new Progress(
-        input.getLong(), input.getLong(), SequenceVector.read(input), SequenceVector.read(input));
+        input.getLong(),
+        input.getLong(),
+        SequenceVector.read(input),
+        SequenceVector.read(input),
+        Membership.read(input));
   }
 
   public byte[] encodeCheckpoint() {
@@ -36,6 +49,7 @@ public record Progress(
     output.putLong(position).putLong(loggedBytes);
     cursor.write(output);
     required.write(output);
+    membership.write(output);
   }
 
   /** Returns how many of the imports that the log refers to the replica lacks. */

@@ -3,6 +3,7 @@ package io.lineal.core.log;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -41,6 +42,7 @@ public final class Appender implements PartitionLog.Listener {
   private final ArrayDeque<Batch> uncommitted = new ArrayDeque<>();
   private final ArrayDeque<Batch> unapplied = new ArrayDeque<>();
   private List<Runnable> callbacks = new ArrayList<>();
+  private Membership membership;
   private int itemCount;
   private int importBytes;
   private long nextPosition;
@@ -92,6 +94,7 @@ public final class Appender implements PartitionLog.Listener {
     this.lease = lease;
     this.listener = listener;
     this.appended = partition.state().getProgress().cursor().copy();
+    this.membership = partition.state().getMembership();
     this.nextPosition = writer.getRecoveredPosition() + 1;
     this.loggedBytes = partition.state().getProgress().loggedBytes();
     this.lastSealNanos = host.getNanos();
@@ -100,6 +103,17 @@ public final class Appender implements PartitionLog.Listener {
   /** Returns the cursor vector, counting changes not committed yet. It changes with each append. */
   public SequenceVector getAppended() {
     return appended;
+  }
+
+  /** Returns the membership, counting changes not committed yet. */
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Commits {@code changed} with or after the changes that were added before. */
+  public void setMembership(Membership changed) {
+    membership = changed;
+    countItem();
   }
 
   public boolean hasCapacity() {
@@ -219,11 +233,13 @@ public final class Appender implements PartitionLog.Listener {
   private void sealEntry() {
     loggedBytes += loggedChanges.size();
     SequenceVector required = appended.copy();
-    LogEntry entry = LogEntry.create(writer.getEpoch(), loggedBytes, required, allChanges);
+    required.raiseTo(partition.state().getProgress().required());
+    LogEntry entry =
+        LogEntry.create(writer.getEpoch(), loggedBytes, required, membership, allChanges);
     LogEntry loggedEntry =
         loggedChanges.size() == allChanges.size()
             ? entry
-            : LogEntry.create(writer.getEpoch(), loggedBytes, required, loggedChanges);
+            : LogEntry.create(writer.getEpoch(), loggedBytes, required, membership, loggedChanges);
     sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
     pauseNanos =
         Math.min(

@@ -1,5 +1,6 @@
 package io.lineal.core.message;
 
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
@@ -82,6 +83,9 @@ public sealed interface Message {
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
+   * @param membership as committed at {@code cursor}
+   * @param lastCommitMillis F8: when the receiver's site committed a mutation that {@code cursor}
+   *     covers, or 0
    */
   record SiteStatus(
       int site,
@@ -93,7 +97,9 @@ public sealed interface Message {
       SequenceVector checkpointed,
       SequenceVector generations,
       boolean catchingUp,
-      boolean needsCheckpoint)
+      boolean needsCheckpoint,
+      Membership membership,
+      long lastCommitMillis)
       implements Message {}
 
   /**

@@ -2,6 +2,7 @@ package io.lineal.core.message;
 
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Formats;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
@@ -176,6 +177,8 @@ public final class MessageCodec {
     status.checkpointed().write(output);
     status.generations().write(output);
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
+    status.membership().write(output);
+    output.putLong(status.lastCommitMillis());
   }
 
   private static SiteStatus readSiteStatus(ByteBuffer input) {
@@ -189,7 +192,9 @@ public final class MessageCodec {
         SequenceVector.read(input),
         SequenceVector.read(input),
         readBoolean(input),
-        readBoolean(input));
+        readBoolean(input),
+        Membership.read(input),
+        input.getLong());
   }
 
   private static void writeForward(ByteSink output, Forward forward) {

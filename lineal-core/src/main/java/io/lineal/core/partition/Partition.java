@@ -12,15 +12,16 @@ public record Partition(
     Applier applier,
     Checkpointer checkpointer) {
 
-  /** Resumes from the checkpoint in {@code store}, or from the start of the log. */
-  public static Partition open(Host host, RecordStore store) {
+  /** Resumes from the store's checkpoint, or from the start of the log. */
+  public static Partition open(Host host, RecordStore unfilteredStore) {
+    LostRecordFilter store = new LostRecordFilter(unfilteredStore);
     byte[] metadata = store.getInitialMetadata();
     Progress checkpoint =
         metadata == null
-            ? Progress.createEmpty(host.settings().siteCount())
+            ? Progress.createEmpty(host.settings().partition(), host.settings().siteCount())
             : Progress.parseCheckpoint(metadata);
-    Records records = new Records(host.settings(), store);
-    PartitionState state = new PartitionState(host, records, checkpoint);
+    Records records = new Records(store, checkpoint.membership().insertRecord());
+    PartitionState state = new PartitionState(host, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
     }

@@ -2,16 +2,19 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import java.util.List;
 
 /** The state machine of a partition: what each committed change does to it (X5, B3, B4, S2). */
 public final class PartitionState {
   private final Host host;
   private final Records records;
+  private final LostRecordFilter lostRecords;
   private final RecentWrites recentWrites;
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
@@ -19,21 +22,24 @@ public final class PartitionState {
   private final long[] lastCommitTimeMillis;
   private Progress progress;
   private boolean complete;
+  private boolean serving;
+  private boolean servingAllKeys;
   private long appliedBytes;
   private long copiedBytes;
   private long multiSiteCount;
 
-  PartitionState(Host host, Records records, Progress checkpoint) {
+  PartitionState(Host host, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
     int siteCount = host.settings().siteCount();
     this.host = host;
     this.records = records;
+    this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(host::getNanos);
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.lastCommitTimeMillis = new long[siteCount];
     this.progress = checkpoint;
-    this.complete = checkpoint.isComplete();
+    deriveFromProgress();
   }
 
   /** Returns the progress at the last entry boundary. The records may be ahead of it. */
@@ -47,6 +53,28 @@ public final class PartitionState {
 
   public boolean isComplete() {
     return complete;
+  }
+
+  public Membership getMembership() {
+    return progress.membership();
+  }
+
+  /** F8: returns false while the site may answer no request. */
+  public boolean isServing() {
+    return serving;
+  }
+
+  /** B5, F8: returns true if the replica's version of any key may be read. */
+  public boolean isServingAllKeys() {
+    return servingAllKeys;
+  }
+
+  /** M2, B6: returns true if this site masters the key whose committed header is {@code header}. */
+  public boolean isMaster(byte[] header) {
+    return serving
+        && RecordFormat.getMasterSite(header, 0) == host.getSite()
+        && (RecordFormat.getVersion(header, 0) > 0
+            || progress.cursor().covers(getMembership().insertRecord().after()));
   }
 
   /** Returns the size of the changes that this process has applied, imports included. */
@@ -100,7 +128,7 @@ public final class PartitionState {
     }
     copiedBytes += inSequence ? 0 : change.getLength();
     rememberWrites(change, key);
-    if (change.getVersion() <= currentVersion) {
+    if (change.getVersion() <= currentVersion && !isReissue(change, handle)) {
       return false; // C4, S2, S6: the record is ahead of the log.
     }
     records.apply(key, handle, change);
@@ -112,11 +140,19 @@ public final class PartitionState {
     appliedBytes += change.getLength();
     long gain = change.getVersion() - records.getVersion(handle);
     rememberWrites(change, key);
-    if (gain < 1 || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
+    if ((gain < 1 && !isReissue(change, handle))
+        || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
       return false;
     }
     records.apply(key, handle, change);
     return true;
+  }
+
+  /** F8: returns true if {@code change} is the stored version with a later sequence. */
+  private boolean isReissue(Change change, long handle) {
+    byte[] header = records.peekHeader(handle);
+    return change.getVersion() == RecordFormat.getVersion(header, 0)
+        && change.getSequence() > RecordFormat.getSequence(header, 0);
   }
 
   private void checkOwnSequence(Change mutation) {
@@ -129,7 +165,10 @@ public final class PartitionState {
   }
 
   private static void checkVersion(Change mutation, Key key, long currentVersion) {
-    if (mutation.getVersion() > currentVersion + 1) {
+    // F8: after a rebuild, a key's first version is 1 above a multiple of the step.
+    if (mutation.getVersion() > currentVersion + 1
+        && (mutation.getKind() != Change.Kind.IMAGE
+            || mutation.getVersion() % Membership.VERSION_STEP != 1)) {
       throw new IllegalStateException(
           "mutation %d of site %d has version %d, but its record in slot %d has version %d"
               .formatted(
@@ -185,21 +224,30 @@ public final class PartitionState {
   }
 
   void finishEntry(LogEntry entry) {
-    advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required());
+    advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     history.addEntry(getPosition(), entry.bytes());
   }
 
   /** B7: adopts the progress of the local replica whose records have been copied. */
   void finishLocalCopy(Progress source) {
     cursor.raiseTo(source.cursor());
-    advanceTo(source.position(), source.loggedBytes(), source.required());
+    advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
   }
 
-  private void advanceTo(long position, long loggedBytes, SequenceVector newlyRequired) {
+  private void advanceTo(
+      long position, long loggedBytes, SequenceVector newlyRequired, Membership membership) {
     SequenceVector required = progress.required().copy();
     required.raiseTo(newlyRequired);
-    progress = new Progress(position, loggedBytes, cursor.copy(), required);
+    progress = new Progress(position, loggedBytes, cursor.copy(), required, membership);
+    deriveFromProgress();
+  }
+
+  private void deriveFromProgress() {
     complete = progress.isComplete();
+    serving = getMembership().getMember(host.getSite()).isServing();
+    servingAllKeys = serving && complete;
+    records.setInsertRecord(getMembership().insertRecord());
+    lostRecords.update(progress);
   }
 }

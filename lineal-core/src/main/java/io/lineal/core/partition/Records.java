@@ -2,9 +2,9 @@ package io.lineal.core.partition;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
-import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.FieldMerger;
+import io.lineal.core.format.InsertRecord;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FieldCursor;
@@ -12,12 +12,12 @@ import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 
 /**
  * Reads and changes the committed records in a store. A key that never existed reads as a header
- * with version 0 that names the insert site (M4).
+ * with version 0 that names the insert site, and has the version of the insert record as its
+ * sequence (M4).
  *
  * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}.
  */
@@ -25,16 +25,34 @@ public final class Records {
   private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
 
   private final RecordStore store;
-  private final byte[] absentRecord;
+
   private final byte[] header = new byte[HEADER_BYTES];
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
   private byte[] buffer = new byte[FIELDS_HEADER_END];
 
-  public Records(ReplicaSettings settings, RecordStore store) {
+  private byte[] absentRecord;
+
+  Records(RecordStore store, InsertRecord insertRecord) {
     this.store = store;
-    this.absentRecord =
-        RecordFormat.createHeader(
-            0, Slots.getInsertSite(settings.partition(), settings.siteCount()));
+    this.absentRecord = createAbsentRecord(insertRecord);
+  }
+
+  void setInsertRecord(InsertRecord insertRecord) {
+    if (insertRecord.version() != RecordFormat.getSequence(absentRecord, 0)) {
+      absentRecord = createAbsentRecord(insertRecord);
+    }
+  }
+
+  private static byte[] createAbsentRecord(InsertRecord insertRecord) {
+    byte[] record = RecordFormat.createHeader(0, insertRecord.masterSite());
+    RecordFormat.setLastMutation(record, 0, insertRecord.version());
+    return record;
+  }
+
+  /** M3: returns a number that grows with every change of the master that {@code header} names. */
+  public static long getRouteVersion(byte[] header) {
+    long version = RecordFormat.getVersion(header, 0);
+    return version > 0 ? version : Long.MIN_VALUE + RecordFormat.getSequence(header, 0);
   }
 
   /** Returns the record's header, in an array that the next call overwrites. */

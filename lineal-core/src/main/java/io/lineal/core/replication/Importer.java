@@ -2,6 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +86,9 @@ final class Importer {
 
   /** Appends what has arrived, in turns, because each stream may unblock the others. */
   void importChanges() {
+    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
+      cancelCopy();
+    }
     boolean imported = lease.isActive() && !isCheckpointBehind();
     while (imported && appender.hasImportCapacity()) {
       imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
@@ -106,6 +111,36 @@ final class Importer {
     return sites.stream().anyMatch(site -> site.isReachable() && !site.getStatus().catchingUp());
   }
 
+  /** Returns true if a record copy may be appended now. */
+  boolean hasCopyCapacity() {
+    return lease.isActive() && !isCheckpointBehind() && !isCopyPaused();
+  }
+
+  boolean isCopying() {
+    return copy != null;
+  }
+
+  double getCopyProgress() {
+    return isCopying() ? copyReceiver.getProgress() : 0;
+  }
+
+  /**
+   * F8: returns false if the copy could bring a write of another site's replaced incarnation that
+   * its rebuild has not seen. A source that has reached the new base hides those, and a base that
+   * has omits them.
+   */
+  boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
+    for (RemoteSite site : sites) {
+      int origin = site.getSite();
+      if (appender
+          .getMembership()
+          .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** X6: a fast copy must not fill the log, which would refuse client writes. */
   private boolean isCheckpointBehind() {
     long uncheckpointedBytes =
@@ -122,15 +157,14 @@ final class Importer {
       stream.sampleBacklog();
     }
     if (copy == null) {
-      streams.stream().filter(this::needsCopy).findFirst().ifPresent(this::startCopy);
+      findCopySource().ifPresent(this::startCopy);
     } else if (!copy.getSources().isEmpty()) {
       copySourceNanos = host.getNanos();
       if (lease.isActive()) {
         publishProgress(copy);
       }
     } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
-      copyReceiver.cancel();
-      endCopy();
+      cancelCopy();
     }
     importChanges();
   }
@@ -156,6 +190,19 @@ final class Importer {
     return sites.stream()
         .filter(site -> site.isReachable() && site.hasApplied(origin, sequence))
         .max(Comparator.comparingLong(site -> site.getStatus().cursor().get(origin)));
+  }
+
+  /** Returns the site whose cursor a copy should reach. A {@link Rebuilder} starts its own. */
+  private Optional<RemoteSite> findCopySource() {
+    if (appender.getMembership().getMember(host.getSite()).phase() == Member.Phase.REBUILDING) {
+      return Optional.empty();
+    }
+    SequenceVector base = partition.state().getProgress().cursor();
+    Stream<RemoteSite> candidates =
+        streams.stream().anyMatch(InboundStream::isSealed)
+            ? sites.stream().filter(RemoteSite::isReachable)
+            : streams.stream().filter(this::needsCopy).map(InboundStream::getSource);
+    return candidates.filter(site -> isCopyAllowed(base, site.getStatus().cursor())).findFirst();
   }
 
   /** S1: the source has trimmed the next mutation, or no reachable site has its {@code after}. */
@@ -189,6 +236,7 @@ final class Importer {
     CopyProgress progress = copyReceiver.getCommittedProgress().orElse(null);
     if (progress == null
         || appender.getAppended().covers(progress.target())
+        || !isCopyAllowed(progress.base(), progress.target())
         || !partition.state().getProgress().cursor().covers(progress.base())) {
       return false;
     }
@@ -205,20 +253,38 @@ final class Importer {
     return true;
   }
 
-  private void startCopy(InboundStream stream) {
-    if (resumeCopy()) {
-      return;
+  private void startCopy(RemoteSite source) {
+    if (!resumeCopy()) {
+      startCopy(
+          sites, partition.state().getProgress().cursor(), source.getStatus().cursor(), () -> {});
     }
-    SequenceVector base = partition.state().getProgress().cursor();
-    SequenceVector target = stream.getSource().getStatus().cursor();
+  }
+
+  /** Runs {@code onFinished} after appending the end of the copy, and never if it is cancelled. */
+  void startCopy(
+      List<RemoteSite> sources, SequenceVector base, SequenceVector target, Runnable onFinished) {
     LOGGER.info(
         "Partition {} copies from other sites: cursor {}, target {}",
         host.settings().partition(),
         base,
         target);
-    copy = new SiteCopy(appender, sites, base, target, this::endCopy);
+    copy =
+        new SiteCopy(
+            appender,
+            sources,
+            base,
+            target,
+            () -> {
+              endCopy();
+              onFinished.run();
+            });
     copySourceNanos = host.getNanos();
     copyReceiver.start(copy, COPY_RANGE_COUNT);
+  }
+
+  private void cancelCopy() {
+    copyReceiver.cancel();
+    endCopy();
   }
 
   private void endCopy() {

@@ -2,6 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.Member;
 import io.lineal.core.log.Appender;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
@@ -91,15 +92,23 @@ final class InboundStream {
    * Restarts the subscription if the source has more and nothing arrives, as after a lost batch.
    */
   void restartIfStalled() {
-    if (unavailable
-        || !batches.isEmpty()
-        || !source.isReachable()
-        || !source.hasApplied(origin.getSite(), receivedSequence + 1)) {
+    if (unavailable || !batches.isEmpty() || !source.isReachable() || !mayHaveMore()) {
       activityNanos = host.getNanos();
     } else if (host.hasReached(activityNanos + stallTimeoutNanos)) {
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
       restart(source);
     }
+  }
+
+  /** F8: the cursor of a site that exports its log does not tell what the log has. */
+  private boolean mayHaveMore() {
+    return source.hasApplied(origin.getSite(), receivedSequence + 1)
+        || source.getMember().phase() == Member.Phase.EXPORTING;
+  }
+
+  /** F8: returns true if the origin has a new incarnation, whose base this site has not reached. */
+  boolean isSealed() {
+    return appender.getMembership().isRetired(origin.getSite(), getAppendedSequence());
   }
 
   void handleBatch(StreamBatch batch) {
@@ -123,6 +132,9 @@ final class InboundStream {
    * X2: appends about {@code maxBytes} of mutations at most, and returns true if there were any.
    */
   boolean importMutations(int maxBytes) {
+    if (isSealed()) {
+      return false;
+    }
     int importedBytes = 0;
     while (importedBytes < maxBytes && !batches.isEmpty()) {
       ChangeReader mutations = batches.getFirst();

@@ -2,6 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Member;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
@@ -116,7 +117,11 @@ final class LogTrimmer {
         sites.stream()
             .mapToLong(site -> site.getStatus().checkpointed().get(host.getSite()))
             .summaryStatistics();
-    long requiredSequence = sites.isEmpty() ? Long.MAX_VALUE : sequences.getMax();
+    // F8: during a rebuild, the log has none of this site's mutations that the others could import.
+    boolean isRebuilding =
+        partition.state().getMembership().getMember(host.getSite()).phase()
+            == Member.Phase.REBUILDING;
+    long requiredSequence = sites.isEmpty() || isRebuilding ? Long.MAX_VALUE : sequences.getMax();
     boolean anyCatchingUp =
         sites.stream().anyMatch(site -> site.isReachable() && site.getStatus().catchingUp());
     long retentionBytes =

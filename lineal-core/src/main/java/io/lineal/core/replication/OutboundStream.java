@@ -4,6 +4,7 @@ import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Progress;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.SendPacer;
 import io.lineal.core.log.SendWindow;
@@ -112,7 +113,10 @@ final class OutboundStream {
   }
 
   private boolean hasUnsentMutations() {
-    return state.getProgress().cursor().covers(origin, nextSequence);
+    // F8: the log has this site's mutations even if the replica has lost its records.
+    Progress progress = state.getProgress();
+    return (origin == host.getSite() ? progress.required() : progress.cursor())
+        .covers(origin, nextSequence);
   }
 
   private void sendBatch(long endSequence, ByteSink mutations) {

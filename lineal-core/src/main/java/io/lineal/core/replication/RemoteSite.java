@@ -1,5 +1,7 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.SiteStatus;
@@ -25,7 +27,20 @@ public final class RemoteSite {
   RemoteSite(Host host, int site) {
     SequenceVector zero = new SequenceVector(host.settings().siteCount());
     this.host = host;
-    this.status = new SiteStatus(site, 0, 0, false, zero, zero, zero, zero, false, false);
+    this.status =
+        new SiteStatus(
+            site,
+            0,
+            0,
+            false,
+            zero,
+            zero,
+            zero,
+            zero,
+            false,
+            false,
+            Membership.createInitial(host.settings().partition(), host.settings().siteCount()),
+            0);
     this.statusNanos = host.getNanos();
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;
@@ -47,6 +62,20 @@ public final class RemoteSite {
 
   public boolean hasApplied(int origin, long sequence) {
     return status.cursor().covers(origin, sequence);
+  }
+
+  /** Returns the last sequence that the site has reported of itself. */
+  public long getLastSequence() {
+    return status.cursor().get(getSite());
+  }
+
+  /** Returns the membership that the site has committed. */
+  public Membership getMembership() {
+    return status.membership();
+  }
+
+  public Member getMember() {
+    return getMembership().getMember(getSite());
   }
 
   /** T2: converts {@code localNanos} to the clock of the site's leader, rounding early. */

@@ -1,7 +1,11 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.core.SiteCommand;
+import io.lineal.core.SiteCondition;
 import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
@@ -13,19 +17,23 @@ import io.lineal.core.spi.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
 public final class Replication {
   private final Partition partition;
   private final Host host;
-  private final long epoch;
+  private final long logEpoch;
   private final Appender appender;
+  private final Lease lease;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
   private final List<Exporter> exporters;
   private final List<LagMeter> lagMeters;
   private final Importer importer;
   private final LogTrimmer trimmer;
+  private final MembershipExchange exchange;
+  private @Nullable Rebuilder rebuilder;
   private long confirmedMultiSiteCount;
 
   public Replication(
@@ -37,7 +45,8 @@ public final class Replication {
       CopyReceiver copyReceiver) {
     this.partition = partition;
     this.host = partition.host();
-    this.epoch = log.getEpoch();
+    this.logEpoch = log.getEpoch();
+    this.lease = lease;
     this.appender = appender;
     this.copyReceiver = copyReceiver;
     this.sites =
@@ -49,6 +58,7 @@ public final class Replication {
     this.exporters =
         sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
+    this.exchange = new MembershipExchange(partition, appender, sites);
     this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
     this.importer =
         new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
@@ -66,7 +76,16 @@ public final class Replication {
 
   /** Adopts the other sites' leaders and clocks. Their subscriptions need a newer status. */
   public void initializeSites(StatusInbox inbox) {
-    inbox.getRecentItems().forEach(item -> getSite(item.status().site()).initialize(item));
+    for (StatusInbox.Item item : inbox.getRecentItems()) {
+      if (exchange.acceptStatus(item.status())) {
+        getSite(item.status().site()).initialize(item);
+      }
+    }
+  }
+
+  /** Returns the number by which other sites know this leader. */
+  public long getEpoch() {
+    return partition.state().getMembership().getMember(host.getSite()).qualifyEpoch(logEpoch);
   }
 
   /** Returns every site except this one. */
@@ -88,6 +107,23 @@ public final class Replication {
     return importer.isBehind(getIndex(site));
   }
 
+  /** M6, F8: returns false if no record may move to {@code site}. */
+  public boolean acceptsRecords(int site) {
+    Member member = appender.getMembership().getMember(site);
+    return !member.drained() && !member.isRecovering();
+  }
+
+  public void handleCommand(SiteCommand command) {
+    exchange.handleCommand(command);
+  }
+
+  public SiteCondition getCondition() {
+    SiteCondition condition = exchange.getCondition();
+    return rebuilder == null
+        ? condition
+        : condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
+  }
+
   public long getLogBytes() {
     return trimmer.getLogBytes();
   }
@@ -97,24 +133,37 @@ public final class Replication {
   }
 
   public void tick() {
+    exchange.tick();
+    tickRebuilder();
     importer.tick();
     trimmer.tick();
     lagMeters.forEach(LagMeter::tick);
     sites.forEach(this::sendStatus);
   }
 
+  private void tickRebuilder() {
+    if (exchange.getOwnMember().phase() != Member.Phase.REBUILDING) {
+      rebuilder = null;
+      return;
+    }
+    if (rebuilder == null || !rebuilder.isCurrent()) {
+      rebuilder = new Rebuilder(partition, appender, importer, exchange, sites);
+    }
+    if (lease.isActive()) {
+      rebuilder.tick();
+    }
+  }
+
   /** Returns true if {@code status} is the first from a new leader of its site. */
   public boolean handleStatus(int node, SiteStatus status) {
+    if (!exchange.acceptStatus(status)) {
+      return false;
+    }
     RemoteSite site = getSite(status.site());
     boolean newLeader = status.epoch() > site.getEpoch();
     if (site.update(node, status)) {
       exporters.get(getIndex(status.site())).updateStreams();
-      if (status.needsCheckpoint()
-          && !partition
-              .checkpointer()
-              .getCheckpoint()
-              .cursor()
-              .covers(status.site(), status.checkpointed().get(status.site()))) {
+      if (isCheckpointAwaited(site)) {
         partition.checkpointer().requestCheckpoint();
       }
     }
@@ -124,8 +173,20 @@ public final class Replication {
     return newLeader;
   }
 
+  /**
+   * B9, F8: returns true if {@code site} can neither trim nor rebuild until this one checkpoints.
+   */
+  private boolean isCheckpointAwaited(RemoteSite site) {
+    int origin = site.getSite();
+    SequenceVector checkpointed = partition.checkpointer().getCheckpoint().cursor();
+    return site.getMember().phase() == Member.Phase.EXPORTING
+        ? !checkpointed.covers(origin, partition.state().getProgress().cursor().get(origin))
+        : site.getStatus().needsCheckpoint()
+            && !checkpointed.covers(origin, site.getStatus().checkpointed().get(origin));
+  }
+
   public void handleBatch(StreamBatch batch) {
-    if (batch.subscriberEpoch() == epoch) {
+    if (batch.subscriberEpoch() == getEpoch()) {
       importer.handleBatch(batch);
     }
   }
@@ -154,15 +215,17 @@ public final class Replication {
     site.sendStatus(
         new SiteStatus(
             host.getSite(),
-            epoch,
+            getEpoch(),
             host.getNanos(),
             site.isReceiving(),
             partition.state().getProgress().cursor(),
             appender.getAppended(),
             partition.checkpointer().getCheckpoint().cursor(),
             importer.getGenerations(site),
-            copyReceiver.isActive() || !partition.state().isComplete(),
-            trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site)));
+            copyReceiver.isActive() || !partition.state().isServingAllKeys(),
+            trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
+            partition.state().getMembership(),
+            partition.state().getLastCommitTimeMillis(site.getSite())));
   }
 
   /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */

@@ -35,7 +35,7 @@ final class Call {
   int unresolvedAttempts;
 
   /** M3: the highest version that another site is known to have, and the master that it names. */
-  long routeVersion;
+  long routeVersion = Long.MIN_VALUE;
 
   int routeSite = NO_SITE;
 

@@ -6,6 +6,7 @@ import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Records;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.protocol.ReadLevel;
@@ -64,8 +65,8 @@ final class Forwarder {
    */
   void forward(Call call, byte[] header) {
     long localVersion = RecordFormat.getVersion(header, 0);
-    if (localVersion >= call.routeVersion) {
-      call.routeVersion = localVersion;
+    if (Records.getRouteVersion(header) >= call.routeVersion) {
+      call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
     Call.Forwarding last = calls.getForwarding(call);
@@ -83,7 +84,7 @@ final class Forwarder {
   private void send(
       Call call, Call.Forwarding attempt, int site, long routeVersion, long localVersion) {
     RemoteSite master = replication.getSite(site);
-    if (!master.isReachable()) {
+    if (!master.isReachable() || appender.getMembership().getMember(site).isRecovering()) {
       calls.fail(call, Status.UNREACHABLE); // F6
       return;
     }
@@ -123,8 +124,8 @@ final class Forwarder {
     if (call == null) {
       return;
     }
-    if (reply.copy().length > 0 && lease.isActive() && appender.hasCapacity()) {
-      appender.addCopy(new Change(reply.copy(), 0));
+    if (reply.copy().length > 0) {
+      importCopy(new Change(reply.copy(), 0));
     }
     Call.Forwarding attempt = calls.getForwarding(call);
     attempt.inFlight = false;
@@ -145,6 +146,15 @@ final class Forwarder {
       }
     }
     calls.route(call);
+  }
+
+  /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild. */
+  private void importCopy(Change copy) {
+    if (lease.isActive()
+        && appender.hasCapacity()
+        && !appender.getMembership().isRetired(copy.getOrigin(), copy.getSequence())) {
+      appender.addCopy(copy);
+    }
   }
 
   private void handleSuccess(Call call, Call.Forwarding attempt, ForwardReply reply) {
@@ -168,8 +178,8 @@ final class Forwarder {
     if (header.length == 0) {
       return; // Not a redirect: that node no longer leads.
     }
-    if (RecordFormat.getVersion(header, 0) > call.routeVersion) {
-      call.routeVersion = RecordFormat.getVersion(header, 0);
+    if (Records.getRouteVersion(header) > call.routeVersion) {
+      call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
     if (call.routeSite == host.getSite()) {

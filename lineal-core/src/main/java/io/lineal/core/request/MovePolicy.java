@@ -38,6 +38,7 @@ final class MovePolicy {
         writerSite != host.getSite()
             && (RecordFormat.getVersion(previous, 0) == 0
                 || countConsecutiveWrites(previous, writerSite) >= CONSECUTIVE_WRITES_TO_MOVE)
+            && replication.acceptsRecords(writerSite)
             && !replication.isLagging(writerSite)
             && !hotKeyExpiryNanos.containsKey(key);
     return followsWriter ? writerSite : host.getSite();

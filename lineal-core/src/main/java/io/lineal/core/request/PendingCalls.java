@@ -31,12 +31,14 @@ final class PendingCalls {
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
   private final LoadLimiter loadLimiter = new LoadLimiter();
   private long payloadBytes;
-  private long nextForwardId = 1;
+  private long nextForwardId;
 
   PendingCalls(Partition partition, Appender appender, Consumer<Call> router) {
     this.partition = partition;
     this.appender = appender;
     this.router = router;
+    // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
+    this.nextForwardId = partition.host().settings().incarnation();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */

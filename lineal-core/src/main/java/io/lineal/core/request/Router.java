@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.SiteCondition;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
@@ -30,7 +31,7 @@ public final class Router {
   private final Partition partition;
   private final Host host;
   private final Records records;
-  private final long epoch;
+
   private final Appender appender;
   private final Lease lease;
   private final Replication replication;
@@ -38,6 +39,7 @@ public final class Router {
   private final PendingCalls calls;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
+  private final Drainer drainer;
   private boolean renewingLease;
 
   public Router(
@@ -50,7 +52,7 @@ public final class Router {
     this.partition = partition;
     this.host = partition.host();
     this.records = partition.records();
-    this.epoch = epoch;
+
     this.appender = appender;
     this.lease = lease;
     this.replication = replication;
@@ -58,6 +60,7 @@ public final class Router {
     this.calls = new PendingCalls(partition, appender, this::route);
     this.sequencer = new Sequencer(partition, appender, replication, calls);
     this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
+    this.drainer = new Drainer(partition, epoch, appender, lease, replication, calls);
   }
 
   public void handleRequest(Request request, Responder responder) {
@@ -75,8 +78,8 @@ public final class Router {
 
   public void handleForward(int node, Forward forward) {
     Responder responder = new ForwardResponder(partition, replication, copySource, node, forward);
-    if (forward.receiverEpoch() != epoch) {
-      // T2: the deadline is on another process's clock.
+    if (forward.receiverEpoch() != replication.getEpoch() || !partition.state().isServing()) {
+      // T2: the deadline is on another process's clock. A new log may have its epoch (F8).
       responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       return;
     }
@@ -107,7 +110,12 @@ public final class Router {
 
   public void tick() {
     sequencer.tick();
+    drainer.tick();
     routeAll();
+  }
+
+  public SiteCondition getCondition() {
+    return drainer.addProgress(replication.getCondition());
   }
 
   /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
@@ -119,7 +127,7 @@ public final class Router {
     if (host.hasReached(call.request.deadlineNanos())) {
       calls.fail(call, Status.DEADLINE_EXCEEDED); // T2
     }
-    if (call.finished || call.suspended) {
+    if (call.finished || call.suspended || !partition.state().isServing()) {
       return;
     }
     long handle = partition.store().find(call.getKey());
@@ -175,13 +183,12 @@ public final class Router {
   }
 
   private boolean hasReadableVersion(ReadRequest read, long handle) {
-    if (read.minVersion() == 0 && partition.state().isComplete()) {
+    if (read.minVersion() == 0 && partition.state().isServingAllKeys()) {
       return true;
     }
     byte[] header = records.peekHeader(handle);
     return RecordFormat.getVersion(header, 0) >= read.minVersion()
-        && (partition.state().isComplete()
-            || RecordFormat.getMasterSite(header, 0) == host.getSite());
+        && (partition.state().isServingAllKeys() || partition.state().isMaster(header));
   }
 
   /** Renews the lease before it expires, so that steady reads never wait for a commit. */
@@ -224,12 +231,12 @@ public final class Router {
   /** M2, M3: returns true if this site is the master; otherwise forwards, redirects or waits. */
   private boolean routeToMaster(Call call, long handle) {
     byte[] header = records.peekHeader(handle);
-    boolean isBehindRoute = RecordFormat.getVersion(header, 0) < call.routeVersion;
+    boolean isBehindRoute = Records.getRouteVersion(header) < call.routeVersion;
     if (forwarder.isAwaitingReply(call)) {
       return false;
     }
     if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
-      return true;
+      return partition.state().isMaster(header); // B6: otherwise it waits for earlier inserts.
     }
     if (!isForwarded(call)) {
       forwarder.forward(call, header);

@@ -9,6 +9,7 @@ import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -55,9 +56,8 @@ final class Sequencer {
       return;
     }
     byte[] pending = overlay.findRecord(write.key());
-    if (pending != null
-        && (RecordFormat.getMasterSite(pending, 0) != host.getSite()
-            || overlay.containsWrite(write.key(), write.writeId()))) {
+    if (isMoveOrdered(handle, pending)
+        || (pending != null && overlay.containsWrite(write.key(), write.writeId()))) {
       calls.awaitBarrier(call);
       return;
     }
@@ -68,6 +68,19 @@ final class Sequencer {
     } else {
       reject(call, write, handle);
     }
+  }
+
+  /** M2: returns true if a move of the key, or of the insert record, has not committed yet. */
+  private boolean isMoveOrdered(long handle, byte @Nullable [] pending) {
+    if (pending != null) {
+      return RecordFormat.getMasterSite(pending, 0) != host.getSite();
+    }
+    return handle == RecordStore.ABSENT && isInsertRecordMoving();
+  }
+
+  private boolean isInsertRecordMoving() {
+    return appender.getMembership().insertRecord().version()
+        != partition.state().getMembership().insertRecord().version();
   }
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */
@@ -93,12 +106,16 @@ final class Sequencer {
     } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
     } else if (!hasReachableSites(write.siteCount())
-        || (movesExplicitly && !replication.getSite(write.masterSite()).isReachable())) {
+        || (movesExplicitly && !canMoveTo(write.masterSite()))) {
       calls.fail(call, Status.UNREACHABLE);
     } else if (!movesExplicitly || !replication.isLagging(write.masterSite())) {
       // M5: otherwise the call waits for the lagging site, which also paces bulk loads.
       order(call, write, previous, effect);
     }
+  }
+
+  private boolean canMoveTo(int site) {
+    return replication.getSite(site).isReachable() && replication.acceptsRecords(site);
   }
 
   private boolean hasReachableSites(int siteCount) {
@@ -122,7 +139,10 @@ final class Sequencer {
       carried = List.of();
     }
     byte[] record = effect.record();
-    long version = RecordFormat.getVersion(previous, 0) + 1;
+    long version =
+        isInsert(previous)
+            ? appender.getMembership().getFirstVersion()
+            : RecordFormat.getVersion(previous, 0) + 1;
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(
         record, host.getSite(), appender.getAppended().get(host.getSite()) + 1);
@@ -140,6 +160,10 @@ final class Sequencer {
     call.unresolvedAttempts++;
     appender.addOwnMutation(
         encodeMutation(write, previous, effect, carried), () -> handleCommit(call, write, effect));
+  }
+
+  private static boolean isInsert(byte[] previous) {
+    return RecordFormat.getVersion(previous, 0) == 0;
   }
 
   private @Nullable List<RecentWrite> collectRecentWrites(Key key) {
@@ -161,7 +185,7 @@ final class Sequencer {
     Change.Metadata metadata =
         new Change.Metadata(
             RecordFormat.getOrigin(previous, 0),
-            RecordFormat.getSequence(previous, 0),
+            isInsert(previous) ? 0 : RecordFormat.getSequence(previous, 0),
             write.writeId(),
             effect.affectedCount(),
             host.scheduler().getWallMillis(),

@@ -109,7 +109,7 @@ final class Follower {
     }
     if (!own.cursor().covers(heartbeat.applied().cursor())) {
       lacksImports = true;
-    } else if (own.isComplete()
+    } else if (partition.state().isServingAllKeys()
         && heartbeat.standbyIncarnation() == host.settings().incarnation()
         && heartbeat.readyPosition() >= 0) {
       context.eligibility().markReadable();

@@ -131,7 +131,7 @@ public final class Leader implements Role, Appender.Listener {
   public void onApplied() {
     replication.handleEntryApplied();
     router.handleEntryApplied();
-    if (!context.eligibility().isReadable() && partition.state().isComplete()) {
+    if (!context.eligibility().isReadable() && partition.state().isServingAllKeys()) {
       updateReadability();
       router.routeAll();
     }
@@ -178,7 +178,7 @@ public final class Leader implements Role, Appender.Listener {
 
   private void updateReadability() {
     boolean complete = partition.state().isComplete();
-    if (complete) {
+    if (partition.state().isServingAllKeys()) {
       context.eligibility().markReadable();
     }
     context.eligibility().setProblem(complete ? "" : "fetching imports again from other sites");

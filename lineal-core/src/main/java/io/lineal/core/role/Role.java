@@ -3,7 +3,7 @@ package io.lineal.core.role;
 import io.lineal.core.message.Message;
 
 /** The behaviour and the state of a replica while it has one role. */
-public sealed interface Role permits Standby, Recovery, Leader {
+public sealed interface Role permits Standby, Recovery, LogSalvage, Leader {
   void start();
 
   void tick();

@@ -41,6 +41,8 @@ public final class Standby implements Role {
   private boolean leaseReleased;
   private boolean opening;
   private boolean failedToOpen;
+  private boolean logTrimmed;
+  private boolean rebuildOrdered;
   private boolean closed;
 
   /**
@@ -116,6 +118,16 @@ public final class Standby implements Role {
     }
   }
 
+  /** Returns true if no leader is heard, and the log no longer has what this replica lacks. */
+  public boolean isLost() {
+    return logTrimmed;
+  }
+
+  /** F8: gives up waiting for a replica that can replay the log. */
+  public void handleRebuildOrder() {
+    rebuildOrdered = logTrimmed && host.settings().siteCount() > 1;
+  }
+
   /** Returns the follower of {@code epoch}, or null if a later epoch exists. */
   private @Nullable Follower follow(int node, long epoch) {
     if (epoch < eligibility.getEpoch()) {
@@ -123,6 +135,8 @@ public final class Standby implements Role {
     }
     silenceNanos = 0;
     failedToOpen = false;
+    logTrimmed = false;
+    rebuildOrdered = false;
     if (follower == null || follower.getEpoch() != epoch) {
       if (follower != null) {
         follower.close();
@@ -170,7 +184,11 @@ public final class Standby implements Role {
     opening = true;
     openingNanos = host.getNanos();
     announceCandidacy();
-    context.log().open(getPosition() + 1, this::handleOpened, this::handleOpenFailure);
+    if (rebuildOrdered) {
+      context.log().open(Long.MAX_VALUE, this::startSalvage, this::handleOpenFailure);
+    } else {
+      context.log().open(getPosition() + 1, this::handleOpened, this::handleOpenFailure);
+    }
   }
 
   private long getPosition() {
@@ -219,9 +237,19 @@ public final class Standby implements Role {
                 skipsLeaseWait));
   }
 
+  private void startSalvage(PartitionLog.Writer writer) {
+    opening = false;
+    if (closed || !rebuildOrdered) {
+      writer.close();
+    } else {
+      context.transition().accept(new LogSalvage(context, writer));
+    }
+  }
+
   private void handleOpenFailure(Exception cause) {
     opening = false;
     failedToOpen = true;
+    logTrimmed |= cause instanceof LogTrimmedException;
     silenceNanos = 0;
     if (handoverEpoch == eligibility.getEpoch()) {
       eligibility.recordFailedHandover();

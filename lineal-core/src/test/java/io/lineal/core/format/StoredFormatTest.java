@@ -12,6 +12,13 @@ import org.junit.jupiter.api.Test;
 /** Pins the bytes of the stored formats, which every later release must read. */
 class StoredFormatTest {
   private static final String VECTOR = "02" + "0700000000000000" + "0900000000000000";
+  private static final String MEMBERSHIP =
+      "02" // members: incarnation, log ID, revision, phase, drained
+          + ("01000000" + "2a00000000000000" + "03000000" + "01" + "01")
+          + ("00000000" + "2b00000000000000" + "02000000" + "02" + "00")
+          + ("0500000000000000" + "01" + VECTOR) // insert record
+          + "01000000" // lost ranges
+          + ("00" + "0700000000000000" + "0000000000000100" + "e803000000000000");
   private static final String MUTATION =
       "55000000"
           + "01"
@@ -32,9 +39,9 @@ class StoredFormatTest {
           + "0900000000000000"
           + "0100000000000000"; // record header
   private static final String ENTRY =
-      "01" + "0300000000000000" + "6400000000000000" + VECTOR + MUTATION;
+      "01" + "0300000000000000" + "6400000000000000" + VECTOR + MEMBERSHIP + MUTATION;
   private static final String CHECKPOINT =
-      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR;
+      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + MEMBERSHIP;
 
   @Test
   void writesLogEntryVersion1() {
@@ -48,7 +55,7 @@ class StoredFormatTest {
             List.of(new RecentWrite(41, 4, 1, 500)))
         .write(changes);
 
-    assertThat(LogEntry.create(3, 100, createVector(), changes).bytes())
+    assertThat(LogEntry.create(3, 100, createVector(), createMembership(), changes).bytes())
         .asHexString()
         .isEqualToIgnoringCase(ENTRY);
   }
@@ -87,6 +94,15 @@ class StoredFormatTest {
   void refusesALaterVersion() {
     assertThatThrownBy(() -> LogEntry.parse(new byte[] {2}))
         .hasMessageContaining("format version 2");
+  }
+
+  private static Membership createMembership() {
+    return new Membership(
+        List.of(
+            new Member(1, 42, 3, Member.Phase.SERVING, true),
+            new Member(0, 43, 2, Member.Phase.EXPORTING, false)),
+        new InsertRecord(5, 1, createVector()),
+        List.of(new LostRange(0, 7, 1L << 48, 1000)));
   }
 
   private static SequenceVector createVector() {

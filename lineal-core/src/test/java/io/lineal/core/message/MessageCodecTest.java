@@ -2,6 +2,10 @@ package io.lineal.core.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
@@ -41,7 +45,7 @@ class MessageCodecTest {
         new Message.Push(drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Heartbeat(
             drawLong(),
-            new Progress(drawLong(), drawLong(), drawVector(), drawVector()),
+            new Progress(drawLong(), drawLong(), drawVector(), drawVector(), drawMembership()),
             drawLong(),
             drawLong(),
             drawLong(),
@@ -72,7 +76,9 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             random.nextBoolean(),
-            random.nextBoolean()),
+            random.nextBoolean(),
+            drawMembership(),
+            drawLong()),
         new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Forward(
             drawSite(),
@@ -115,6 +121,24 @@ class MessageCodecTest {
             drawLong(),
             drawSite(),
             drawSite() - 1);
+  }
+
+  private Membership drawMembership() {
+    return new Membership(
+        Stream.generate(
+                () ->
+                    new Member(
+                        random.nextInt(),
+                        drawLong(),
+                        random.nextInt(),
+                        drawElement(Member.Phase.values()),
+                        random.nextBoolean()))
+            .limit(3)
+            .toList(),
+        new InsertRecord(drawLong(), drawSite(), drawVector()),
+        Stream.generate(() -> new LostRange(drawSite(), drawLong(), drawLong(), drawLong()))
+            .limit(random.nextInt(3))
+            .toList());
   }
 
   private ScanPosition drawPosition() {

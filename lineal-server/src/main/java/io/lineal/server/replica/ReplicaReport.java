@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCondition;
 import io.lineal.store.StoreStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,19 @@ public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable Store
         new ReplicaStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     return new ReplicaReport(
         new ReplicaStatus(
-            partition, false, 0, false, 0, 0, List.of(), 0, 0, List.of(), counters, problem),
+            partition,
+            false,
+            0,
+            false,
+            0,
+            0,
+            List.of(),
+            0,
+            0,
+            List.of(),
+            counters,
+            problem,
+            SiteCondition.UNKNOWN),
         null);
   }
 

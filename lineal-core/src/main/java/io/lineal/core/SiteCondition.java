@@ -1,0 +1,79 @@
+package io.lineal.core;
+
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import java.util.List;
+
+/**
+ * Where one partition stands in a drain or a rebuild of its site. Only a leader knows that a drain
+ * has ended, that the site has lost its log, and the progress.
+ *
+ * @param insertSite M4: the site that masters the keys that never existed
+ * @param progress the completed fraction of a drain or a rebuild
+ * @param awaitedSites the other sites without which the state does not advance
+ * @param lostRanges the writes that this site's rebuilds may have lost
+ */
+public record SiteCondition(
+    State state,
+    int insertSite,
+    double progress,
+    List<Integer> awaitedSites,
+    List<LostRange> lostRanges) {
+
+  /** The condition of a replica that is not running. */
+  public static final SiteCondition UNKNOWN =
+      new SiteCondition(State.JOINING, -1, 0, List.of(), List.of());
+
+  /** The phases of a {@link Member}, and those that a replica derives from them. */
+  public enum State {
+    JOINING,
+    SERVING,
+    DRAINING,
+    DRAINED,
+    /** The log or the records are gone, and only {@link SiteCommand#REBUILD} helps. */
+    LOST,
+    EXPORTING,
+    REBUILDING,
+    RETIRED
+  }
+
+  /** Returns the condition of {@code site} as far as its log tells. */
+  public static SiteCondition describe(Membership membership, int site) {
+    Member member = membership.getMember(site);
+    State state =
+        switch (member.phase()) {
+          case JOINING -> State.JOINING;
+          case SERVING -> member.drained() ? State.DRAINING : State.SERVING;
+          case EXPORTING -> State.EXPORTING;
+          case REBUILDING -> State.REBUILDING;
+          case RETIRED -> State.RETIRED;
+        };
+    return new SiteCondition(
+        state,
+        membership.insertRecord().masterSite(),
+        0,
+        List.of(),
+        membership.lostRanges().stream().filter(range -> range.site() == site).toList());
+  }
+
+  public SiteCondition withState(State newState) {
+    return new SiteCondition(newState, insertSite, progress, awaitedSites, lostRanges);
+  }
+
+  public SiteCondition withProgress(double newProgress, List<Integer> newAwaitedSites) {
+    return new SiteCondition(state, insertSite, newProgress, newAwaitedSites, lostRanges);
+  }
+
+  /** Returns why the partition answers no request at this site, or an empty string. */
+  public String describeProblem() {
+    return switch (state) {
+      case SERVING, DRAINING, DRAINED -> "";
+      case JOINING -> "waiting for the first contact with every other site";
+      case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
+      case EXPORTING -> "sending the log to the other sites before the rebuild";
+      case REBUILDING -> "rebuilding from the other sites";
+      case RETIRED -> "these disks are from before a rebuild of this site";
+    };
+  }
+}

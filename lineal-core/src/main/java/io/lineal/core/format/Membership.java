@@ -1,0 +1,113 @@
+package io.lineal.core.format;
+
+import io.lineal.protocol.Slots;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What a partition knows about its sites. Every log entry has it, so it survives trimming, and
+ * leaders exchange the committed one in their statuses. Each part has one writer and only grows, so
+ * two values merge in any order.
+ *
+ * @param members indexed by site
+ */
+public record Membership(
+    List<Member> members, InsertRecord insertRecord, List<LostRange> lostRanges) {
+
+  /**
+   * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
+   * record that a site can lose, which its log must have held (S4).
+   */
+  public static final long VERSION_STEP = 1_000_000_000;
+
+  public static Membership createInitial(int partition, int siteCount) {
+    return new Membership(
+        Collections.nCopies(siteCount, Member.UNKNOWN),
+        new InsertRecord(
+            0, Slots.getDefaultInsertSite(partition, siteCount), new SequenceVector(siteCount)),
+        List.of());
+  }
+
+  public static Membership read(ByteBuffer input) {
+    Member[] members = new Member[input.get()];
+    for (int site = 0; site < members.length; site++) {
+      members[site] = Member.read(input);
+    }
+    InsertRecord insertRecord = InsertRecord.read(input);
+    LostRange[] lostRanges = new LostRange[input.getInt()];
+    for (int index = 0; index < lostRanges.length; index++) {
+      lostRanges[index] = LostRange.read(input);
+    }
+    return new Membership(List.of(members), insertRecord, List.of(lostRanges));
+  }
+
+  public void write(ByteSink output) {
+    output.putByte(members.size());
+    members.forEach(member -> member.write(output));
+    insertRecord.write(output);
+    output.putInt(lostRanges.size());
+    lostRanges.forEach(range -> range.write(output));
+  }
+
+  public Member getMember(int site) {
+    return members.get(site);
+  }
+
+  /** Returns true if {@code sequence} is one of a replaced incarnation of {@code origin}. */
+  public boolean isRetired(int origin, long sequence) {
+    return sequence < getMember(origin).getBaseSequence();
+  }
+
+  /** Returns the version of a key's first write. It exceeds every version of a lost insert. */
+  public long getFirstVersion() {
+    long rebuildCount = 0;
+    for (Member member : members) {
+      rebuildCount += member.incarnation();
+    }
+    return rebuildCount * VERSION_STEP + 1;
+  }
+
+  /** Returns true if {@code other} has anything newer, apart from the entry of {@code ownSite}. */
+  public boolean isBehind(Membership other, int ownSite) {
+    for (int site = 0; site < members.size(); site++) {
+      if (adoptsMember(other, site, ownSite)) {
+        return true;
+      }
+    }
+    return other.insertRecord.version() > insertRecord.version()
+        || !lostRanges.containsAll(other.lostRanges);
+  }
+
+  /** Returns the newer of each part, and keeps the entry of {@code ownSite}. */
+  public Membership merge(Membership other, int ownSite) {
+    return new Membership(
+        IntStream.range(0, members.size())
+            .mapToObj(site -> (adoptsMember(other, site, ownSite) ? other : this).getMember(site))
+            .toList(),
+        other.insertRecord.version() > insertRecord.version() ? other.insertRecord : insertRecord,
+        Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList());
+  }
+
+  private boolean adoptsMember(Membership other, int site, int ownSite) {
+    return site != ownSite && other.getMember(site).supersedes(getMember(site));
+  }
+
+  public Membership withMember(int site, Member member) {
+    List<Member> changed = new ArrayList<>(members);
+    changed.set(site, member);
+    return new Membership(List.copyOf(changed), insertRecord, lostRanges);
+  }
+
+  public Membership withInsertRecord(InsertRecord moved) {
+    return new Membership(members, moved, lostRanges);
+  }
+
+  public Membership withLostRange(LostRange range) {
+    return new Membership(
+        members, insertRecord, Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
+  }
+}

@@ -1,0 +1,130 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Progress;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * F8: hides the records of lost inserts. A replica that a rebuild did not merge from, such as a
+ * standby, can hold a write that no other replica has. The rebuild overwrites it if it knows the
+ * key, and a store never removes one.
+ */
+final class LostRecordFilter implements RecordStore {
+  private final RecordStore store;
+  private final byte[] header = new byte[RecordFormat.HEADER_BYTES];
+  private @Nullable MutationFilter lostMutations;
+
+  LostRecordFilter(RecordStore store) {
+    this.store = store;
+  }
+
+  /** Hides a range once the cursor covers its end, and so every record that was reissued. */
+  void update(Progress progress) {
+    if (progress.membership().lostRanges().isEmpty()) {
+      return;
+    }
+    List<LostRange> ranges =
+        progress.membership().lostRanges().stream()
+            .filter(range -> progress.cursor().covers(range.site(), range.endSequence()))
+            .toList();
+    lostMutations = (origin, sequence) -> contains(ranges, origin, sequence);
+  }
+
+  private static boolean contains(List<LostRange> ranges, int origin, long sequence) {
+    for (LostRange range : ranges) {
+      if (range.contains(origin, sequence)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public long find(Key key) {
+    long handle = store.find(key);
+    if (lostMutations == null || handle < 0) {
+      return handle;
+    }
+    store.read(handle, 0, header, 0, header.length);
+    boolean isLost =
+        lostMutations.accepts(
+            RecordFormat.getOrigin(header, 0), RecordFormat.getSequence(header, 0));
+    return isLost ? ABSENT : handle;
+  }
+
+  @Override
+  public void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    MutationFilter lost = lostMutations;
+    store.scan(
+        from,
+        maxBytes,
+        lost == null
+            ? filter
+            : (origin, sequence) ->
+                !lost.accepts(origin, sequence) && filter.accepts(origin, sequence),
+        onPage);
+  }
+
+  @Override
+  public void prefetch(List<Key> keys) {
+    store.prefetch(keys);
+  }
+
+  @Override
+  public int getLength(long handle) {
+    return store.getLength(handle);
+  }
+
+  @Override
+  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
+    store.read(handle, offset, target, targetOffset, length);
+  }
+
+  @Override
+  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
+    store.patch(handle, offset, source, sourceOffset, length);
+  }
+
+  @Override
+  public void put(Key key, byte[] source, int sourceOffset, int length) {
+    store.put(key, source, sourceOffset, length);
+  }
+
+  @Override
+  public void load(Key key, Runnable onCached) {
+    store.load(key, onCached);
+  }
+
+  @Override
+  public boolean isFull() {
+    return store.isFull();
+  }
+
+  @Override
+  public void flush(long durationNanos, Runnable onDurable) {
+    store.flush(durationNanos, onDurable);
+  }
+
+  @Override
+  public void expediteFlush() {
+    store.expediteFlush();
+  }
+
+  @Override
+  public void saveMetadata(byte[] metadata, Runnable onDurable) {
+    store.saveMetadata(metadata, onDurable);
+  }
+
+  @Override
+  public byte @Nullable [] getInitialMetadata() {
+    return store.getInitialMetadata();
+  }
+}

@@ -1,0 +1,73 @@
+package io.lineal.core.partition;
+
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes all records of a partition to a handler, one page at a time, which paces the scan. */
+public final class PartitionWalk {
+  private static final int PAGE_BYTES = 256 << 10;
+
+  private final Partition partition;
+  private final BooleanSupplier canContinue;
+  private final PageHandler handler;
+  private final int firstSlot;
+  private final int endSlot;
+  private @Nullable ScanPosition position;
+  private boolean busy;
+
+  /** Handles the records of one page. */
+  @FunctionalInterface
+  public interface PageHandler {
+    /** Calls {@code onHandled} with true, or with false to get the page again at a later step. */
+    void handlePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled);
+  }
+
+  public PartitionWalk(Partition partition, BooleanSupplier canContinue, PageHandler handler) {
+    int index = partition.host().settings().partition();
+    int partitionCount = partition.host().settings().partitionCount();
+    this.partition = partition;
+    this.canContinue = canContinue;
+    this.handler = handler;
+    this.firstSlot = Slots.getFirstSlot(index, partitionCount);
+    this.endSlot = Slots.getFirstSlot(index + 1, partitionCount);
+    this.position = ScanPosition.atSlot(firstSlot);
+  }
+
+  public boolean isFinished() {
+    return position == null;
+  }
+
+  /** Returns the fraction of the partition's slots that has been handled. */
+  public double getProgress() {
+    return position == null ? 1 : (double) (position.slot() - firstSlot) / (endSlot - firstSlot);
+  }
+
+  /** Starts the walk, or resumes it. It then runs until {@code canContinue} or a page fails. */
+  public void step() {
+    if (!busy && position != null && canContinue.getAsBoolean()) {
+      busy = true;
+      partition.store().scan(position, PAGE_BYTES, (_, _) -> true, this::handlePage);
+    }
+  }
+
+  private void handlePage(ScanPage page) {
+    if (!canContinue.getAsBoolean()) {
+      busy = false;
+      return;
+    }
+    handler.handlePage(
+        page.entries(),
+        succeeded -> {
+          busy = false;
+          if (succeeded) {
+            position = page.next();
+            partition.host().scheduler().execute(this::step);
+          }
+        });
+  }
+}

@@ -1,0 +1,234 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.Appender;
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionWalk;
+import io.lineal.core.partition.RecentWrites;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * F8: one leader's attempt to rebuild its partition. A later leader starts again.
+ *
+ * <ol>
+ *   <li>Wait until every other site has logged the new incarnation. From then on it takes nothing
+ *       of the old one, so what the sites hold of it no longer grows.
+ *   <li>Copy all records, then merge from each site what only it has.
+ *   <li>Reissue the records that this site masters, above every version that it may have lost.
+ *   <li>Raise the site's sequence to the incarnation's base. The other sites reach it by a copy.
+ * </ol>
+ */
+final class Rebuilder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
+
+  private static final long UNKNOWN_POSITION = Long.MAX_VALUE;
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Importer importer;
+  private final MembershipExchange exchange;
+  private final List<RemoteSite> sites;
+  private final List<RemoteSite> unmergedSites;
+  private final Member member;
+
+  /** What this attempt's copies cover. The cursor may also count what only this replica has. */
+  private SequenceVector merged;
+
+  private long lastCommitMillis;
+  private boolean sealed;
+  private long sealedPosition = UNKNOWN_POSITION;
+
+  /** T1: the end of every retry of a write to the old incarnation, whose write IDs are lost. */
+  private long retryExpiryNanos;
+
+  private boolean copiedAll;
+  private boolean awaitingCommit;
+  private @Nullable PartitionWalk reissue;
+
+  Rebuilder(
+      Partition partition,
+      Appender appender,
+      Importer importer,
+      MembershipExchange exchange,
+      List<RemoteSite> sites) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.importer = importer;
+    this.exchange = exchange;
+    this.sites = sites;
+    this.unmergedSites = new ArrayList<>(sites);
+    this.member = exchange.getOwnMember();
+    this.merged = new SequenceVector(host.settings().siteCount());
+  }
+
+  /** Returns false once the rebuild has ended, or its incarnation was refused. */
+  boolean isCurrent() {
+    return member.equals(exchange.getOwnMember());
+  }
+
+  /** Returns the completed fraction. Each copy and the reissue scan the partition once. */
+  double getProgress() {
+    int copyCount = (copiedAll ? 1 : 0) + sites.size() - unmergedSites.size();
+    double stepProgress = reissue != null ? reissue.getProgress() : importer.getCopyProgress();
+    return (copyCount + stepProgress) / (sites.size() + 2);
+  }
+
+  List<Integer> listAwaitedSites() {
+    return sealed ? exchange.listUnavailableSites() : exchange.listUninformedSites();
+  }
+
+  void tick() {
+    if (!sealed) {
+      awaitSeal();
+    } else if (unmergedSites.isEmpty()) {
+      reissueThenFinish();
+    } else if (!importer.isCopying() && !awaitingCommit) {
+      startNextCopy();
+    }
+  }
+
+  /** The checkpoint lets this replica restart, even if it has skipped a trimmed log. */
+  private void awaitSeal() {
+    if (exchange.listUninformedSites().isEmpty()) {
+      sealed = true;
+      retryExpiryNanos =
+          host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+      appender.addBarrier(
+          () -> {
+            sealedPosition = partition.state().getPosition();
+            partition.checkpointer().requestCheckpoint();
+          });
+    }
+  }
+
+  /** The first copy is spread over all sites. Each later one brings one site's records. */
+  private void startNextCopy() {
+    Optional<RemoteSite> source =
+        unmergedSites.stream()
+            .filter(site -> site.isReachable() && site.getMember().isServing())
+            .filter(site -> importer.isCopyAllowed(merged, site.getStatus().cursor()))
+            .findFirst();
+    if (source.isPresent()) {
+      RemoteSite site = source.get();
+      SiteStatus status = site.getStatus();
+      importer.startCopy(
+          copiedAll ? List.of(site) : sites,
+          merged,
+          status.cursor(),
+          () -> {
+            awaitingCommit = true;
+            appender.addBarrier(() -> finishCopy(site, status));
+          });
+    }
+  }
+
+  private void finishCopy(RemoteSite site, SiteStatus status) {
+    awaitingCommit = false;
+    merged = merged.copy();
+    merged.raiseTo(status.cursor());
+    lastCommitMillis = Math.max(lastCommitMillis, status.lastCommitMillis());
+    if (copiedAll) {
+      unmergedSites.remove(site);
+    }
+    copiedAll = true;
+  }
+
+  private void reissueThenFinish() {
+    if (reissue == null) {
+      reissue =
+          new PartitionWalk(
+              partition, () -> isCurrent() && importer.hasCopyCapacity(), this::reissuePage);
+    }
+    reissue.step();
+    if (reissue.isFinished()
+        && host.hasReached(retryExpiryNanos)
+        && partition.checkpointer().getCheckpoint().position() >= sealedPosition) {
+      finish();
+    }
+  }
+
+  /**
+   * Returns the sequence up to which every mutation has survived. The range of an earlier rebuild
+   * that no site has reached is included, because single replicas may already hide it.
+   */
+  private long getLastSequence() {
+    long mergedSequence = merged.get(host.getSite());
+    return appender.getMembership().lostRanges().stream()
+        .filter(range -> range.site() == host.getSite() && range.endSequence() > mergedSequence)
+        .mapToLong(LostRange::lastSequence)
+        .reduce(mergedSequence, Math::min);
+  }
+
+  /**
+   * A record that this site masters may have lost versions, so its version is raised. One that has
+   * moved on keeps its version, but it leaves the lost range, which replicas hide.
+   */
+  private void reissuePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
+    int site = host.getSite();
+    LostRange range = createLostRange();
+    for (ScanPage.Entry entry : records) {
+      byte[] record = entry.record();
+      int origin = RecordFormat.getOrigin(record, 0);
+      long sequence = RecordFormat.getSequence(record, 0);
+      boolean isReissued = origin == site && sequence == range.endSequence();
+      boolean isMastered = RecordFormat.getMasterSite(record, 0) == site;
+      if (!isReissued && (isMastered || range.contains(origin, sequence))) {
+        appender.addCopy(Change.createCopy(entry.key(), reissue(record, isMastered), List.of()));
+      }
+    }
+    appender.addBarrier(() -> onHandled.accept(true));
+  }
+
+  private byte[] reissue(byte[] record, boolean raisesVersion) {
+    byte[] reissued = record.clone();
+    RecordFormat.setLastMutation(reissued, host.getSite(), member.getBaseSequence());
+    if (raisesVersion) {
+      // A multiple, because a lost incarnation may have raised the same version before.
+      long version =
+          RecordFormat.getVersion(record, 0) + member.incarnation() * Membership.VERSION_STEP;
+      RecordFormat.setState(reissued, version, host.getSite(), RecordFormat.isPresent(record, 0));
+    }
+    return reissued;
+  }
+
+  private LostRange createLostRange() {
+    return new LostRange(
+        host.getSite(), getLastSequence(), member.getBaseSequence(), lastCommitMillis);
+  }
+
+  /** One entry has the sequence, the range and the phase, so no replica sees only a part. */
+  private void finish() {
+    LostRange range = createLostRange();
+    LOGGER.warn(
+        "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",
+        host.settings().partition(),
+        member.incarnation(),
+        range.lastSequence());
+    SequenceVector base = new SequenceVector(host.settings().siteCount());
+    SequenceVector target = base.copy();
+    target.set(host.getSite(), range.endSequence());
+    appender.addCopyEnd(base, target);
+    appender.setMembership(
+        appender
+            .getMembership()
+            .withLostRange(range)
+            .withMember(host.getSite(), member.withPhase(Member.Phase.SERVING)));
+  }
+}

@@ -1,0 +1,223 @@
+package io.lineal.core.request;
+
+import io.lineal.core.SiteCondition;
+import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.Member;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionWalk;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * M4, M6: moves the insert record and, from a drained site, every record. The moves are ordinary
+ * writes, so safety does not depend on this class.
+ */
+final class Drainer {
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Lease lease;
+  private final Replication replication;
+  private final PendingCalls calls;
+  private long nextWriteId;
+  private @Nullable Drain drain;
+
+  Drainer(
+      Partition partition,
+      long epoch,
+      Appender appender,
+      Lease lease,
+      Replication replication,
+      PendingCalls calls) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.lease = lease;
+    this.replication = replication;
+    this.calls = calls;
+    this.nextWriteId = host.settings().incarnation() + (epoch << Integer.SIZE);
+  }
+
+  void tick() {
+    Member own = getOwnMember();
+    if (!own.isServing() || !own.drained()) {
+      drain = null;
+    } else if (drain == null || !drain.isCurrent()) {
+      drain = new Drain(own);
+    }
+    if (lease.isActive() && partition.state().isServing()) {
+      moveInsertRecord();
+      if (drain != null) {
+        drain.tick();
+      }
+    }
+  }
+
+  /** Adds the progress of a drain to a condition that the committed membership gave. */
+  SiteCondition addProgress(SiteCondition condition) {
+    if (drain == null || !drain.isCurrent() || condition.state() != SiteCondition.State.DRAINING) {
+      return condition;
+    }
+    List<Integer> awaitedSites = drain.listAwaitedSites();
+    return drain.walk.isFinished() && awaitedSites.isEmpty()
+        ? condition.withState(SiteCondition.State.DRAINED).withProgress(1, awaitedSites)
+        : condition.withProgress(drain.walk.getProgress(), awaitedSites);
+  }
+
+  private Member getOwnMember() {
+    return appender.getMembership().getMember(host.getSite());
+  }
+
+  /** The record returns to its default site when it can, which keeps inserts spread evenly. */
+  private void moveInsertRecord() {
+    InsertRecord record = appender.getMembership().insertRecord();
+    int index = host.settings().partition();
+    int defaultSite = Slots.getDefaultInsertSite(index, host.settings().siteCount());
+    if (record.masterSite() != host.getSite() || (defaultSite == host.getSite() && drain == null)) {
+      return;
+    }
+    List<Integer> sites = listReceivingSites();
+    if (sites.contains(defaultSite) || (drain != null && !sites.isEmpty())) {
+      int site = sites.contains(defaultSite) ? defaultSite : sites.get(index % sites.size());
+      appender.setMembership(
+          appender
+              .getMembership()
+              .withInsertRecord(record.moveTo(site, appender.getAppended().get(host.getSite()))));
+    }
+  }
+
+  private List<Integer> listReceivingSites() {
+    return replication.getSites().stream()
+        .map(RemoteSite::getSite)
+        .filter(site -> replication.acceptsRecords(site) && !replication.isLagging(site))
+        .toList();
+  }
+
+  /**
+   * One order to drain. One scan suffices, because it starts when no record can arrive any more.
+   */
+  private final class Drain {
+    private final Member member;
+    private final PartitionWalk walk = new PartitionWalk(partition, this::canMove, this::movePage);
+
+    /** For each site that has logged the order, a sequence after its last move to this site. */
+    private final Map<Integer, Long> lastSequences = new HashMap<>();
+
+    private Drain(Member member) {
+      this.member = member;
+    }
+
+    private boolean isCurrent() {
+      return member.equals(getOwnMember());
+    }
+
+    private void tick() {
+      for (RemoteSite site : replication.getSites()) {
+        if (site.getMember().isServing()
+            && site.getMembership().getMember(host.getSite()).equals(member)) {
+          lastSequences.putIfAbsent(site.getSite(), site.getLastSequence());
+        }
+      }
+      walk.step();
+    }
+
+    private boolean canMove() {
+      return isCurrent()
+          && lease.isActive()
+          && replication.getSites().stream().allMatch(this::hasLastMove)
+          && partition.state().getMembership().insertRecord().masterSite() != host.getSite()
+          && appender.getMembership().insertRecord().masterSite() != host.getSite();
+    }
+
+    private boolean hasLastMove(RemoteSite site) {
+      Long sequence = lastSequences.get(site.getSite());
+      return sequence != null
+          && partition.state().getProgress().cursor().covers(site.getSite(), sequence);
+    }
+
+    /** M3: a site that lacks a move would still forward that record's requests to this site. */
+    private boolean hasAllMoves(RemoteSite site) {
+      return site.hasApplied(host.getSite(), appender.getAppended().get(host.getSite()))
+          && site.getMembership().insertRecord().version()
+              >= appender.getMembership().insertRecord().version();
+    }
+
+    private List<Integer> listAwaitedSites() {
+      return replication.getSites().stream()
+          .filter(site -> walk.isFinished() ? !hasAllMoves(site) : !hasLastMove(site))
+          .map(RemoteSite::getSite)
+          .toList();
+    }
+
+    private void movePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
+      List<Key> keys =
+          records.stream()
+              .filter(entry -> RecordFormat.getMasterSite(entry.record(), 0) == host.getSite())
+              .map(ScanPage.Entry::key)
+              .toList();
+      List<Integer> sites = listReceivingSites();
+      if (keys.isEmpty() || sites.isEmpty()) {
+        onHandled.accept(keys.isEmpty());
+        return;
+      }
+      Responder replies = new PageReplies(keys.size(), onHandled);
+      for (Key key : keys) {
+        int site = sites.get(key.getSlot() % sites.size());
+        // As a request from that site, it is redirected, not forwarded, if the record has left.
+        calls.submit(new Call(createMove(key, site), replies, site));
+      }
+    }
+
+    private WriteRequest createMove(Key key, int site) {
+      return new WriteRequest(
+          0,
+          key,
+          host.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+          nextWriteId++,
+          Operation.MOVE,
+          Bytes.EMPTY,
+          WriteRequest.UNCONDITIONAL,
+          /* siteCount= */ 1,
+          site);
+    }
+  }
+
+  /** Reports, after the last reply, whether every record of a page has left. */
+  private static final class PageReplies implements Responder {
+    private final Consumer<Boolean> onHandled;
+    private int pendingCount;
+    private boolean succeeded = true;
+
+    private PageReplies(int pendingCount, Consumer<Boolean> onHandled) {
+      this.pendingCount = pendingCount;
+      this.onHandled = onHandled;
+    }
+
+    @Override
+    public void respond(
+        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+      succeeded &= status == Status.OK || (status == Status.NOT_LEADER && recordLength > 0);
+      if (--pendingCount == 0) {
+        onHandled.accept(succeeded);
+      }
+    }
+  }
+}

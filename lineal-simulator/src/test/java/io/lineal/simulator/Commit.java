@@ -1,0 +1,49 @@
+package io.lineal.simulator;
+
+import io.lineal.protocol.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** A version with its origin. A rebuild can give a version a second successor (F8). */
+final class Commit {
+  static final Commit NEVER_EXISTED = new Commit(Version.NEVER_EXISTED, null, -1, 0, 0, null);
+
+  final Version version;
+  final byte[] encodedFields;
+  final @Nullable Commit previous;
+  final int origin;
+  final long sequence;
+  final long commitMillis;
+
+  /** Null if a drain or a rebuild made the version. */
+  final @Nullable Write write;
+
+  Commit(
+      Version version,
+      @Nullable Commit previous,
+      int origin,
+      long sequence,
+      long commitMillis,
+      @Nullable Write write) {
+    this.version = version;
+    this.encodedFields = version.isPresent() ? version.encodeFields() : Bytes.EMPTY;
+    this.previous = previous;
+    this.origin = origin;
+    this.sequence = sequence;
+    this.commitMillis = commitMillis;
+    this.write = write;
+  }
+
+  /** Returns true if {@code other} is this commit or one that it builds on. */
+  boolean descendsFrom(Commit other) {
+    Commit commit = this;
+    while (commit != null && commit.version.number() > other.version.number()) {
+      commit = commit.previous;
+    }
+    return commit == other;
+  }
+
+  @Override
+  public String toString() {
+    return "%s of %d:%d".formatted(version, origin, sequence);
+  }
+}

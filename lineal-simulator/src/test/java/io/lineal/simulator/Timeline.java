@@ -1,0 +1,141 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.LostRange;
+import io.lineal.protocol.Key;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One key's versions, and the sites whose queues have them. */
+final class Timeline {
+  private final Key key;
+  private final Map<Long, Commit> commits = new HashMap<>(Map.of(0L, Commit.NEVER_EXISTED));
+
+  /** For each site, the highest version that its queue alone can reproduce. */
+  private final long[] loggedVersions;
+
+  /** The same, counting queues that were lost later. */
+  private final long[] everLoggedVersions;
+
+  private Commit latest = Commit.NEVER_EXISTED;
+
+  /** What the rebuild in progress has kept of this key, if it has reissued it. */
+  private Commit reissued = Commit.NEVER_EXISTED;
+
+  Timeline(Key key, int siteCount) {
+    this.key = key;
+    this.loggedVersions = new long[siteCount];
+    this.everLoggedVersions = new long[siteCount];
+  }
+
+  Commit getLatest() {
+    return latest;
+  }
+
+  boolean hasVersion(long number) {
+    return commits.containsKey(number);
+  }
+
+  Commit getCommit(long number) {
+    require(
+        hasVersion(number),
+        "uncommitted version",
+        "%s has version %d; the latest committed is %s",
+        key,
+        number,
+        latest);
+    return requireNonNull(commits.get(number));
+  }
+
+  /** F8: returns true if a rebuild has given up the version. */
+  boolean isLost(long number) {
+    return hasVersion(number) && !latest.descendsFrom(getCommit(number));
+  }
+
+  void extend(Commit commit) {
+    addCommit(commit);
+    latest = commit;
+  }
+
+  /** Adds a version that becomes the latest only if its rebuild ends. */
+  void addCommit(Commit commit) {
+    Commit holder = commits.put(commit.version.number(), commit);
+    require(holder == null, "version reused", "%s has both %s and %s", key, holder, commit);
+  }
+
+  boolean isLogged(int site, long number) {
+    return loggedVersions[site] >= number;
+  }
+
+  long countSitesThatLogged(long number) {
+    return IntStream.range(0, loggedVersions.length)
+        .filter(site -> everLoggedVersions[site] >= number)
+        .count();
+  }
+
+  void recordLogged(int site, Change change) {
+    long number = getCommit(change.getVersion()).version.number();
+    if (change.getKind() != Change.Kind.DELTA || loggedVersions[site] == number - 1) {
+      loggedVersions[site] = Math.max(loggedVersions[site], number);
+      everLoggedVersions[site] = Math.max(everLoggedVersions[site], number);
+    }
+  }
+
+  void startRebuild(int site) {
+    loggedVersions[site] = 0;
+    reissued = Commit.NEVER_EXISTED;
+  }
+
+  void recordReissue(long number) {
+    if (number > reissued.version.number()) {
+      reissued = getCommit(number);
+    }
+  }
+
+  /** Continues from what the rebuild has kept, and returns how many versions that gives up. */
+  int finishRebuild(LostRange range) {
+    boolean isKept =
+        reissued == Commit.NEVER_EXISTED
+            ? !range.contains(latest.origin, latest.sequence)
+            : latest.descendsFrom(reissued);
+    if (isKept) {
+      return 0;
+    }
+    int lostCount = 0;
+    for (Commit lost = latest; !reissued.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
+      checkLoss(lost, range);
+      lostCount++;
+    }
+    latest = reissued;
+    return lostCount;
+  }
+
+  private void checkLoss(Commit lost, LostRange range) {
+    require(
+        range.contains(lost.origin, lost.sequence) && lost.commitMillis >= range.lastCommitMillis(),
+        "loss not reported",
+        "%s lost %s, which is outside %s",
+        key,
+        lost,
+        range);
+    require(
+        lost.write == null || !lost.write.acknowledged || lost.write.request.siteCount() < 2,
+        "multi-site write lost",
+        "%s lost %s",
+        key,
+        lost);
+    for (int site = 0; site < loggedVersions.length; site++) {
+      require(
+          site == range.site() || !isLogged(site, lost.version.number()),
+          "shipped write lost",
+          "%s lost %s, which site %d has logged",
+          key,
+          lost,
+          site);
+    }
+  }
+}
