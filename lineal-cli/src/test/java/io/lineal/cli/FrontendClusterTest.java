@@ -111,6 +111,29 @@ final class FrontendClusterTest {
     }
   }
 
+  /** Without a periodic refresh, the write is always queued for the node that was killed. */
+  @Test
+  void lettuceWithDefaultOptionsReroutesACommandQueuedForADeadNode() throws Exception {
+    try (RedisClusterClient client = createDefaultLettuce();
+        StatefulRedisClusterConnection<String, String> connection = client.connect()) {
+      connection.sync().hset("queued", "before", "1");
+      int port =
+          connection.getPartitions().getMasterBySlot(Key.of("queued").getSlot()).getUri().getPort();
+      // Opens the connection to that node, in case the first write was redirected.
+      connection.sync().hget("queued", "before");
+
+      cluster.killNode(
+          getNodes(0).stream()
+              .filter(node -> node.respPort() == port)
+              .findAny()
+              .orElseThrow()
+              .name());
+      assertThat(connection.sync().hset("queued", "after", "1")).isTrue();
+      assertThat(connection.sync().hgetall("queued"))
+          .isEqualTo(Map.of("before", "1", "after", "1"));
+    }
+  }
+
   @Test
   void lettuceScansAllNodes() {
     try (RedisClusterClient client = createLettuce();
@@ -172,12 +195,13 @@ final class FrontendClusterTest {
         .build();
   }
 
+  private RedisClusterClient createDefaultLettuce() {
+    return RedisClusterClient.create(
+        getNodes(0).stream().map(node -> RedisURI.create(node.host(), node.respPort())).toList());
+  }
+
   private RedisClusterClient createLettuce() {
-    RedisClusterClient client =
-        RedisClusterClient.create(
-            getNodes(0).stream()
-                .map(node -> RedisURI.create(node.host(), node.respPort()))
-                .toList());
+    RedisClusterClient client = createDefaultLettuce();
     client.setOptions(
         ClusterClientOptions.builder()
             .topologyRefreshOptions(

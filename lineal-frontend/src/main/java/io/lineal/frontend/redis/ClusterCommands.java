@@ -26,9 +26,13 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
     List<Range> ranges = slots.getRanges();
     return switch (call.getKeyword(1)) {
       case "SLOTS" -> array(ranges.stream().map(this::describeRange).toList());
-      case "SHARDS" -> array(getPeers().stream().map(peer -> describeShard(peer, ranges)).toList());
+      case "SHARDS" ->
+          array(listPeers(ranges).stream().map(peer -> describeShard(peer, ranges)).toList());
       case "NODES" ->
-          bulk(getPeers().stream().map(peer -> describeNode(peer, ranges)).collect(joining()));
+          bulk(
+              listPeers(ranges).stream()
+                  .map(peer -> describeNode(peer, ranges))
+                  .collect(joining()));
       case "INFO" -> bulk(describeCluster(ranges));
       case "MYID" -> bulk(getNodeId(node.self()));
       case "KEYSLOT" -> integer(Slots.computeSlot(call.getBytes(2)));
@@ -36,8 +40,18 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
     };
   }
 
-  private List<StorageNodeConfig> getPeers() {
-    return node.config().sites().get(node.self().site()).storageNodes();
+  /**
+   * Omits unreachable nodes instead of flagging them: Lettuce holds the commands that it has queued
+   * for a node until that node leaves the list (journal/redis-frontend.md). An owner in {@code
+   * ranges} stays, so that a failure since they were computed leaves no slot uncovered.
+   */
+  private List<StorageNodeConfig> listPeers(List<Range> ranges) {
+    return node.config().sites().get(node.self().site()).storageNodes().stream()
+        .filter(
+            peer ->
+                node.view().isReachable(peer.id())
+                    || selectRanges(ranges, peer).findAny().isPresent())
+        .toList();
   }
 
   /** Returns 40 hexadecimal digits, the form of a Redis node ID. */
@@ -71,23 +85,20 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
                 Map.entry("endpoint", bulk(peer.host())),
                 Map.entry("role", bulk("master")),
                 Map.entry("replication-offset", integer(0)),
-                Map.entry("health", bulk(node.view().isReachable(peer.id()) ? "online" : "fail"))));
+                Map.entry("health", bulk("online"))));
     return Reply.map(
         List.of(Map.entry("slots", array(bounds)), Map.entry("nodes", array(description))));
   }
 
   private String describeNode(StorageNodeConfig peer, List<Range> ranges) {
-    boolean reachable = node.view().isReachable(peer.id());
-    return "%s %s:%d@%d %smaster%s - 0 0 %d %s%s\n"
+    return "%s %s:%d@%d %smaster - 0 0 %d connected%s\n"
         .formatted(
             getNodeId(peer),
             peer.host(),
             peer.respPort(),
             peer.nativePort(),
             peer.id() == node.self().id() ? "myself," : "",
-            reachable ? "" : ",fail",
             peer.id() + 1,
-            reachable ? "connected" : "disconnected",
             selectRanges(ranges, peer)
                 .map(range -> " " + range.first() + "-" + range.last())
                 .collect(joining()));
@@ -102,7 +113,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
         "cluster_slots_ok:" + Slots.COUNT,
         "cluster_slots_pfail:0",
         "cluster_slots_fail:0",
-        "cluster_known_nodes:" + getPeers().size(),
+        "cluster_known_nodes:" + listPeers(ranges).size(),
         "cluster_size:" + ranges.stream().map(Range::owner).distinct().count(),
         "");
   }

@@ -147,6 +147,8 @@ final class RedisCommandsTest {
     node.setPeerReachable(false);
     assertThat(socket.call("HSET a x 1")).isEqualTo(":1");
     assertThat(socket.call("CLUSTER SLOTS")).contains(":8192 :16383").doesNotContain(":18012");
+    assertThat(socket.call("CLUSTER NODES")).contains("8192-16383").doesNotContain(":18012");
+    assertThat(socket.call("CLUSTER SHARDS")).doesNotContain(":18012");
     node.setLeader(1, -1);
     assertThat(socket.call("HGET a x")).isEqualTo("1");
   }
