@@ -62,11 +62,8 @@ final class ClusterLauncher {
 
   static ClusterConfig planCluster(ClusterOptions options, ClusterDirectory directory)
       throws IOException {
-    boolean searchPorts = options.directory() == null && options.basePort() == null;
     long freeDiskBytes = Files.getFileStore(directory.root()).getUsableSpace();
-    return new ClusterPlanner(
-            searchPorts ? options.withBasePort(Ports.findFreeBasePort()) : options, directory)
-        .createConfig(Machine.detect(), freeDiskBytes);
+    return new ClusterPlanner(options, directory).createConfig(Machine.detect(), freeDiskBytes);
   }
 
   /** Checks all ports first, so that a conflict starts nothing and records no base port. */

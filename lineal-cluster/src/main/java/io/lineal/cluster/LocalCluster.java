@@ -6,6 +6,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +54,11 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(ClusterOptions options) throws IOException {
     Path path = options.directory();
+    if (needsFreePorts(options)) {
+      try (DatagramSocket reservation = Ports.reserveFreeRange()) {
+        return start(options.withBasePort(reservation.getLocalPort()));
+      }
+    }
     ClusterDirectory directory =
         ClusterDirectory.create(path == null ? Files.createTempDirectory("lineal-") : path);
     ProcessTable processes = new ProcessTable(directory);
@@ -86,7 +92,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the names, ports and round trips that a new cluster would have. It starts nothing. */
   public static ClusterConfig planConfig(ClusterOptions options, Path path) throws IOException {
+    if (needsFreePorts(options)) {
+      try (DatagramSocket reservation = Ports.reserveFreeRange()) {
+        return planConfig(options.withBasePort(reservation.getLocalPort()), path);
+      }
+    }
     return ClusterLauncher.planCluster(options, ClusterDirectory.create(path));
+  }
+
+  private static boolean needsFreePorts(ClusterOptions options) {
+    return options.directory() == null && options.basePort() == null;
   }
 
   public static ClusterConfig readConfig(Path path) throws IOException {

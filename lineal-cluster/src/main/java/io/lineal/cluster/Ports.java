@@ -3,11 +3,13 @@ package io.lineal.cluster;
 import io.lineal.config.Address;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that ports can be bound before a node needs them. */
 public final class Ports {
@@ -44,19 +46,39 @@ public final class Ports {
     }
   }
 
-  /** Starts at a random range, so that concurrent callers rarely choose the same one. */
-  static int findFreeBasePort() throws BindException {
+  /**
+   * Returns a UDP socket on the first port of a free range. Until it is closed, no other caller on
+   * this machine gets that range, although the nodes need seconds to bind their TCP ports.
+   */
+  static DatagramSocket reserveFreeRange() throws BindException {
     int firstIndex = ThreadLocalRandom.current().nextInt(SEARCH_RANGE_COUNT);
     for (int index = firstIndex; index < firstIndex + SEARCH_RANGE_COUNT; index++) {
-      int basePort = FIRST_SEARCH_PORT + index % SEARCH_RANGE_COUNT * ClusterPlanner.MAX_PORT_COUNT;
-      if (IntStream.range(basePort, basePort + ClusterPlanner.MAX_PORT_COUNT)
-          .allMatch(port -> isAvailable(new Address(ClusterPlanner.HOST, port)))) {
-        return basePort;
+      DatagramSocket reservation =
+          tryReserveRange(
+              FIRST_SEARCH_PORT + index % SEARCH_RANGE_COUNT * ClusterPlanner.MAX_PORT_COUNT);
+      if (reservation != null) {
+        return reservation;
       }
     }
     throw new BindException(
         "no range of %d ports from %d up is free; choose one with --base-port"
             .formatted(ClusterPlanner.MAX_PORT_COUNT, FIRST_SEARCH_PORT));
+  }
+
+  private static @Nullable DatagramSocket tryReserveRange(int basePort) {
+    DatagramSocket reservation;
+    try {
+      reservation =
+          new DatagramSocket(new Address(ClusterPlanner.HOST, basePort).toSocketAddress());
+    } catch (IOException _) {
+      return null;
+    }
+    if (IntStream.range(basePort, basePort + ClusterPlanner.MAX_PORT_COUNT)
+        .allMatch(port -> isAvailable(new Address(ClusterPlanner.HOST, port)))) {
+      return reservation;
+    }
+    reservation.close();
+    return null;
   }
 
   private static void bindAndClose(Address address) throws IOException {
