@@ -1,5 +1,7 @@
 # Rebuilding a replica on another node
 
+This design was replaced by the one in [placement](placement.md).
+
 ## Problem
 
 With two replicas per site, a node that stays down leaves its partitions one failure from an outage.

@@ -96,7 +96,11 @@ final class ClusterSelector {
     return readConfig().map(ClusterConfig::sites).orElse(List.of());
   }
 
-  private Optional<ClusterConfig> readConfig() throws IOException {
+  Optional<LocalCluster> attachLocalCluster() throws IOException {
+    return directory == null ? Optional.empty() : Optional.of(LocalCluster.attach(directory));
+  }
+
+  Optional<ClusterConfig> readConfig() throws IOException {
     return directory != null
         ? Optional.of(LocalCluster.readConfig(directory))
         : Optional.ofNullable(configFile).map(ClusterConfig::read);

@@ -32,7 +32,7 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Option(
       names = "--queue-nodes",
       paramLabel = "N",
-      description = "Per site: 1, 3 or 5. Default: 3.")
+      description = "Per site: 1, 3, 4 or 5. Default: 3.")
   private @Nullable Integer queueNodeCount;
 
   @Option(

@@ -26,6 +26,7 @@ import picocli.CommandLine.TypeConversionException;
       DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      NodeCommand.class,
       GetCommand.class,
       SetCommand.class,
       DeleteCommand.class,

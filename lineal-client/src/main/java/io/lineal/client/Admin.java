@@ -27,6 +27,9 @@ public interface Admin {
   /** Returns a node's status as a JSON document. */
   CompletableFuture<String> getNodeStatusAsync(int nodeId);
 
+  /** Runs an admin command at one node, and returns its result as a JSON document. */
+  CompletableFuture<String> runCommandAsync(int nodeId, List<String> words);
+
   /** Reads {@code key} from one node's replica, at the {@code ANY} level. */
   CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key);
 

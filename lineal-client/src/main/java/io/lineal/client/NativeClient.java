@@ -4,6 +4,8 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.wire.AdminFrame;
+import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -125,7 +127,18 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public CompletableFuture<String> getNodeStatusAsync(int nodeId) {
-    return transport.dispatcher.submit(new StatusCall(findNode(nodeId).id(), defaultTimeoutNanos));
+    return transport.dispatcher.submit(
+        new StatusCall(findNode(nodeId).id(), defaultTimeoutNanos, StatusRequestFrame::new));
+  }
+
+  @Override
+  public CompletableFuture<String> runCommandAsync(int nodeId, List<String> words) {
+    List<String> copy = List.copyOf(words);
+    return transport.dispatcher.submit(
+        new StatusCall(
+            findNode(nodeId).id(),
+            defaultTimeoutNanos,
+            requestId -> new AdminFrame(requestId, copy)));
   }
 
   @Override

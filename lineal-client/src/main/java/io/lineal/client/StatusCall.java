@@ -2,19 +2,24 @@ package io.lineal.client;
 
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.StatusFrame;
-import io.lineal.protocol.wire.StatusRequestFrame;
+import java.util.function.LongFunction;
 
 /**
- * A request for one node's status. Any thread of the node answers, so the partition is arbitrary.
+ * A request that one node answers with a JSON document. Any thread of the node answers, so the
+ * partition is arbitrary.
  */
 final class StatusCall extends Call<String> {
-  StatusCall(int node, long timeoutNanos) {
+  private final LongFunction<Frame> createRequest;
+
+  /** {@code createRequest} takes the request ID. */
+  StatusCall(int node, long timeoutNanos, LongFunction<Frame> createRequest) {
     super(0, node, timeoutNanos, 0);
+    this.createRequest = createRequest;
   }
 
   @Override
   Frame startAttempt(long serverDeadlineNanos) {
-    return new StatusRequestFrame(requestId);
+    return createRequest.apply(requestId);
   }
 
   @Override

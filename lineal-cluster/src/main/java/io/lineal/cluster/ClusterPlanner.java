@@ -6,6 +6,7 @@ import io.lineal.config.Address;
 import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
+import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
@@ -94,11 +95,44 @@ final class ClusterPlanner {
     checkUnchanged("--storage-nodes", options.storageNodeCount(), site.storageNodes().size());
     checkUnchanged("--queue-nodes", options.queueNodeCount(), site.queueNodes().size());
     checkUnchanged("--partitions", options.partitionCount(), config.partitionCount());
-    checkUnchanged("--base-port", options.basePort(), site.storageNodes().getFirst().nativePort());
+    checkUnchanged("--base-port", options.basePort(), getBasePort(config));
     if (options.secure() && config.securityDirectory().isEmpty()) {
       throw new ConfigException("the directory holds a cluster that was created without --secure");
     }
     return config.withOverrides(options.settings());
+  }
+
+  /** Returns another node for {@code site}, with the first name and ports that are not in use. */
+  static NodeConfig planNode(
+      ClusterConfig config, int site, Role role, ClusterDirectory directory) {
+    ClusterPlanner planner =
+        new ClusterPlanner(
+            ClusterOptions.forDirectory(directory.root()).withBasePort(getBasePort(config)),
+            directory);
+    int id =
+        config.getStorageNodes().stream().mapToInt(StorageNodeConfig::id).max().orElseThrow() + 1;
+    int maxCount = role == Role.STORAGE ? MAX_STORAGE_NODE_COUNT : MAX_QUEUE_NODE_COUNT;
+    List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
+    return IntStream.range(0, maxCount)
+        .<NodeConfig>mapToObj(
+            index ->
+                role == Role.STORAGE
+                    ? planner.createStorageNode(id, site, index)
+                    : planner.createQueueNode(site, index))
+        .filter(node -> !usedNames.contains(node.name()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "a site of a local cluster has at most %d %s nodes".formatted(maxCount, role)));
+  }
+
+  private static int getBasePort(ClusterConfig config) {
+    return config
+            .wanProxy()
+            .orElseThrow(() -> new ConfigException("the configuration sets no wan_proxy"))
+            .port()
+        - PROXY_PORT_OFFSET;
   }
 
   private Settings createSettings(Machine machine, long freeDiskBytes) {
@@ -132,37 +166,42 @@ final class ClusterPlanner {
 
   private SiteConfig createSite(int site) {
     String siteName = SITE_NAMES.get(site);
-    int firstPort = basePort + site * PORTS_PER_SITE;
+
     List<StorageNodeConfig> storageNodes = new ArrayList<>();
     for (int index = 0; index < storageNodeCount; index++) {
-      String name = siteName + "-storage-" + (index + 1);
-      int port = firstPort + index * PORTS_PER_STORAGE_NODE;
-      int id = site * storageNodeCount + index;
-      storageNodes.add(
-          new StorageNodeConfig(
-              id, site, name, HOST, port, port + 1, port + 2, directory.getDataDirectory(name)));
+      storageNodes.add(createStorageNode(site * storageNodeCount + index, site, index));
     }
     List<QueueNodeConfig> queueNodes = new ArrayList<>();
     for (int index = 0; index < queueNodeCount; index++) {
-      String name = siteName + "-queue-" + (index + 1);
-      int port = firstPort + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
-      queueNodes.add(
-          new QueueNodeConfig(
-              site,
-              name,
-              HOST,
-              port,
-              port + 1,
-              port + 2,
-              port + 3,
-              port + 4,
-              directory.getDataDirectory(name)));
+      queueNodes.add(createQueueNode(site, index));
     }
     Map<String, Duration> roundTrips = new HashMap<>();
     for (int other = 0; other < site; other++) {
       roundTrips.put(SITE_NAMES.get(other), Duration.ofMillis(ROUND_TRIP_MILLIS[site][other]));
     }
     return new SiteConfig(site, siteName, storageNodes, queueNodes, roundTrips);
+  }
+
+  private StorageNodeConfig createStorageNode(int id, int site, int index) {
+    String name = SITE_NAMES.get(site) + "-storage-" + (index + 1);
+    int port = basePort + site * PORTS_PER_SITE + index * PORTS_PER_STORAGE_NODE;
+    return new StorageNodeConfig(
+        id, site, name, HOST, port, port + 1, port + 2, directory.getDataDirectory(name));
+  }
+
+  private QueueNodeConfig createQueueNode(int site, int index) {
+    String name = SITE_NAMES.get(site) + "-queue-" + (index + 1);
+    int port = basePort + site * PORTS_PER_SITE + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
+    return new QueueNodeConfig(
+        site,
+        name,
+        HOST,
+        port,
+        port + 1,
+        port + 2,
+        port + 3,
+        port + 4,
+        directory.getDataDirectory(name));
   }
 
   private static long roundDownToMebibytes(long bytes) {

@@ -70,6 +70,7 @@ public record ClusterStatus(
   public record Partition(
       int partition,
       @Nullable String leader,
+      boolean ledByPreferredNode,
       long epoch,
       int synchronizedStandbyCount,
       long lagMessages,

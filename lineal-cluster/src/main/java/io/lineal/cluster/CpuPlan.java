@@ -20,8 +20,9 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
   /** Returns the CPU of each shard of {@code node}, or nothing. */
   List<Integer> getShardCpus(StorageNodeConfig node) {
     int threadCount = config.settings().storageThreads();
-    return hasEnoughCpus()
-        ? cpus.subList(node.id() * threadCount, (node.id() + 1) * threadCount)
+    int index = config.getStorageNodes().indexOf(node);
+    return hasEnoughCpus() && index >= 0
+        ? cpus.subList(index * threadCount, (index + 1) * threadCount)
         : List.of();
   }
 

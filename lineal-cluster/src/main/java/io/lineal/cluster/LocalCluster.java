@@ -4,6 +4,7 @@ import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.security.SecurityAdmin;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -31,12 +32,13 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(15);
 
-  private final ClusterConfig config;
   private final ClusterDirectory directory;
   private final ProcessTable processes;
   private final @Nullable Watchdog watchdog;
-  private final List<ProcessSpec> specs;
-  private final ClusterLauncher launcher;
+  private final CpuPlan cpuPlan;
+  private volatile ClusterConfig config;
+  private volatile List<ProcessSpec> specs;
+  private volatile ClusterLauncher launcher;
 
   private LocalCluster(
       ClusterDirectory directory, ProcessTable processes, @Nullable Watchdog watchdog) {
@@ -44,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     this.processes = processes;
     this.watchdog = watchdog;
-    this.specs = ProcessSpec.listProcesses(config, directory);
+    this.cpuPlan = CpuPlan.forThisMachine(config);
+    this.specs = ProcessSpec.listProcesses(config, directory, cpuPlan);
     this.launcher = new ClusterLauncher(config, directory, processes);
   }
 
@@ -167,6 +170,48 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a node that is down, with whatever its data directory holds. It does not wait. */
   public void startNode(String name) throws IOException {
     launcher.startProcess(getSpec(name));
+  }
+
+  /**
+   * Creates a node at the site of {@code admin}, makes it a member and starts it. It does not wait.
+   */
+  public synchronized NodeConfig addNode(NodeAdmin admin, Role role) throws IOException {
+    int site = admin.client().getSite();
+    NodeConfig node;
+    try (Closeable _ = directory.acquireLock()) {
+      ClusterConfig current = directory.readConfig();
+      node = ClusterPlanner.planNode(current, site, role, directory);
+      Ports.checkAvailable(node.name(), node.getAddresses());
+      ClusterConfig changed = current.withSite(current.sites().get(site).withNode(node));
+      if (changed.securityDirectory().isPresent()) {
+        try (SecurityAdmin security = new SecurityAdmin(changed)) {
+          security.createMissingFiles(Duration.ofDays(SecurityAdmin.DEFAULT_VALIDITY_DAYS));
+        }
+      }
+      var _ = admin.addNode(node);
+      saveConfig(changed);
+    }
+    startNode(node.name());
+    return node;
+  }
+
+  /**
+   * Stops a node that {@link NodeAdmin} has removed, and deletes its data and its configuration.
+   */
+  public synchronized void deleteNode(NodeConfig node) throws IOException {
+    stopNode(node.name());
+    FileTrees.deleteTree(node.dataDirectory());
+    try (Closeable _ = directory.acquireLock()) {
+      ClusterConfig current = directory.readConfig();
+      saveConfig(current.withSite(current.sites().get(node.site()).withoutNode(node)));
+    }
+  }
+
+  private void saveConfig(ClusterConfig changed) throws IOException {
+    changed.write(directory.getConfigFile());
+    specs = ProcessSpec.listProcesses(changed, directory, cpuPlan);
+    launcher = new ClusterLauncher(changed, directory, processes);
+    config = changed;
   }
 
   /** Sends SIGKILL to those of the nodes that are running, and waits for their exit. */

@@ -29,7 +29,8 @@ final class NodeProbe {
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
   /** The parts of {@code GET /v1/status} that a cluster's status needs. */
-  record StorageReport(String node, boolean ready, List<Replica> replicas) {}
+  record StorageReport(
+      String node, boolean ready, List<Integer> preferredPartitions, List<Replica> replicas) {}
 
   record Replica(
       int partition,

@@ -26,8 +26,13 @@ record ProcessSpec(
 
   /** Returns this machine's proxy, queue nodes and storage nodes, in that order. */
   static List<ProcessSpec> listProcesses(ClusterConfig config, ClusterDirectory directory) {
+    return listProcesses(config, directory, CpuPlan.forThisMachine(config));
+  }
+
+  /** A node that {@code cpuPlan} does not know gets no CPUs of its own. */
+  static List<ProcessSpec> listProcesses(
+      ClusterConfig config, ClusterDirectory directory, CpuPlan cpuPlan) {
     Machine machine = Machine.detect();
-    CpuPlan cpuPlan = CpuPlan.forThisMachine(config);
     String configFile = directory.getConfigFile().toString();
     List<ProcessSpec> processes = new ArrayList<>();
     config

@@ -1,5 +1,7 @@
 package io.lineal.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.cluster.NodeProbe.Origin;
 import io.lineal.cluster.NodeProbe.Replica;
 import io.lineal.cluster.NodeProbe.StorageReport;
@@ -63,9 +65,10 @@ final class StatusCollector {
     List<ClusterStatus.Site> sites = collectStatus().sites();
     for (int site = 0; site < sites.size(); site++) {
       for (ClusterStatus.Partition partition : sites.get(site).partitions()) {
-        String preferred = config.getReplicas(site, partition.partition()).getFirst().name();
-        if (!preferred.equals(partition.leader())) {
-          problems.add("%s does not lead partition %d".formatted(preferred, partition.partition()));
+        if (!partition.ledByPreferredNode()) {
+          problems.add(
+              "the preferred node does not lead partition %d at %s"
+                  .formatted(partition.partition(), sites.get(site).name()));
         }
       }
     }
@@ -190,7 +193,7 @@ final class StatusCollector {
     Leader leader = findLeader(site.id(), partition).orElse(null);
     if (leader == null) {
       problems.add(subject + " has no leader");
-      return new ClusterStatus.Partition(partition, null, 0, 0, 0, 0, 0, 0);
+      return new ClusterStatus.Partition(partition, null, false, 0, 0, 0, 0, 0, 0);
     }
     Replica replica = leader.replica();
     if (replica.synchronizedStandbyCount() < config.replicaCount() - 1) {
@@ -206,6 +209,7 @@ final class StatusCollector {
     return new ClusterStatus.Partition(
         partition,
         leader.node(),
+        requireNonNull(reports.get(leader.node())).preferredPartitions().contains(partition),
         replica.epoch(),
         replica.synchronizedStandbyCount(),
         replica.sites().stream().mapToLong(Origin::lagMessages).max().orElse(0),

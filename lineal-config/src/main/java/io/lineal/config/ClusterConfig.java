@@ -4,14 +4,15 @@ import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The configuration that all nodes share, and the static placement that follows from it.
+ * The configuration that all nodes share. Its nodes are those of a new cluster; afterwards the
+ * stored {@link Placement} decides which of them are members.
  *
  * @param replicaCount the replicas of each partition at each site
  * @param insecure true if nodes may listen on addresses other than loopback without security
@@ -101,7 +102,7 @@ public record ClusterConfig(
             () -> createUnknownName("site", siteName, sites.stream().map(SiteConfig::name)));
   }
 
-  /** Returns all storage nodes. The index of each is its ID. */
+  /** Returns all storage nodes, in the order of the file. */
   public List<StorageNodeConfig> getStorageNodes() {
     return sites.stream().flatMap(site -> site.storageNodes().stream()).toList();
   }
@@ -123,25 +124,18 @@ public record ClusterConfig(
             () -> createUnknownName("node", nodeName, getNodes().stream().map(NodeConfig::name)));
   }
 
-  /** Returns the replicas of {@code partition} at {@code site}, the preferred leader first. */
+  /** Returns the replicas of {@code partition} at a new site, the preferred leader first. */
   public List<StorageNodeConfig> getReplicas(int site, int partition) {
-    List<StorageNodeConfig> nodes = sites.get(site).storageNodes();
-    return IntStream.range(0, replicaCount)
-        .mapToObj(index -> nodes.get((partition + index) % nodes.size()))
-        .toList();
+    return HostSpread.selectNodes(
+        sites.get(site).storageNodes(), StorageNodeConfig::host, partition, replicaCount);
   }
 
-  /** Returns the partitions of which {@code node} has a replica, in ascending order. */
-  public List<Integer> getPartitions(StorageNodeConfig node) {
-    return IntStream.range(0, partitionCount)
-        .filter(partition -> getReplicas(node.site(), partition).contains(node))
-        .boxed()
-        .toList();
-  }
-
-  /** Returns the shard thread that owns {@code partition} on every node of {@code site}. */
-  public int getShard(int site, int partition) {
-    return (partition / sites.get(site).storageNodes().size()) % settings.storageThreads();
+  /** Returns a copy in which {@code site} replaces the site with its ID. */
+  public ClusterConfig withSite(SiteConfig site) {
+    List<SiteConfig> next = new ArrayList<>(sites);
+    next.set(site.id(), site);
+    return new ClusterConfig(
+        name, partitionCount, replicaCount, insecure, securityDirectory, wanProxy, settings, next);
   }
 
   /** Returns the configured round trip between two sites, or zero if there is none. */

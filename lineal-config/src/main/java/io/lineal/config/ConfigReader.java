@@ -19,6 +19,9 @@ final class ConfigReader {
   private final TopologyValidator validator;
   private final List<String> siteNames;
 
+  /** Nodes with an id are not counted, so adding one changes no other node's. */
+  private int nextDefaultId;
+
   private ConfigReader(Path file, TopologyValidator validator, List<String> siteNames) {
     this.file = file;
     this.validator = validator;
@@ -114,10 +117,12 @@ final class ConfigReader {
   }
 
   private StorageNodeConfig readStorageNode(TomlSection section) {
-    section.checkKeys("name", "host", "native_port", "http_port", "resp_port", "data_directory");
+    section.checkKeys(
+        "id", "name", "host", "native_port", "http_port", "resp_port", "data_directory");
+    int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultId++);
     StorageNodeConfig node =
         new StorageNodeConfig(
-            validator.getStorageNodeCount(),
+            id,
             validator.getSiteCount(),
             section.getValue("name", Checks::checkName),
             section.getValue("host", Checks::checkHost),
@@ -170,6 +175,12 @@ final class ConfigReader {
       Checks.checkRange("the value", value, 1, maximum);
       return value;
     };
+  }
+
+  private static int parseId(String text) {
+    int id = Units.parseInteger(text);
+    Checks.checkRange("the value", id, 0, StorageNodeConfig.MAX_ID);
+    return id;
   }
 
   private static int parseFormatVersion(String text) {

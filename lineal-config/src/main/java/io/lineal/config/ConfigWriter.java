@@ -38,6 +38,7 @@ final class ConfigWriter {
                 appendString("round_trips.\"" + name + "\"", Units.formatDuration(roundTrip)));
     for (StorageNodeConfig node : site.storageNodes()) {
       appendNode("storage_nodes", node);
+      appendValue("id", node.id());
       appendValue("native_port", node.nativePort());
       appendValue("http_port", node.httpPort());
       appendValue("resp_port", node.respPort());

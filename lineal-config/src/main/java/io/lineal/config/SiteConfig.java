@@ -3,7 +3,7 @@ package io.lineal.config;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One site.
@@ -18,17 +18,43 @@ public record SiteConfig(
     List<QueueNodeConfig> queueNodes,
     Map<String, Duration> roundTrips) {
 
-  private static final Set<Integer> QUEUE_NODE_COUNTS = Set.of(1, 3, 5);
-
   public SiteConfig {
     Checks.checkName(name);
-    if (!QUEUE_NODE_COUNTS.contains(queueNodes.size())) {
+    if (queueNodes.isEmpty() || queueNodes.size() == 2) {
       throw new ConfigException(
-          "site %s has %d queue nodes; expected 3 or 5 (or 1, which tolerates no failure)"
+          "site %s has %d queue nodes; expected at least 3 (or 1, which tolerates no failure)"
               .formatted(name, queueNodes.size()));
     }
     storageNodes = List.copyOf(storageNodes);
     queueNodes = List.copyOf(queueNodes);
     roundTrips = Map.copyOf(roundTrips);
+  }
+
+  public SiteConfig withNode(NodeConfig node) {
+    return switch (node) {
+      case StorageNodeConfig storage ->
+          new SiteConfig(
+              id,
+              name,
+              Stream.concat(storageNodes.stream(), Stream.of(storage)).toList(),
+              queueNodes,
+              roundTrips);
+      case QueueNodeConfig queue ->
+          new SiteConfig(
+              id,
+              name,
+              storageNodes,
+              Stream.concat(queueNodes.stream(), Stream.of(queue)).toList(),
+              roundTrips);
+    };
+  }
+
+  public SiteConfig withoutNode(NodeConfig removed) {
+    return new SiteConfig(
+        id,
+        name,
+        storageNodes.stream().filter(node -> !removed.equals(node)).toList(),
+        queueNodes.stream().filter(node -> !removed.equals(node)).toList(),
+        roundTrips);
   }
 }

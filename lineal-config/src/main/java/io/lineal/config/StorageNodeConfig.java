@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * One storage node.
  *
- * @param id the node's index among all storage nodes of the cluster, in configuration order
+ * @param id unique in the cluster, and fixed for as long as the node is a member
  */
 public record StorageNodeConfig(
     int id,
@@ -19,8 +19,11 @@ public record StorageNodeConfig(
     Path dataDirectory)
     implements NodeConfig {
 
+  public static final int MAX_ID = 999_999;
+
   public StorageNodeConfig {
     Checks.checkName(name);
+    Checks.checkRange("id", id, 0, MAX_ID);
   }
 
   public Address getNativeAddress() {

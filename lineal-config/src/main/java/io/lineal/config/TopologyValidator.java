@@ -10,7 +10,6 @@ final class TopologyValidator {
   private final boolean anyHostAllowed;
   private final Map<String, String> ownerByResource = new HashMap<>();
   private int siteCount;
-  private int storageNodeCount;
 
   TopologyValidator(int replicaCount, boolean anyHostAllowed) {
     this.replicaCount = replicaCount;
@@ -19,10 +18,6 @@ final class TopologyValidator {
 
   int getSiteCount() {
     return siteCount;
-  }
-
-  int getStorageNodeCount() {
-    return storageNodeCount;
   }
 
   void addSiteWithNodes(SiteConfig site) {
@@ -47,7 +42,7 @@ final class TopologyValidator {
     String owner = "node " + node.name();
     checkIndex("the site of " + owner, node.site(), siteCount);
     if (node instanceof StorageNodeConfig storageNode) {
-      checkIndex("the ID of " + owner, storageNode.id(), storageNodeCount++);
+      claimResource("id " + storageNode.id(), owner);
     }
     claimResource("node name " + node.name().toLowerCase(Locale.ROOT), "another node");
     claimResource("data_directory %s on %s".formatted(node.dataDirectory(), node.host()), owner);

@@ -59,9 +59,32 @@ class ClusterConfigTest {
 
     assertThat(config.getReplicas(1, 2)).map(NodeConfig::name).containsExactly("east-0", "east-1");
     assertThat(config.getReplicas(1, 3)).map(NodeConfig::name).containsExactly("east-1", "east-0");
-    assertThat(config.getPartitions(config.getStorageNodes().getFirst()))
-        .map(partition -> config.getShard(0, partition))
+    Placement placement = Placement.createInitial(config);
+    assertThat(placement.getSite(0).listPartitions(0))
+        .map(partition -> placement.getShard(config.getStorageNodes().getFirst(), partition, 2))
         .containsExactly(0, 0, 1, 1, 0, 0, 1, 1);
+  }
+
+  @Test
+  void nodeWithAnIdDoesNotShiftTheIdsOfLaterNodes() throws IOException {
+    String added =
+        """
+        [[sites.storage_nodes]]
+        id = %d
+        name = "added"
+        host = "127.0.0.1"
+        data_directory = "added"
+        native_port = 9901
+        http_port = 9902
+        resp_port = 9903
+        [[sites.storage_nodes]]""";
+    String text = VALID.replaceFirst("\\[\\[sites.storage_nodes]]", added);
+
+    assertThat(readText(text.formatted(9)).getStorageNodes())
+        .map(StorageNodeConfig::id)
+        .containsExactly(9, 0, 1, 2, 3);
+    assertThatThrownBy(() -> readText(text.formatted(2)))
+        .hasMessageContaining("id 2 is already used by node added");
   }
 
   @Test

@@ -42,6 +42,7 @@ public final class Frontend implements AutoCloseable {
             metrics,
             new ClusterMonitor(
                 config,
+                node.view()::getPlacement,
                 new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())));
     RedisProtocol redisProtocol =
         new RedisProtocol(

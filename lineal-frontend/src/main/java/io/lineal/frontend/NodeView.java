@@ -1,5 +1,6 @@
 package io.lineal.frontend;
 
+import io.lineal.config.Placement;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.ReadRequest;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 public interface NodeView {
   /** Returns true if the node has caught up and should receive traffic. */
   boolean isReady();
+
+  /** Returns the current members and replicas of all sites. */
+  Placement getPlacement();
 
   /**
    * Returns the node that currently leads {@code partition} at this site, or -1 if none is known.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.lineal.client.ReadOptions;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
@@ -132,6 +133,11 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   public void setPeerReachable(boolean value) {
     peerReachable = value;
+  }
+
+  @Override
+  public Placement getPlacement() {
+    return Placement.createInitial(config);
   }
 
   @Override

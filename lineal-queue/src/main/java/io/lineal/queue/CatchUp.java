@@ -5,8 +5,12 @@ import io.lineal.queue.journal.LedgerStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +23,7 @@ final class CatchUp {
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final int ROUNDS_PER_WARNING = 50;
 
-  private record CopiedPeer(DiskState state, History history) {}
+  private record Peer(QueueNodeAddress address, NodeStatus status, History history) {}
 
   private final QueueNodeSettings settings;
   private final DataDirectory directory;
@@ -27,6 +31,8 @@ final class CatchUp {
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
   private final History ownHistory;
+  private final String bookieId;
+  private volatile QueueMembership membership;
 
   /** Verifies the node's ZooKeeper files, so it precedes any answer to a peer. */
   CatchUp(
@@ -41,6 +47,18 @@ final class CatchUp {
     this.zooKeeperFiles = zooKeeperFiles;
     initialProgress = store.getProgress();
     ownHistory = loadOwnHistory();
+    bookieId = settings.getAddress().getBookieId();
+    membership = selectMembership(ownHistory);
+  }
+
+  /** Returns the membership of the latest history that was found so far. Thread-safe. */
+  QueueMembership getMembership() {
+    return membership;
+  }
+
+  private QueueMembership selectMembership(History history) {
+    return Objects.requireNonNullElseGet(
+        history.metadata().membership(), () -> QueueMembership.createUnstored(settings.nodes()));
   }
 
   private History loadOwnHistory() throws IOException {
@@ -59,14 +77,13 @@ final class CatchUp {
 
   void run() throws IOException, InterruptedException {
     for (int round = 1; ; round++) {
-      List<CopiedPeer> peers = copyFromPeers();
-      List<DiskState> states = peers.stream().map(CopiedPeer::state).toList();
+      List<Peer> peers = queryPeers();
       List<History> histories = new ArrayList<>(List.of(ownHistory));
       peers.forEach(peer -> histories.add(peer.history()));
       History latest = Collections.max(histories, History.ORDER);
-      boolean hasHistory = latest.site() != null || !store.getInventory().isEmpty();
-      int nodeCount = settings.nodes().size();
-      if (CatchUpRule.isSatisfied(nodeCount, directory.getState(), states, hasHistory)) {
+      membership = selectMembership(latest);
+      Map<String, DiskState> states = copyFromPeers(peers, latest.metadata());
+      if (mayServe(latest.metadata(), states)) {
         long acceptedEpoch = histories.stream().mapToLong(History::acceptedEpoch).max().orElse(0);
         zooKeeperFiles.install(latest, acceptedEpoch);
         directory.markCurrent();
@@ -79,58 +96,105 @@ final class CatchUp {
     }
   }
 
-  private void logCause(List<DiskState> peerStates) {
+  /** The rule must hold in each quorum that this node belongs to: the voters and its ensembles. */
+  private boolean mayServe(QueueMetadata metadata, Map<String, DiskState> states) {
+    List<String> voters =
+        membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList();
+    Set<List<String>> groups = new HashSet<>(metadata.listEnsembles(bookieId));
+    if (voters.contains(bookieId)) {
+      groups.add(voters);
+    } else if (membership.findMember(bookieId).isEmpty()
+        || !CatchUpRule.isHistoryKnown(voters.size(), selectStates(voters, states))) {
+      return false;
+    }
+    boolean hasHistory = metadata.site() != null || !store.getInventory().isEmpty();
+    return groups.stream()
+        .allMatch(
+            group ->
+                CatchUpRule.isSatisfied(
+                    group.size(), directory.getState(), selectStates(group, states), hasHistory));
+  }
+
+  private static List<DiskState> selectStates(List<String> group, Map<String, DiskState> states) {
+    return group.stream().filter(states::containsKey).map(states::get).toList();
+  }
+
+  private void logCause(Map<String, DiskState> peerStates) {
+    if (membership.findMember(bookieId).isEmpty()) {
+      LOG.warn("Not serving: {} is not a member of the site. Run 'lineal node add'.", bookieId);
+      return;
+    }
     LOG.warn(
         "Not serving: this node's disk is {} and those of the reachable queue nodes are {}. {}",
         directory.getState(),
         peerStates,
-        peerStates.size() + 1 < settings.nodes().size()
+        peerStates.size() + 1 < membership.members().size()
             ? "Start the site's other queue nodes."
             : "A majority has lost its data, so acknowledged writes may be missing;"
                 + " restore their data directories.");
   }
 
-  private List<CopiedPeer> copyFromPeers() throws IOException, InterruptedException {
-    List<CopiedPeer> copied = new ArrayList<>();
-    for (int index = 0; index < settings.nodes().size(); index++) {
-      if (index == settings.nodeIndex()) {
-        continue;
-      }
-      RepairClient peer = new RepairClient(settings.nodes().get(index), settings.tls());
+  private List<Peer> queryPeers() throws IOException {
+    List<Peer> peers = new ArrayList<>();
+    for (QueueNodeAddress address : membership.listAddresses()) {
       try {
-        copied.add(copyFrom(peer));
+        if (!address.getBookieId().equals(bookieId)) {
+          peers.add(queryPeer(address));
+        }
       } catch (IOException e) {
-        LOG.debug("Cannot catch up from queue node {}", peer, e);
+        LOG.debug("Cannot query queue node {}", address.getBookieId(), e);
       } catch (QueueMismatchException e) {
         throw new IOException(e.getMessage(), e);
       }
     }
-    return copied;
+    return peers;
   }
 
-  private CopiedPeer copyFrom(RepairClient peer)
-      throws IOException, InterruptedException, QueueMismatchException {
+  private Peer queryPeer(QueueNodeAddress address) throws IOException, QueueMismatchException {
+    RepairClient peer = new RepairClient(address, settings.tls());
     NodeStatus status = peer.fetchStatus();
-    if (status.observedProgress().size() != settings.nodes().size()) {
-      throw new QueueMismatchException("queue node " + peer + " has another list of queue nodes");
-    }
     if (directory.getState() == DiskState.ORIGINAL
-        && status.observedProgress().get(settings.nodeIndex()) > initialProgress) {
+        && status.observedProgress().getOrDefault(bookieId, 0L) > initialProgress) {
       LOG.warn("The disk was rolled back: queue node {} has seen later writes here", peer);
       directory.markCopied();
     }
     History history = zooKeeperFiles.loadHistory(peer.fetchZooKeeperImage());
-    if (ownHistory.site() != null
-        && history.site() != null
-        && !Objects.equals(ownHistory.site(), history.site())) {
+    SiteRecord ownSite = ownHistory.metadata().site();
+    SiteRecord peerSite = history.metadata().site();
+    if (ownSite != null && peerSite != null && !ownSite.equals(peerSite)) {
       throw new QueueMismatchException(
           "%s holds %s, but queue node %s holds %s"
-              .formatted(settings.dataDirectory(), ownHistory.site(), peer, history.site()));
+              .formatted(settings.dataDirectory(), ownSite, peer, peerSite));
     }
-    long copiedCount = peer.copyMissing(status.inventory(), store);
-    if (copiedCount > 0) {
-      LOG.info("Copied {} entries from queue node {}", copiedCount, peer);
+    boolean isNewSite = membership.version() == 0 && status.membership().version() == 0;
+    if (isNewSite && !status.membership().equals(membership)) {
+      LOG.warn("Ignoring queue node {}, which has another list of queue nodes", peer);
+      throw new IOException("the lists of queue nodes differ");
     }
-    return new CopiedPeer(status.diskState(), history);
+    return new Peer(address, status, history);
+  }
+
+  /** Returns, by bookie ID, the states of the peers whose part of this node's logs it now has. */
+  private Map<String, DiskState> copyFromPeers(List<Peer> peers, QueueMetadata metadata)
+      throws InterruptedException {
+    Map<String, DiskState> states = new TreeMap<>();
+    for (Peer peer : peers) {
+      RepairClient client = new RepairClient(peer.address(), settings.tls());
+      try {
+        long copiedCount =
+            client.copyMissing(
+                peer.status()
+                    .inventory()
+                    .selectEntries(partition -> metadata.isHolder(bookieId, partition)),
+                store);
+        if (copiedCount > 0) {
+          LOG.info("Copied {} entries from queue node {}", copiedCount, client);
+        }
+        states.put(peer.address().getBookieId(), peer.status().diskState());
+      } catch (IOException e) {
+        LOG.debug("Cannot catch up from queue node {}", client, e);
+      }
+    }
+    return states;
   }
 }

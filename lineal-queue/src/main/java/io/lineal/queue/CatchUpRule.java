@@ -20,11 +20,7 @@ final class CatchUpRule {
       return true;
     }
     // What the node acknowledged is on majority - 1 of its peers. This many include one of those.
-    long reliableCount =
-        copiedPeers.stream()
-            .filter(peer -> peer == DiskState.ORIGINAL || peer == DiskState.CURRENT)
-            .count();
-    if (reliableCount >= nodeCount - majority + 1) {
+    if (countReliable(copiedPeers) >= nodeCount - majority + 1) {
       return true;
     }
     // All nodes together hold everything, unless a majority has lost its data.
@@ -32,5 +28,16 @@ final class CatchUpRule {
         copiedPeers.stream().filter(DiskState.INCOMPLETE::equals).count()
             + (own == DiskState.INCOMPLETE ? 1 : 0);
     return copiedPeers.size() + 1 == nodeCount && (incompleteCount < majority || !hasHistory);
+  }
+
+  /** Returns whether an observer has seen every committed ZooKeeper change at these voters. */
+  static boolean isHistoryKnown(int voterCount, List<DiskState> copiedVoters) {
+    return countReliable(copiedVoters) >= Quorums.getMajority(voterCount);
+  }
+
+  private static long countReliable(List<DiskState> states) {
+    return states.stream()
+        .filter(state -> state == DiskState.ORIGINAL || state == DiskState.CURRENT)
+        .count();
   }
 }

@@ -1,6 +1,5 @@
 package io.lineal.queue;
 
-import io.lineal.queue.journal.EntryAddress;
 import io.lineal.security.NodeTls;
 import java.io.Closeable;
 import java.io.File;
@@ -9,14 +8,12 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.proto.checksum.DigestManager;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -26,9 +23,13 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** This node's ZooKeeper peer. */
+/** This node's ZooKeeper peer: a voter, or an observer if the membership gives it no vote. */
 final class EmbeddedZooKeeper implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final int TICK_MILLIS = 100;
 
   /** A leader that is silent for this many ticks is replaced. */
@@ -39,23 +40,42 @@ final class EmbeddedZooKeeper implements Closeable {
   private static final int UNLIMITED_CONNECTIONS = 0;
   private static final int DEFAULT_BACKLOG = -1;
 
+  /**
+   * An observer has an ID of its own, so that a voter that is ahead of it never counts its vote.
+   */
+  private static final long OBSERVER_ID_OFFSET = 1_000_000;
+
   /** ZooKeeper takes these only as system properties, and reads them when its classes load. */
   private static final Map<String, String> PROPERTIES =
       Map.of(
-          "zookeeper.admin.enableServer", "false",
-          "zookeeper.jmx.log4j.disable", "true",
+          "zookeeper.admin.enableServer",
+          "false",
+          "zookeeper.jmx.log4j.disable",
+          "true",
           // Small logs and frequent snapshots keep a ZooKeeperImage small.
-          "zookeeper.preAllocSize", "256",
-          "zookeeper.snapCount", "2000",
-          "zookeeper.nio.numSelectorThreads", "1",
-          "zookeeper.nio.numWorkerThreads", "2",
-          "zookeeper.commitProcessor.numWorkerThreads", "1",
+          "zookeeper.preAllocSize",
+          "256",
+          "zookeeper.snapCount",
+          "2000",
+          "zookeeper.snapSizeLimitInKb",
+          "8192",
+          "zookeeper.nio.numSelectorThreads",
+          "1",
+          "zookeeper.nio.numWorkerThreads",
+          "2",
+          "zookeeper.commitProcessor.numWorkerThreads",
+          "1",
           // By default a peer without a quorum backs off to one vote a minute.
-          "zookeeper.fastleader.maxNotificationInterval", "400",
-          "zookeeper.cnxTimeout", "1000");
+          "zookeeper.fastleader.maxNotificationInterval",
+          "400",
+          "zookeeper.cnxTimeout",
+          "1000");
 
-  private final ZKDatabase database;
-  private final QuorumPeer peer;
+  private record Run(QuorumPeer peer, ZKDatabase database, QueueMembership membership) {}
+
+  private final QueueNodeSettings settings;
+  private final Path directory;
+  private volatile Run run;
   private volatile byte @Nullable [] masterKey;
 
   /** Must precede any use of ZooKeeper's server classes. */
@@ -66,8 +86,37 @@ final class EmbeddedZooKeeper implements Closeable {
     PROPERTIES.forEach(System.getProperties()::putIfAbsent);
   }
 
-  EmbeddedZooKeeper(QueueNodeSettings settings, Path directory) throws IOException {
-    QueueNodeAddress address = settings.getAddress();
+  EmbeddedZooKeeper(QueueNodeSettings settings, Path directory, QueueMembership membership)
+      throws IOException {
+    this.settings = settings;
+    this.directory = directory;
+    run = startPeer(membership);
+  }
+
+  QueueMembership getMembership() {
+    return run.membership();
+  }
+
+  /** Q3: restarts the peer if {@code membership} has other voters. */
+  void setMembership(QueueMembership membership) throws IOException, InterruptedException {
+    Run previous = run;
+    if (createServers(membership).keySet().equals(createServers(previous.membership()).keySet())) {
+      run = new Run(previous.peer(), previous.database(), membership);
+      return;
+    }
+    LOG.info(
+        "Restarting ZooKeeper with the voters {}",
+        membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList());
+    previous.peer().shutdown();
+    if (!previous.peer().join(STOP_TIMEOUT)) {
+      throw new IOException("the ZooKeeper peer did not stop within " + STOP_TIMEOUT);
+    }
+    run = startPeer(membership);
+  }
+
+  private Run startPeer(QueueMembership membership) throws IOException {
+    QueueMember self = findSelf(membership);
+    QueueNodeAddress address = self.address();
     boolean secure = settings.tls() != null;
     ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
     try {
@@ -81,9 +130,10 @@ final class EmbeddedZooKeeper implements Closeable {
           "cannot listen on " + address.host() + ":" + address.zooKeeperPort() + ": " + e, e);
     }
     FileTxnSnapLog files = new SyncedSnapLog(directory.toFile());
-    database = new ZKDatabase(files);
-    peer = new QuorumPeer();
-    peer.setMyid(settings.nodeIndex() + 1L);
+    ZKDatabase database = new ZKDatabase(files);
+    QuorumPeer peer = new QuorumPeer();
+    peer.setMyid(getServerId(self));
+    peer.setLearnerType(getLearnerType(self));
     peer.setTxnFactory(files);
     peer.setZKDatabase(database);
     peer.setCnxnFactory(connections);
@@ -93,41 +143,68 @@ final class EmbeddedZooKeeper implements Closeable {
     peer.setInitLimit(INIT_LIMIT_TICKS);
     peer.setSyncLimit(SYNC_LIMIT_TICKS);
     peer.setMaxSessionTimeout(ZooKeeperSession.TIMEOUT_MILLIS);
-    peer.setQuorumVerifier(new QuorumMaj(createMembers(settings.nodes())), false);
+    peer.setQuorumVerifier(new QuorumMaj(createServers(membership)), false);
     peer.initConfigInZKDatabase();
     peer.initialize();
     peer.start();
+    return new Run(peer, database, membership);
   }
 
-  private static Map<Long, QuorumServer> createMembers(List<QueueNodeAddress> nodes) {
-    Map<Long, QuorumServer> members = new HashMap<>();
-    for (QueueNodeAddress node : nodes) {
-      long id = members.size() + 1L;
-      members.put(
-          id,
-          new QuorumServer(
-              id,
-              new InetSocketAddress(node.host(), node.quorumPort()),
-              new InetSocketAddress(node.host(), node.electionPort())));
-    }
-    return members;
+  private QueueMember findSelf(QueueMembership membership) throws IOException {
+    return membership
+        .findMember(settings.getAddress().getBookieId())
+        .orElseThrow(() -> new IOException("this node was removed from the site"));
   }
 
-  /** Returns whether this peer leads or follows a quorum. */
+  /** Returns the voters and this node. Voters accept observers that they do not list. */
+  private Map<Long, QuorumServer> createServers(QueueMembership membership) throws IOException {
+    return Stream.concat(membership.listVoters().stream(), Stream.of(findSelf(membership)))
+        .distinct()
+        .collect(Collectors.toMap(EmbeddedZooKeeper::getServerId, EmbeddedZooKeeper::createServer));
+  }
+
+  private static QuorumServer createServer(QueueMember member) {
+    QueueNodeAddress node = member.address();
+    return new QuorumServer(
+        getServerId(member),
+        new InetSocketAddress(node.host(), node.quorumPort()),
+        new InetSocketAddress(node.host(), node.electionPort()),
+        getLearnerType(member));
+  }
+
+  private static long getServerId(QueueMember member) {
+    return member.id() + (member.voter() ? 0 : OBSERVER_ID_OFFSET);
+  }
+
+  private static QuorumPeer.LearnerType getLearnerType(QueueMember member) {
+    return member.voter() ? QuorumPeer.LearnerType.PARTICIPANT : QuorumPeer.LearnerType.OBSERVER;
+  }
+
+  /** Returns whether this peer leads, follows or observes a quorum. */
   boolean isServing() {
-    ZooKeeperServer server = peer.getActiveServer();
+    return isServing(run);
+  }
+
+  /** Returns whether this peer serves with the voters of {@code membership}. */
+  boolean isServingWith(QueueMembership membership) {
+    Run current = run;
+    return current.membership().equals(membership) && isServing(current);
+  }
+
+  private static boolean isServing(Run run) {
+    ZooKeeperServer server = run.peer().getActiveServer();
     return server != null && server.isRunning();
   }
 
-  static @Nullable SiteRecord findSite(DataTree tree) throws IOException {
-    DataNode node = tree.getNode(SiteRecord.PATH);
-    return node == null ? null : SiteRecord.decode(node.getData());
+  boolean isLeading() {
+    return run.peer().getPeerState() == QuorumPeer.ServerState.LEADING;
   }
 
   /** Returns the key that clients of this incarnation present, or null if there is none yet. */
   byte @Nullable [] findMasterKey() {
     try {
-      SiteRecord site = masterKey == null ? findSite(database.getDataTree()) : null;
+      SiteRecord site =
+          masterKey == null ? QueueMetadata.findSite(run.database().getDataTree()) : null;
       if (site != null) {
         masterKey = DigestManager.generateMasterKey(site.getLedgerPassword());
       }
@@ -139,29 +216,18 @@ final class EmbeddedZooKeeper implements Closeable {
     }
   }
 
-  /** Returns each log's first entry, or none while this peer may hold uncommitted changes. */
-  List<EntryAddress> readTrimPoints() throws IOException {
-    DataTree tree = database.getDataTree();
-    SiteRecord site = findSite(tree);
-    if (site == null || !isServing()) {
-      return List.of();
+  /** Returns null while this peer may hold uncommitted changes. */
+  @Nullable QueueMetadata readMetadata() throws IOException {
+    if (!isServing()) {
+      return null;
     }
-    List<EntryAddress> trimPoints = new ArrayList<>();
-    try {
-      for (String name : tree.getChildren(site.getLogsPath(), null, null)) {
-        LedgerChain chain =
-            LedgerChain.decode(tree.getNode(site.getLogsPath() + "/" + name).getData());
-        trimPoints.add(chain.getAddress(Integer.parseInt(name), chain.firstPosition()));
-      }
-    } catch (KeeperException.NoNodeException noLogYet) {
-      return List.of();
-    }
-    return isServing() ? trimPoints : List.of();
+    QueueMetadata metadata = QueueMetadata.read(run.database().getDataTree());
+    return isServing() ? metadata : null;
   }
 
   @Override
   public void close() throws IOException {
-    peer.shutdown();
+    run.peer().shutdown();
   }
 
   /** ZooKeeper does not flush its first snapshot, and refuses to start if a power loss drops it. */

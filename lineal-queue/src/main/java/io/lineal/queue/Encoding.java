@@ -12,18 +12,18 @@ import java.util.Collection;
 import java.util.List;
 
 /** Building blocks of the metadata and repair formats. */
-final class Encoding {
-  interface Encoder<T> {
+public final class Encoding {
+  public interface Encoder<T> {
     void write(DataOutput output, T value) throws IOException;
   }
 
-  interface Decoder<T> {
+  public interface Decoder<T> {
     T read(DataInput input) throws IOException;
   }
 
   private Encoding() {}
 
-  static <T> byte[] encode(int version, T value, Encoder<T> encoder) throws IOException {
+  public static <T> byte[] encode(int version, T value, Encoder<T> encoder) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     DataOutput output = new DataOutputStream(bytes);
     output.writeByte(version);
@@ -31,7 +31,7 @@ final class Encoding {
     return bytes.toByteArray();
   }
 
-  static <T> T decode(int version, byte[] bytes, Decoder<T> decoder) throws IOException {
+  public static <T> T decode(int version, byte[] bytes, Decoder<T> decoder) throws IOException {
     DataInput input = new DataInputStream(new ByteArrayInputStream(bytes));
     checkVersion(input.readByte(), version);
     return decoder.read(input);
@@ -43,7 +43,7 @@ final class Encoding {
     }
   }
 
-  static <T> void writeList(DataOutput output, Collection<T> values, Encoder<T> encoder)
+  public static <T> void writeList(DataOutput output, Collection<T> values, Encoder<T> encoder)
       throws IOException {
     output.writeInt(values.size());
     for (T value : values) {
@@ -51,7 +51,7 @@ final class Encoding {
     }
   }
 
-  static <T> List<T> readList(DataInput input, Decoder<T> decoder) throws IOException {
+  public static <T> List<T> readList(DataInput input, Decoder<T> decoder) throws IOException {
     List<T> values = new ArrayList<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       values.add(decoder.read(input));

@@ -25,13 +25,16 @@ import org.apache.bookkeeper.versioning.Version;
 import org.apache.bookkeeper.versioning.Versioned;
 
 /**
- * Gives BookKeeper's client its metadata without ZooKeeper. Every ledger is on all of the site's
- * bookies, so the ensemble is a constant and never changes. Where a ledger ends is the only other
- * fact, and the compare-and-set of the {@link LedgerChain} decides that between rival recoveries.
+ * Gives BookKeeper's client its metadata without ZooKeeper. A ledger's ensemble never changes, and
+ * the caller takes it from the {@link LedgerChain}. Where a ledger ends is the only other fact, and
+ * the chain's compare-and-set decides that between rival recoveries.
  *
  * <p>This class is public only because BookKeeper instantiates it by reflection.
  */
 public final class FixedEnsembleDriver implements MetadataClientDriver {
+  /** BookKeeper asks for a ledger's metadata inside the call that creates or opens it. */
+  static final ScopedValue<Ensemble> ENSEMBLE = ScopedValue.newInstance();
+
   private static final String SCHEME = "fixed";
   private static final String BOOKIES_KEY = "fixedEnsembleBookies";
 
@@ -42,7 +45,7 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
     configuration.setMetadataServiceUri(SCHEME + "://ensemble/ledgers");
     configuration.setBookieAddressResolverEnabled(false);
     configuration.setProperty(
-        BOOKIES_KEY, nodes.stream().map(node -> node.host() + ":" + node.bookiePort()).toList());
+        BOOKIES_KEY, nodes.stream().map(QueueNodeAddress::getBookieId).toList());
   }
 
   @Override
@@ -92,23 +95,33 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
   }
 
   /** Reports every ledger as open, so that opening one with recovery always fences it. */
-  private final class FixedLedgerManager extends NullLedgerManager {
+  private static final class FixedLedgerManager extends NullLedgerManager {
     @Override
     public CompletableFuture<Versioned<LedgerMetadata>> readLedgerMetadata(long ledgerId) {
-      LedgerMetadata metadata =
-          LedgerMetadataBuilder.create()
-              .withId(ledgerId)
-              .withEnsembleSize(bookies.size())
-              .withWriteQuorumSize(bookies.size())
-              .withAckQuorumSize(Quorums.getMajority(bookies.size()))
-              .newEnsembleEntry(0, bookies)
-              .build();
-      return CompletableFuture.completedFuture(toVersioned(metadata));
+      return completeMetadata(LedgerMetadataBuilder.create().withId(ledgerId));
     }
 
+    /** Replaces the ensemble that BookKeeper drew from the registration. */
     @Override
     public CompletableFuture<Versioned<LedgerMetadata>> createLedgerMetadata(
-        long ledgerId, LedgerMetadata metadata) {
+        long ledgerId, LedgerMetadata drawn) {
+      return completeMetadata(
+          LedgerMetadataBuilder.create()
+              .withId(ledgerId)
+              .withDigestType(drawn.getDigestType())
+              .withPassword(drawn.getPassword()));
+    }
+
+    private CompletableFuture<Versioned<LedgerMetadata>> completeMetadata(
+        LedgerMetadataBuilder builder) {
+      List<BookieId> ensemble = ENSEMBLE.get().bookieIds().stream().map(BookieId::parse).toList();
+      LedgerMetadata metadata =
+          builder
+              .withEnsembleSize(ensemble.size())
+              .withWriteQuorumSize(ensemble.size())
+              .withAckQuorumSize(Quorums.getMajority(ensemble.size()))
+              .newEnsembleEntry(0, ensemble)
+              .build();
       return CompletableFuture.completedFuture(toVersioned(metadata));
     }
 

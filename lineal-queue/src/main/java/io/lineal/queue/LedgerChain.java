@@ -1,6 +1,7 @@
 package io.lineal.queue;
 
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.LedgerIds;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -15,9 +16,10 @@ import java.util.List;
  * @param openToken a random number by which the last writer recognizes its own change when the
  *     reply to that change is lost
  * @param firstPosition the lowest position that is not trimmed; it lies in the first ledger
+ * @param ensemble where the last ledger is written. Its nodes copy the earlier ledgers (Q2).
  */
-record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers) {
-  static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of());
+record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ensemble ensemble) {
+  static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of(), Ensemble.NONE);
 
   private static final int VERSION = 1;
 
@@ -30,19 +32,34 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers) {
   }
 
   /** Ends the last ledger after {@code entryCount} entries, and adds that of the next epoch. */
-  LedgerChain withNextEpoch(long entryCount, long token) {
+  LedgerChain withNextEpoch(long entryCount, long token, Ensemble assigned) {
     List<Ledger> next = new ArrayList<>(ledgers);
     long startPosition = ledgers.isEmpty() ? 1 : ledgers.getLast().startPosition() + entryCount;
     if (entryCount == 0 && !ledgers.isEmpty()) {
       next.removeLast();
     }
     next.add(new Ledger(getEpoch() + 1, startPosition));
-    return new LedgerChain(token, firstPosition, next).withFirstPosition(firstPosition);
+    return new LedgerChain(
+            token, firstPosition, next, assigned.supersedes(ensemble) ? assigned : ensemble)
+        .withFirstPosition(firstPosition);
   }
 
   LedgerChain withFirstPosition(long position) {
     List<Ledger> retained = ledgers.subList(findIndex(position), ledgers.size());
-    return new LedgerChain(openToken, position, List.copyOf(retained));
+    return new LedgerChain(openToken, position, List.copyOf(retained), ensemble);
+  }
+
+  /** Returns the untrimmed entries of all ledgers but the last. */
+  List<Inventory.EntryRange> listClosedRanges(int partition) {
+    List<Inventory.EntryRange> ranges = new ArrayList<>();
+    for (long position = firstPosition;
+        position < ledgers.getLast().startPosition();
+        position = getLedgerEnd(position) + 1) {
+      EntryAddress first = getAddress(partition, position);
+      long endEntryId = first.entryId() + getLedgerEnd(position) + 1 - position;
+      ranges.add(new Inventory.EntryRange(first.ledgerId(), first.entryId(), endEntryId));
+    }
+    return ranges;
   }
 
   EntryAddress getAddress(int partition, long position) {
@@ -83,12 +100,14 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers) {
           out.writeLong(ledger.epoch());
           out.writeLong(ledger.startPosition());
         });
+    Ensemble.write(output, chain.ensemble());
   }
 
   private static LedgerChain read(DataInput input) throws IOException {
     return new LedgerChain(
         input.readLong(),
         input.readLong(),
-        Encoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())));
+        Encoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())),
+        Ensemble.read(input));
   }
 }

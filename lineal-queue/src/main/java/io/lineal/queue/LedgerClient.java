@@ -29,10 +29,9 @@ final class LedgerClient implements AutoCloseable {
   private static final int REQUEST_TIMEOUT_SECONDS = 3;
 
   private final BookKeeper bookKeeper;
-  private final int nodeCount;
 
   LedgerClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
-    nodeCount = nodes.size();
+
     try {
       bookKeeper = new BookKeeper(createConfiguration(nodes, tls));
     } catch (BKException | InterruptedException e) {
@@ -73,31 +72,39 @@ final class LedgerClient implements AutoCloseable {
     return configuration;
   }
 
-  WriteAdvHandle createLedger(long ledgerId, byte[] password, Deadline deadline)
+  WriteAdvHandle createLedger(long ledgerId, Ensemble ensemble, byte[] password, Deadline deadline)
       throws IOException {
-    return deadline.await(
+    // The driver supplies the real ensemble and quorums.
+    var operation =
         bookKeeper
             .newCreateLedgerOp()
-            .withEnsembleSize(nodeCount)
-            .withWriteQuorumSize(nodeCount)
-            .withAckQuorumSize(Quorums.getMajority(nodeCount))
+            .withEnsembleSize(1)
+            .withWriteQuorumSize(1)
+            .withAckQuorumSize(1)
             .withDigestType(DigestType.CRC32C)
             .withPassword(password)
             .makeAdv()
-            .withLedgerId(ledgerId)
-            .execute());
+            .withLedgerId(ledgerId);
+    return deadline.await(
+        ScopedValue.where(FixedEnsembleDriver.ENSEMBLE, ensemble).call(operation::execute));
   }
 
   /** Fences a ledger and stores its tail on a majority. Returns the number of its entries. */
-  long recoverLedger(long ledgerId, byte[] password, Deadline deadline) throws IOException {
-    return openLedger(ledgerId, password, true, deadline).getLastAddConfirmed() + 1;
+  long recoverLedger(long ledgerId, Ensemble ensemble, byte[] password, Deadline deadline)
+      throws IOException {
+    return openLedger(ledgerId, ensemble, password, true, deadline).getLastAddConfirmed() + 1;
   }
 
   /** Reads at least one entry from {@code first}. The caller knows that they are committed. */
   List<byte[]> readEntries(
-      EntryAddress first, long maxCount, int maxBytes, byte[] password, Deadline deadline)
+      EntryAddress first,
+      Ensemble ensemble,
+      long maxCount,
+      int maxBytes,
+      byte[] password,
+      Deadline deadline)
       throws IOException {
-    ReadHandle ledger = openLedger(first.ledgerId(), password, false, deadline);
+    ReadHandle ledger = openLedger(first.ledgerId(), ensemble, password, false, deadline);
     int count = (int) Math.min(maxCount, MAX_READ_ENTRY_COUNT);
     // Entries compress to about half, and those past maxBytes would be transferred for nothing.
     int size = Math.clamp(maxBytes / 2, 1, LedgerStore.MAX_PAYLOAD_BYTES / 2);
@@ -118,16 +125,18 @@ final class LedgerClient implements AutoCloseable {
     return entries;
   }
 
-  private ReadHandle openLedger(long ledgerId, byte[] password, boolean recover, Deadline deadline)
+  private ReadHandle openLedger(
+      long ledgerId, Ensemble ensemble, byte[] password, boolean recover, Deadline deadline)
       throws IOException {
-    return deadline.await(
+    var operation =
         bookKeeper
             .newOpenLedgerOp()
             .withLedgerId(ledgerId)
             .withDigestType(DigestType.CRC32C)
             .withPassword(password)
-            .withRecovery(recover)
-            .execute());
+            .withRecovery(recover);
+    return deadline.await(
+        ScopedValue.where(FixedEnsembleDriver.ENSEMBLE, ensemble).call(operation::execute));
   }
 
   @Override

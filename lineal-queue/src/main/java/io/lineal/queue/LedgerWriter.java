@@ -70,6 +70,11 @@ final class LedgerWriter implements PartitionLog.Writer {
   }
 
   @Override
+  public boolean needsNewEpoch() {
+    return ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
+  }
+
+  @Override
   public void setListener(PartitionLog.Listener newListener) {
     listener = newListener;
   }

@@ -2,7 +2,9 @@ package io.lineal.queue;
 
 import io.lineal.security.NodeTls;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,11 +38,44 @@ final class MetadataStore implements AutoCloseable {
 
   private record Answer<T>(Code code, T result) {}
 
-  private final List<ZooKeeperSession> sessions;
+  private final @Nullable NodeTls tls;
+  private final Map<QueueNodeAddress, ZooKeeperSession> sessionsByNode = new HashMap<>();
+  private volatile List<ZooKeeperSession> sessions = List.of();
   private volatile int preferredIndex;
+  private boolean closed;
 
   MetadataStore(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) {
-    sessions = nodes.stream().map(node -> new ZooKeeperSession(node, tls)).toList();
+    this.tls = tls;
+    setNodes(nodes);
+  }
+
+  /** Replaces the peers, and keeps the sessions with those that remain. */
+  synchronized void setNodes(List<QueueNodeAddress> nodes) {
+    if (closed) {
+      return;
+    }
+    List<ZooKeeperSession> previous = sessions;
+    sessionsByNode.keySet().retainAll(nodes);
+    sessions =
+        nodes.stream()
+            .map(node -> sessionsByNode.computeIfAbsent(node, _ -> new ZooKeeperSession(node, tls)))
+            .toList();
+    previous.stream()
+        .filter(session -> !sessions.contains(session))
+        .forEach(ZooKeeperSession::close);
+  }
+
+  /** Returns a value's version, or {@link #ABSENT}, at a peer that may lag behind its leader. */
+  int readVersion(String path, Deadline deadline) throws IOException {
+    Request<Integer> request =
+        (handle, reply) ->
+            handle.exists(
+                path,
+                false,
+                (code, _, _, stat) ->
+                    reply.accept(Code.get(code), stat == null ? ABSENT : stat.getVersion()),
+                null);
+    return execute(request, deadline).result();
   }
 
   /** Reads a value from a peer that has first caught up with its leader. */
@@ -104,8 +139,11 @@ final class MetadataStore implements AutoCloseable {
 
   private <T> Answer<T> execute(Request<T> request, Deadline deadline) throws IOException {
     CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
-    for (int index = preferredIndex; !answer.isDone(); index = (index + 1) % sessions.size()) {
-      if (send(index, request, answer) || index == 0) {
+    List<ZooKeeperSession> peers = sessions;
+    for (int index = preferredIndex % peers.size();
+        !answer.isDone();
+        index = (index + 1) % peers.size()) {
+      if (send(peers.get(index), index, request, answer) || index == 0) {
         deadline.await(
             answer
                 .thenApply(_ -> true)
@@ -116,9 +154,10 @@ final class MetadataStore implements AutoCloseable {
   }
 
   /** Returns false if the peer is known to be down. */
-  private <T> boolean send(int index, Request<T> request, CompletableFuture<Answer<T>> answer)
+  private <T> boolean send(
+      ZooKeeperSession session, int index, Request<T> request, CompletableFuture<Answer<T>> answer)
       throws IOException {
-    ZooKeeperSession session = sessions.get(index);
+
     ZooKeeper handle = session.getHandle();
     if (handle == null) {
       return false;
@@ -136,7 +175,8 @@ final class MetadataStore implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     sessions.forEach(ZooKeeperSession::close);
   }
 }

@@ -6,22 +6,35 @@ import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What a queue node tells its peers.
  *
  * @param progress grows with every write to the node's journal
- * @param observedProgress by node index, the last progress that this node saw there. A node whose
+ * @param observedProgress by bookie ID, the last progress that this node saw there. A node whose
  *     own progress is lower has been rolled back.
+ * @param ready true if its ZooKeeper peer, with the voters of {@code membership}, is in a quorum
  */
 record NodeStatus(
-    DiskState diskState, long progress, List<Long> observedProgress, Inventory inventory) {
+    DiskState diskState,
+    long progress,
+    Map<String, Long> observedProgress,
+    Inventory inventory,
+    QueueMembership membership,
+    boolean ready) {
 
   void write(DataOutput output) throws IOException {
     output.writeUTF(diskState.name());
     output.writeLong(progress);
-    Encoding.writeList(output, observedProgress, DataOutput::writeLong);
+    Encoding.writeList(
+        output,
+        observedProgress.entrySet(),
+        (out, entry) -> {
+          out.writeUTF(entry.getKey());
+          out.writeLong(entry.getValue());
+        });
     Encoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
     Encoding.writeList(
         output,
@@ -31,17 +44,26 @@ record NodeStatus(
           out.writeLong(address.entryId());
         });
     Encoding.writeList(output, inventory.entries(), NodeStatus::writeRange);
+    QueueMembership.write(output, membership);
+    output.writeBoolean(ready);
   }
 
   static NodeStatus read(DataInput input) throws IOException {
     return new NodeStatus(
         readDiskState(input),
         input.readLong(),
-        Encoding.readList(input, DataInput::readLong),
+        readObservedProgress(input),
         new Inventory(
             Encoding.readList(input, DataInput::readLong),
             Encoding.readList(input, in -> new EntryAddress(in.readLong(), in.readLong())),
-            Encoding.readList(input, NodeStatus::readRange)));
+            Encoding.readList(input, NodeStatus::readRange)),
+        QueueMembership.read(input),
+        input.readBoolean());
+  }
+
+  private static Map<String, Long> readObservedProgress(DataInput input) throws IOException {
+    return Encoding.readList(input, in -> Map.entry(in.readUTF(), in.readLong())).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
   }
 
   private static DiskState readDiskState(DataInput input) throws IOException {

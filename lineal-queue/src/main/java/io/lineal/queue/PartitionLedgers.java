@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 
 /** The blocking operations on one partition log: open, read and trim. */
@@ -22,11 +23,18 @@ final class PartitionLedgers {
 
   private final MetadataStore metadata;
   private final LedgerClient ledgers;
+  private final Supplier<QueueMembership> membership;
   private final int partition;
   private final String path;
   private final byte[] password;
 
-  PartitionLedgers(MetadataStore metadata, LedgerClient ledgers, SiteRecord site, int partition) {
+  PartitionLedgers(
+      MetadataStore metadata,
+      LedgerClient ledgers,
+      Supplier<QueueMembership> membership,
+      SiteRecord site,
+      int partition) {
+    this.membership = membership;
     this.metadata = metadata;
     this.ledgers = ledgers;
     this.partition = partition;
@@ -49,20 +57,26 @@ final class PartitionLedgers {
       if (Math.max(1, firstNeededPosition) < chain.firstPosition()) {
         throw new LogTrimmedException(firstNeededPosition, chain.firstPosition());
       }
-      chain = chain.withNextEpoch(recoverEpoch(previousEpoch, deadline), token);
+      chain = chain.withNextEpoch(recoverLastLedger(chain, deadline), token, getAssignedEnsemble());
       if (!metadata.compareAndSet(path, stored.version(), chain.encode(), deadline)) {
         stored = readChain(deadline);
         chain = stored.chain();
       }
     }
     long ledgerId = LedgerIds.of(partition, chain.getEpoch());
-    return new Epoch(chain, ledgers.createLedger(ledgerId, password, deadline));
+    return new Epoch(chain, ledgers.createLedger(ledgerId, chain.ensemble(), password, deadline));
   }
 
-  private long recoverEpoch(long epoch, Deadline deadline) throws IOException {
+  Ensemble getAssignedEnsemble() {
+    return membership.get().getEnsemble(partition);
+  }
+
+  private long recoverLastLedger(LedgerChain chain, Deadline deadline) throws IOException {
+    long epoch = chain.getEpoch();
     return epoch == 0
         ? 0
-        : ledgers.recoverLedger(LedgerIds.of(partition, epoch), password, deadline);
+        : ledgers.recoverLedger(
+            LedgerIds.of(partition, epoch), chain.ensemble(), password, deadline);
   }
 
   /** Reads at least one entry, and none past {@code toPosition} or the end of its ledger. */
@@ -71,7 +85,12 @@ final class PartitionLedgers {
     Deadline deadline = new Deadline("reading the log of partition " + partition, TIMEOUT);
     long maxCount = Math.min(toPosition, chain.getLedgerEnd(fromPosition)) - fromPosition + 1;
     return ledgers.readEntries(
-        chain.getAddress(partition, fromPosition), maxCount, maxBytes, password, deadline);
+        chain.getAddress(partition, fromPosition),
+        chain.ensemble(),
+        maxCount,
+        maxBytes,
+        password,
+        deadline);
   }
 
   /** Returns the trimmed chain, or nothing if {@code epoch} is no longer the last. */

@@ -1,60 +1,66 @@
 package io.lineal.queue;
 
-import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.LedgerStore;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the entries and fences that a running node missed or found corrupt from its peers. */
+/** Copies the entries and fences that a running node missed, found corrupt or was given (Q2). */
 final class PeerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PeerRepair.class);
 
   private final QueueNodeSettings settings;
   private final LedgerStore store;
-  private final AtomicLongArray observedProgress;
-  private final Map<Integer, Inventory> previousInventories = new HashMap<>();
+  private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
+  private Map<QueueNodeAddress, NodeStatus> previousStatuses = Map.of();
 
   PeerRepair(QueueNodeSettings settings, LedgerStore store) {
     this.settings = settings;
     this.store = store;
-    observedProgress = new AtomicLongArray(settings.nodes().size());
   }
 
   /** See {@link NodeStatus#observedProgress}. Thread-safe. */
-  List<Long> getObservedProgress() {
-    return IntStream.range(0, observedProgress.length()).mapToObj(observedProgress::get).toList();
+  Map<String, Long> getObservedProgress() {
+    return Map.copyOf(observedProgress);
   }
 
-  void repairFromPeers() throws InterruptedException {
-    for (int index = 0; index < settings.nodes().size(); index++) {
-      if (index != settings.nodeIndex()) {
-        RepairClient peer = new RepairClient(settings.nodes().get(index), settings.tls());
+  /**
+   * Repairs the logs that match {@code isHeld}. Returns the status of each peer that is current.
+   */
+  Map<QueueNodeAddress, NodeStatus> repairFromPeers(QueueMembership membership, IntPredicate isHeld)
+      throws InterruptedException {
+    observedProgress.keySet().removeIf(bookieId -> membership.findMember(bookieId).isEmpty());
+    Map<QueueNodeAddress, NodeStatus> statuses = new HashMap<>();
+    for (QueueNodeAddress address : membership.listAddresses()) {
+      if (!address.equals(settings.getAddress())) {
+        RepairClient peer = new RepairClient(address, settings.tls());
         try {
-          repairFrom(index, peer);
+          NodeStatus status = peer.fetchStatus();
+          if (status.diskState() == DiskState.CURRENT) {
+            statuses.put(address, status);
+            observedProgress.put(address.getBookieId(), status.progress());
+            status.inventory().trimPoints().forEach(store::trim);
+            copyMissing(peer, previousStatuses.get(address), isHeld);
+          }
         } catch (IOException e) {
           LOG.debug("Cannot repair from queue node {}", peer, e);
         }
       }
     }
+    previousStatuses = Map.copyOf(statuses);
+    return statuses;
   }
 
-  private void repairFrom(int index, RepairClient peer) throws IOException, InterruptedException {
-    // The previous round's inventory leaves out the entries that are still on their way here.
-    Inventory previous = previousInventories.remove(index);
-    NodeStatus status = peer.fetchStatus();
-    if (status.diskState() != DiskState.CURRENT) {
-      return;
-    }
-    observedProgress.set(index, status.progress());
-    previousInventories.put(index, status.inventory());
-    status.inventory().trimPoints().forEach(store::trim);
-    long copiedCount = previous == null ? 0 : peer.copyMissing(previous, store);
+  /** The previous round's inventory leaves out the entries that are still on their way here. */
+  private void copyMissing(RepairClient peer, @Nullable NodeStatus previous, IntPredicate isHeld)
+      throws IOException, InterruptedException {
+    long copiedCount =
+        previous == null ? 0 : peer.copyMissing(previous.inventory().selectEntries(isHeld), store);
     if (copiedCount > 0) {
       LOG.info("Repaired {} entries from queue node {}", copiedCount, peer);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +20,13 @@ public final class QueueClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueClient.class);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A log that holds no data, above the 16,384 possible partitions. */
+  /** The first of the logs that hold no data, above the 16,384 possible partitions. */
   private static final int WARM_UP_PARTITION = 1 << 20;
 
   private final MetadataStore metadata;
   private final LedgerClient ledgers;
+  private final List<QueueNodeAddress> configuredNodes;
+  private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
 
   /**
@@ -32,6 +35,10 @@ public final class QueueClient implements AutoCloseable {
   public QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
     ledgers = new LedgerClient(nodes, tls);
     metadata = new MetadataStore(nodes, tls);
+    configuredNodes = List.copyOf(nodes);
+    membership =
+        createSharedValue(
+            QueueMembership.PATH, QueueMembership.FORMAT, QueueMembership.createUnstored(nodes));
   }
 
   /**
@@ -65,9 +72,42 @@ public final class QueueClient implements AutoCloseable {
           "its incarnation is " + stored.incarnation() + ", not " + rememberedIncarnation);
     }
     metadata.compareAndSet(stored.getLogsPath(), MetadataStore.ABSENT, new byte[0], deadline);
-    warmUp(new PartitionLedgers(metadata, ledgers, stored, WARM_UP_PARTITION));
+    QueueMembership members =
+        membership.createIfAbsent(
+            QueueMembership.createInitial(1, configuredNodes, identity.partitionCount()));
+    metadata.setNodes(members.listAddresses());
+    // Nothing moves a warm-up log off the nodes that are removed, so each set of nodes has its own.
+    int warmUpPartition =
+        WARM_UP_PARTITION + Math.floorMod(members.listAddresses().hashCode(), WARM_UP_PARTITION);
+    warmUp(new PartitionLedgers(metadata, ledgers, membership::getCached, stored, warmUpPartition));
     site = stored;
     return stored.incarnation();
+  }
+
+  /**
+   * Returns the value at {@code path} of the site's ZooKeeper; {@code initial} until it is read.
+   */
+  public <T> SharedValue<T> createSharedValue(
+      String path, SharedValue.Format<T> format, T initial) {
+    return new SharedValue<>(metadata, path, format, initial);
+  }
+
+  /** Learns of new queue nodes and of logs that are to move. Blocks; the caller repeats it. */
+  public QueueMembership refreshMembership() throws IOException {
+    QueueMembership current = membership.refresh();
+    metadata.setNodes(current.listAddresses());
+    return current;
+  }
+
+  /** Returns the members as they were last read. Does not block. */
+ public List<QueueNodeAddress> listNodes() {
+ return membership.getCached().listAddresses();
+ }
+
+/** See {@link SharedValue#update}. */
+  public QueueMembership updateMembership(UnaryOperator<QueueMembership> change)
+      throws IOException {
+    return membership.update(change);
   }
 
   /** Loads the classes and opens the connections that the first failover would otherwise await. */
@@ -100,7 +140,8 @@ public final class QueueClient implements AutoCloseable {
     if (joinedSite == null) {
       throw new IOException("this node has not yet verified the identity of the site's queue");
     }
-    PartitionLedgers log = new PartitionLedgers(metadata, ledgers, joinedSite, partition);
+    PartitionLedgers log =
+        new PartitionLedgers(metadata, ledgers, membership::getCached, joinedSite, partition);
     return new LedgerWriter(log, log.openNextEpoch(firstNeededPosition), owner);
   }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,27 +84,26 @@ public final class QueueNode implements AutoCloseable {
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
     CatchUp catchUp = new CatchUp(settings, directory, store, zooKeeperFiles);
     PeerRepair repair = new PeerRepair(settings, store);
+    Supplier<NodeStatus> status = () -> getStatus(directory, store, repair, catchUp);
     RepairServer repairServer =
-        new RepairServer(
-            store,
-            zooKeeperFiles,
-            () -> getStatus(directory, store, repair),
-            this::isServing,
-            settings.tls());
+        new RepairServer(store, zooKeeperFiles, status, this::isServing, settings.tls());
     resources.register(listener);
     createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
     catchUp.run();
 
     EmbeddedZooKeeper zooKeeper =
-        resources.register(new EmbeddedZooKeeper(settings, directory.getZooKeeperDirectory()));
+        resources.register(
+            new EmbeddedZooKeeper(
+                settings, directory.getZooKeeperDirectory(), catchUp.getMembership()));
     JournalBookie bookie = new JournalBookie(store, zooKeeper::findMasterKey);
     resources.register(new EmbeddedBookie(settings.getAddress(), settings.tls(), bookie));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 
+    Maintenance maintenance =
+        resources.register(new Maintenance(settings, store, zooKeeper, repair, status));
     for (long round = 0; !termination.isDone(); round++) {
-      zooKeeper.readTrimPoints().forEach(store::trim);
-      repair.repairFromPeers();
+      maintenance.runRound();
       if (round % ROUNDS_PER_PURGE == 0) {
         zooKeeperFiles.purgeOldFiles();
       }
@@ -121,13 +121,18 @@ public final class QueueNode implements AutoCloseable {
         termination::completeExceptionally);
   }
 
-  private static NodeStatus getStatus(
-      DataDirectory directory, LedgerStore store, PeerRepair repair) {
+  private NodeStatus getStatus(
+      DataDirectory directory, LedgerStore store, PeerRepair repair, CatchUp catchUp) {
+    EmbeddedZooKeeper zooKeeper = servingZooKeeper;
+    QueueMembership membership =
+        zooKeeper == null ? catchUp.getMembership() : zooKeeper.getMembership();
     return new NodeStatus(
         directory.getState(),
         store.getProgress(),
         repair.getObservedProgress(),
-        store.getInventory());
+        store.getInventory(),
+        membership,
+        zooKeeper != null && zooKeeper.isServingWith(membership));
   }
 
   private boolean isServing() {

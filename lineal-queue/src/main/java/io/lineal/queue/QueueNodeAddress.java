@@ -1,5 +1,10 @@
 package io.lineal.queue;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+
 /**
  * Where one queue node listens.
  *
@@ -15,4 +20,33 @@ public record QueueNodeAddress(
     int zooKeeperPort,
     int quorumPort,
     int electionPort,
-    int repairPort) {}
+    int repairPort) {
+
+  /** Returns {@code host:port} of the bookie, by which ledgers and operators name the node. */
+  public String getBookieId() {
+    return host + ":" + bookiePort;
+  }
+
+  static void write(DataOutput output, QueueNodeAddress node) throws IOException {
+    output.writeUTF(node.host);
+    for (int port :
+        List.of(
+            node.bookiePort,
+            node.zooKeeperPort,
+            node.quorumPort,
+            node.electionPort,
+            node.repairPort)) {
+      output.writeInt(port);
+    }
+  }
+
+  static QueueNodeAddress read(DataInput input) throws IOException {
+    return new QueueNodeAddress(
+        input.readUTF(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt(),
+        input.readInt());
+  }
+}

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one queue node.
  *
- * @param nodes the site's queue nodes, in the same order on every node
+ * @param nodes the site's queue nodes, in the same order on every node of a new site. Afterwards
+ *     the stored {@link QueueMembership} replaces them.
  * @param nodeIndex this node's index in {@code nodes}
  * @param tls the mutual TLS of every port, or null for plaintext
  */
@@ -16,8 +17,8 @@ public record QueueNodeSettings(
     List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory, @Nullable NodeTls tls) {
   public QueueNodeSettings {
     nodes = List.copyOf(nodes);
-    if (!List.of(1, 3, 5).contains(nodes.size())) {
-      throw new IllegalArgumentException("a site needs 1, 3 or 5 queue nodes, not " + nodes.size());
+    if (nodes.size() == 2) {
+      throw new IllegalArgumentException("a site needs 1, or at least 3, queue nodes, not 2");
     }
     if (nodeIndex < 0 || nodeIndex >= nodes.size()) {
       throw new IllegalArgumentException(

@@ -16,7 +16,6 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
-import org.jspecify.annotations.Nullable;
 
 /** The files of this node's ZooKeeper peer, which catch-up reads and replaces (F5). */
 final class ZooKeeperFiles {
@@ -30,7 +29,7 @@ final class ZooKeeperFiles {
       long currentEpoch,
       long lastZxid,
       long acceptedEpoch,
-      @Nullable SiteRecord site) {
+      QueueMetadata metadata) {
 
     /** The order of ZooKeeper's election: a later history has all that an earlier one committed. */
     static final Comparator<History> ORDER =
@@ -82,7 +81,7 @@ final class ZooKeeperFiles {
           currentEpoch,
           lastZxid,
           Math.max(image.getAcceptedEpoch(), currentEpoch),
-          EmbeddedZooKeeper.findSite(database.getDataTree()));
+          QueueMetadata.read(database.getDataTree()));
     } catch (RuntimeException e) {
       throw new IOException("the ZooKeeper files are corrupt: " + e, e);
     } finally {

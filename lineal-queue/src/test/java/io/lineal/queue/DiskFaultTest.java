@@ -126,7 +126,11 @@ final class DiskFaultTest {
     site.awaitRepair();
     await()
         .until(
-            () -> site.fetchStatus(2).observedProgress().get(0) == site.fetchStatus(0).progress());
+            () ->
+                site.fetchStatus(2)
+                        .observedProgress()
+                        .getOrDefault(site.getAddresses().getFirst().getBookieId(), -1L)
+                    == site.fetchStatus(0).progress());
     site.stopNode(0);
     site.stopNode(1);
     for (Path segment : TestFiles.findFiles(backup, SEGMENTS)) {

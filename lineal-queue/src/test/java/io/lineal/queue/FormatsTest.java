@@ -36,13 +36,13 @@ final class FormatsTest {
       @ForAll @Size(min = 1, max = 10) List<@IntRange(max = 3) Integer> entryCounts,
       @ForAll @IntRange(max = 30) int trimmedCount)
       throws IOException {
-    LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 7);
+    LedgerChain chain = LedgerChain.EMPTY.withNextEpoch(0, 7, Ensemble.NONE);
     List<EntryAddress> expected = new ArrayList<>();
     for (int entryCount : entryCounts) {
       for (int entryId = 0; entryId < entryCount; entryId++) {
         expected.add(new EntryAddress(LedgerIds.of(5, chain.getEpoch()), entryId));
       }
-      chain = chain.withNextEpoch(entryCount, 7);
+      chain = chain.withNextEpoch(entryCount, 7, Ensemble.NONE);
     }
     int firstPosition = 1 + Math.min(trimmedCount, expected.size());
 

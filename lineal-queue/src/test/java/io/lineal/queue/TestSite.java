@@ -40,9 +40,15 @@ class TestSite implements AutoCloseable {
   TestSite(Path directory, int nodeCount) {
     this.directory = directory;
     for (int index = 0; index < nodeCount; index++) {
-      addresses.add(
-          new QueueNodeAddress(HOST, findPort(), findPort(), findPort(), findPort(), findPort()));
+      var _ = addAddress();
     }
+  }
+
+  /** Lists one more node for those that start from now on. */
+  final QueueNodeAddress addAddress() {
+    addresses.add(
+        new QueueNodeAddress(HOST, findPort(), findPort(), findPort(), findPort(), findPort()));
+    return addresses.getLast();
   }
 
   /** Stays below the ephemeral range, where a client's socket could take a stopped node's port. */

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * admin actions. Each check throws {@link AuthorizationException}. Thread-safe.
  */
 public final class AccessPolicy {
-  /** For nodes, and for every client of a cluster without security. It logs nothing. */
+  /** For nodes, and for every client of a cluster without security. It logs only admin commands. */
   public static final AccessPolicy UNRESTRICTED =
       new AccessPolicy("node", EnumSet.allOf(Right.class), List.of(), false);
 
@@ -67,6 +67,19 @@ public final class AccessPolicy {
     if (!hasRight(right)) {
       throw createRefusal("lacks the " + right + " right");
     }
+  }
+
+  /** Checks an admin command. It is logged unless it only lists something and is allowed. */
+  public void checkAdminCommand(List<String> words) {
+    boolean onlyLists = !words.isEmpty() && words.getFirst().startsWith("list-");
+    if (!onlyLists || !hasRight(Right.ADMIN)) {
+      AUDIT.info(
+          "identity={} command={} allowed={}",
+          name,
+          URLEncoder.encode(String.join(" ", words), UTF_8),
+          hasRight(Right.ADMIN));
+    }
+    checkRight(Right.ADMIN);
   }
 
   /** Checks a write whose fields have been validated. */

@@ -9,7 +9,7 @@ public enum Right {
   READ,
   /** Update, replace and delete records. */
   WRITE,
-  /** Choose the master site of records. */
+  /** Choose the master site of records, and change the nodes of the cluster. */
   ADMIN;
 
   /** Parses a name in any letter case. */

@@ -23,6 +23,7 @@ record NodeReport(
     double cpuSeconds,
     long rssBytes,
     long crossSiteBytesSent,
+    List<Integer> preferredPartitions,
     List<ReplicaReport> replicas,
     List<ReplicaLatencies.Histogram> latencies,
     List<QueueNodeStatus> queueNodes) {
@@ -35,6 +36,7 @@ record NodeReport(
       String site,
       boolean ready,
       long crossSiteBytesSent,
+      List<Integer> preferredPartitions,
       List<ReplicaReport> replicas,
       List<ReplicaLatencies.Histogram> latencies,
       List<QueueNodeStatus> queueNodes) {
@@ -48,14 +50,19 @@ record NodeReport(
         cpuSeconds,
         readResidentBytes(),
         crossSiteBytesSent,
+        preferredPartitions,
         replicas,
         latencies,
         queueNodes);
   }
 
   String toJson() {
+    return formatJson(this);
+  }
+
+  static String formatJson(Object document) {
     try {
-      return MAPPER.writeValueAsString(this);
+      return MAPPER.writeValueAsString(document);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,6 +3,7 @@ package io.lineal.server;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
@@ -30,8 +31,9 @@ import io.lineal.server.net.Shard;
 import io.lineal.server.peer.InboundConnection;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.peer.PeerNetwork;
+import io.lineal.server.placement.NodeCommands;
+import io.lineal.server.placement.PlacementService;
 import io.lineal.server.placement.SiteMonitor;
-import io.lineal.server.placement.SiteView;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.ReplicaEnvironment;
 import io.lineal.server.replica.ReplicaManager;
@@ -39,16 +41,16 @@ import io.lineal.server.replica.ReplicaReport;
 import io.lineal.server.replica.ReplicaRunner;
 import io.lineal.store.StoreEngine;
 import io.netty.channel.Channel;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of a storage node: routes connections, messages and events between them. */
-final class NodeServices
-    implements Listener.Acceptor, ClientService, SiteMonitor.Observer, NodeView {
+final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
   private final ClusterConfig config;
   private final StorageNodeConfig self;
-  private final List<Integer> configuredPartitions;
+
   private final NodeIdentity identity;
   private final @Nullable NodeSecurity security;
   private final Shard controlShard;
@@ -58,6 +60,8 @@ final class NodeServices
   private final QueueMonitor queueMonitor;
   private final ReplicaLatencies latencies;
   private final ReplicaManager replicas;
+  private final PlacementService placement;
+  private final NodeCommands commands;
   private final List<ClientConnections> clientsByShard;
 
   NodeServices(
@@ -74,27 +78,36 @@ final class NodeServices
     this.self = self;
     this.queueMonitor = queueMonitor;
     this.latencies = new ReplicaLatencies(config.sites().get(self.site()).name(), self.name());
-    this.configuredPartitions = config.getPartitions(self);
     this.identity = NodeIdentity.of(config, self);
     this.controlShard = threads.controlShard();
     this.shards = threads.shards();
     this.network =
         new PeerNetwork(
-            config, identity, security == null ? null : security.tls(), this::handleProcessExit);
+            config,
+            this::getPlacement,
+            identity,
+            security == null ? null : security.tls(),
+            this::handleProcessExit);
     this.monitor =
-        new SiteMonitor(config, self, controlShard, new PeerLinks(controlShard, network), this);
+        new SiteMonitor(
+            config, self, controlShard, new PeerLinks(controlShard, network), this::pushTopology);
     List<PeerLinks> links = shards.stream().map(shard -> new PeerLinks(shard, network)).toList();
-    this.replicas =
-        new ReplicaManager(
-            new ReplicaEnvironment(
-                config, self, shards, links, controlShard, monitor, stores, queue, latencies),
-            directory);
+    ReplicaEnvironment environment =
+        new ReplicaEnvironment(
+            config, self, shards, links, controlShard, monitor, stores, queue, latencies);
+    this.replicas = new ReplicaManager(environment, directory);
+    this.placement = new PlacementService(environment, replicas);
+    this.commands = placement.createCommands(security == null ? null : security.tls());
     this.clientsByShard =
         shards.stream().map(shard -> new ClientConnections(shard, identity, this)).toList();
   }
 
   SiteMonitor getMonitor() {
     return monitor;
+  }
+
+  PlacementService getPlacementService() {
+    return placement;
   }
 
   ReplicaManager getReplicas() {
@@ -129,7 +142,7 @@ final class NodeServices
   private void handlePeerMessage(int node, PeerFrame frame) {
     int partition = frame.partition();
     if (partition == PeerFrame.NODE) {
-      controlShard.dispatch(() -> monitor.handleAnnouncement(node, frame.message()));
+      placement.handleMessage(node, frame.message());
       return;
     }
     if (partition < 0 || partition >= config.partitionCount()) {
@@ -173,6 +186,7 @@ final class NodeServices
                         siteName,
                         isReady(),
                         network.getCrossSiteBytesSent(),
+                        monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),
                         reports,
                         latencies.getHistograms(),
                         queueMonitor.getStatuses())
@@ -180,28 +194,22 @@ final class NodeServices
   }
 
   @Override
-  public void handleTopologyChange() {
+  public String runAdminCommand(List<String> words) throws IOException {
+    return NodeReport.formatJson(commands.runCommand(words));
+  }
+
+  private void pushTopology() {
     clientsByShard.forEach(ClientConnections::pushTopology);
   }
 
   @Override
-  public void addReplica(int partition) {
-    replicas.addReplica(partition);
-  }
-
-  @Override
-  public void removeReplica(int partition) {
-    replicas.removeReplica(partition);
+  public Placement getPlacement() {
+    return monitor.getView().placement();
   }
 
   @Override
   public boolean isReady() {
-    SiteView view = monitor.getView();
-    return configuredPartitions.stream()
-        .allMatch(
-            partition ->
-                view.isReadable(partition, self.id())
-                    && view.leaders().get(partition) != SiteView.NO_LEADER);
+    return monitor.getView().isReady(self.id());
   }
 
   @Override
@@ -211,7 +219,7 @@ final class NodeServices
 
   @Override
   public boolean isReachable(int node) {
-    return monitor.getView().reachableNodes().contains(node);
+    return monitor.getView().getReachableNodes().contains(node);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.queue.QueueNodeAddress;
 import java.util.List;
@@ -9,16 +10,16 @@ public final class QueueAddresses {
   private QueueAddresses() {}
 
   public static List<QueueNodeAddress> listForSite(SiteConfig site) {
-    return site.queueNodes().stream()
-        .map(
-            node ->
-                new QueueNodeAddress(
-                    node.host(),
-                    node.bookiePort(),
-                    node.zookeeperPort(),
-                    node.quorumPort(),
-                    node.electionPort(),
-                    node.repairPort()))
-        .toList();
+    return site.queueNodes().stream().map(QueueAddresses::convertNode).toList();
+  }
+
+  public static QueueNodeAddress convertNode(QueueNodeConfig node) {
+    return new QueueNodeAddress(
+        node.host(),
+        node.bookiePort(),
+        node.zookeeperPort(),
+        node.quorumPort(),
+        node.electionPort(),
+        node.repairPort());
   }
 }

@@ -2,8 +2,10 @@ package io.lineal.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.frontend.QueueNodeStatus;
+import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeHealth;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +30,12 @@ final class QueueMonitor implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("queue-monitor").daemon().factory());
   private final SiteConfig site;
+  private final QueueClient queue;
   private final @Nullable NodeTls tls;
   private volatile List<QueueNodeStatus> statuses = List.of();
 
-  QueueMonitor(SiteConfig site, @Nullable NodeTls tls) {
+  QueueMonitor(SiteConfig site, QueueClient queue, @Nullable NodeTls tls) {
+    this.queue = queue;
     this.site = site;
     this.tls = tls;
     var _ =
@@ -50,12 +53,17 @@ final class QueueMonitor implements AutoCloseable {
   }
 
   private void pollNodes() {
-    List<QueueNodeAddress> addresses = QueueAddresses.listForSite(site);
     statuses =
-        IntStream.range(0, addresses.size())
-            .mapToObj(
-                index -> fetchStatus(site.queueNodes().get(index).name(), addresses.get(index)))
-            .toList();
+        queue.listNodes().stream().map(address -> fetchStatus(getName(address), address)).toList();
+  }
+
+  /** A node that was added after this process read its configuration is named by its address. */
+  private String getName(QueueNodeAddress address) {
+    return site.queueNodes().stream()
+        .filter(node -> QueueAddresses.convertNode(node).equals(address))
+        .map(QueueNodeConfig::name)
+        .findAny()
+        .orElse(address.getBookieId());
   }
 
   private QueueNodeStatus fetchStatus(String name, QueueNodeAddress address) {

@@ -23,8 +23,8 @@ import io.lineal.server.net.Listener;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
+import io.lineal.server.placement.PlacementService;
 import io.lineal.server.replica.DataDirectory;
-import io.lineal.server.replica.ReplicaManager;
 import io.lineal.store.StoreEngine;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -108,7 +108,7 @@ public final class StorageNode implements AutoCloseable {
         resources.add(
             new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site())), tls));
     QueueMonitor queueMonitor =
-        resources.add(new QueueMonitor(config.sites().get(self.site()), tls));
+        resources.add(new QueueMonitor(config.sites().get(self.site()), queue, tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     NodeServices services =
         new NodeServices(config, self, threads, directory, stores, queue, queueMonitor, security);
@@ -119,8 +119,8 @@ public final class StorageNode implements AutoCloseable {
     Thread starter =
         Thread.ofPlatform()
             .daemon()
-            .name("queue-join")
-            .start(() -> startReplicas(queue, directory, services.getReplicas()));
+            .name("placement")
+            .start(() -> runReplicas(queue, directory, services));
     resources.add(
         () -> {
           starter.interrupt();
@@ -158,19 +158,22 @@ public final class StorageNode implements AutoCloseable {
             ConnectionLimits.DEFAULT));
   }
 
-  private void startReplicas(QueueClient queue, DataDirectory directory, ReplicaManager replicas) {
+  private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {
     try {
-      directory.saveQueueIncarnation(joinQueue(queue, directory.getQueueIncarnation()));
-      replicas.start();
+      directory.saveQueueIncarnation(
+          joinQueue(queue, directory.getQueueIncarnation(), services.getPlacementService()));
+      services.getReplicas().start();
+      services.getPlacementService().run();
     } catch (InterruptedException | ClosedByInterruptException _) {
-      LOG.info("Stopped before the replicas had started");
+      LOG.debug("Stopped following the placement");
     } catch (QueueMismatchException | IOException | RuntimeException e) {
-      LOG.error("Storage node {} cannot start its replicas: {}", self.name(), e.getMessage());
+      LOG.error("Storage node {} cannot run its replicas: {}", self.name(), e.getMessage());
       termination.completeExceptionally(e);
     }
   }
 
-  private UUID joinQueue(QueueClient queue, @Nullable UUID rememberedIncarnation)
+  private UUID joinQueue(
+      QueueClient queue, @Nullable UUID rememberedIncarnation, PlacementService placement)
       throws QueueMismatchException, InterruptedException {
     List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
     ClusterIdentity identity =
@@ -178,7 +181,9 @@ public final class StorageNode implements AutoCloseable {
             config.name(), siteNames, siteNames.get(self.site()), config.partitionCount());
     while (true) {
       try {
-        return queue.joinCluster(identity, rememberedIncarnation);
+        UUID incarnation = queue.joinCluster(identity, rememberedIncarnation);
+        placement.joinSite();
+        return incarnation;
       } catch (IOException e) {
         LOG.info("Waiting for the queue: {}", e.getMessage());
         Thread.sleep(JOIN_RETRY_DELAY);

@@ -75,7 +75,7 @@ class FailoverTest {
   }
 
   @Test
-  void replicaIsRebuiltOnAnotherNodeUntilItsOwnReturns() throws IOException {
+  void replicaIsRebuiltOnAnotherNodeAndTheOldOneIsDeleted() throws IOException {
     ClusterConfig config = TestConfigs.create(directory, 2, 3, 1);
     try (TestCluster cluster =
         new TestCluster(config.withOverrides(Map.of(Settings.REBUILD_DELAY, "2s")))) {
@@ -91,14 +91,20 @@ class FailoverTest {
         waitForLeadership(cluster, 2, List.of(0));
         counters.waitForProgress();
         cluster.startAll();
-        await()
-            .atMost(TestCluster.TIMEOUT)
-            .until(() -> cluster.getStatus(2).get("replicas").isEmpty());
+        await().atMost(TestCluster.TIMEOUT).until(() -> countReplicas(cluster, 0, 1, 2) == 2);
         counters.waitForProgress();
       }
       counters.verifyReplicas(cluster.getClient(0));
       counters.verifyReplicas(cluster.getClient(1));
     }
+  }
+
+  private static int countReplicas(TestCluster cluster, int... nodes) throws IOException {
+    int replicaCount = 0;
+    for (int node : nodes) {
+      replicaCount += cluster.getStatus(node).get("replicas").size();
+    }
+    return replicaCount;
   }
 
   private static void waitForLeadership(TestCluster cluster, int node, List<Integer> partitions) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
@@ -196,7 +197,9 @@ class NativePortTest {
     Key key = Key.of("large");
     int readCount = 1000;
     cluster.getClient(0).write(key, Write.replace(Map.of("value", "x".repeat(500_000))));
-    int shard = cluster.getConfig().getShard(0, Slots.getPartition(key.getSlot(), 2));
+    int shard =
+        Placement.createInitial(cluster.getConfig())
+            .getShard(node, Slots.getPartition(key.getSlot(), 2), 2);
     try (WireClient client = WireClient.connect(node, shard)) {
       long requestsBefore = cluster.getCounter(0, "requests");
       client.send(

@@ -175,6 +175,11 @@ final class SimulatedLog {
     }
 
     @Override
+    public boolean needsNewEpoch() {
+      return environment.drawFault(rates.logFailure());
+    }
+
+    @Override
     public void setListener(PartitionLog.Listener newListener) {
       Violation.require(listener == null, CONTRACT, "setListener was called twice");
       listener = newListener;

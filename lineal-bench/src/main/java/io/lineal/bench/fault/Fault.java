@@ -15,7 +15,9 @@ public enum Fault {
   CUT_SITE_KILL_RECEIVER,
   CUT_SITE_TWICE,
   CUT_LINK,
-  LOSE_SITE;
+  LOSE_SITE,
+  RESIZE_STORAGE,
+  REPLACE_QUEUE;
 
   /** Returns the name on the command line. */
   @Override

@@ -12,6 +12,7 @@ import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Role;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
@@ -95,6 +96,8 @@ public final class FaultBenchmark {
       case CUT_SITE_TWICE -> new SiteCut(context, Interruption.CUT_AGAIN);
       case CUT_LINK -> new LinkCut(context);
       case LOSE_SITE -> new SiteLoss(context);
+      case RESIZE_STORAGE -> new MembershipChange(context, Role.STORAGE);
+      case REPLACE_QUEUE -> new MembershipChange(context, Role.QUEUE);
     };
   }
 

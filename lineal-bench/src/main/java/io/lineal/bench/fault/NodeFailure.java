@@ -130,14 +130,7 @@ final class NodeFailure implements Scenario {
     int site = context.site().id();
     return status.ready()
         && status.sites().get(site).partitions().stream()
-            .allMatch(
-                partition ->
-                    cluster
-                        .getConfig()
-                        .getReplicas(site, partition.partition())
-                        .getFirst()
-                        .name()
-                        .equals(partition.leader()));
+            .allMatch(ClusterStatus.Partition::ledByPreferredNode);
   }
 
   private double measureGap(long startNanos) {

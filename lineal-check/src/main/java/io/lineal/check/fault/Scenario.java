@@ -30,6 +30,12 @@ public enum Scenario {
       "Kills the source of a checkpoint copy, kills its receiver, and cuts its link",
       WanScenarios::interruptCopies),
   ROLLING_RESTART("Restarts every node in turn with SIGTERM", NodeScenarios::restartAllNodes),
+  RESIZE(
+      "Adds three storage nodes, removes them, and replaces a queue node",
+      MembershipScenarios::resizeSite),
+  INTERRUPTED_RESIZE(
+      "Kills the target, the source and the coordinator of moves; replaces dead nodes",
+      MembershipScenarios::interruptMoves),
   SITE_DESTROYED(
       "Destroys a site and its disks; SITES 2 writes must survive (one round)",
       WanScenarios::destroySite),

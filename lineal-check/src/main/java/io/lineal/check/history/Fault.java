@@ -18,6 +18,8 @@ public record Fault(
     ROLL_BACK,
     KILL_DURING_RECOVERY,
     FAILOVER_SAMPLE,
+    ADD_NODES,
+    REMOVE_NODES,
     DESTROY_SITE,
     CUT_SITE,
     CUT_LINK,

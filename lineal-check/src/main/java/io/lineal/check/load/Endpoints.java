@@ -2,18 +2,25 @@ package io.lineal.check.load;
 
 import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.KeyClass;
+import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
+import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.wire.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** The connections of a run to every site, through every interface. */
@@ -30,12 +37,11 @@ public final class Endpoints implements AutoCloseable {
           .build();
   private final List<LinealClient> directClients = new ArrayList<>();
   private final List<LinealClient> relayedClients = new ArrayList<>();
-  private final List<RedisEndpoint> redisEndpoints;
+  private final Map<StorageNodeConfig, RedisEndpoint> redisEndpoints = new ConcurrentHashMap<>();
 
   public Endpoints(ClusterConfig config, long seed) throws IOException {
     this.config = config;
-    relay = new FaultyRelay(config.getStorageNodes(), seed);
-    redisEndpoints = config.getStorageNodes().stream().map(RedisEndpoint::new).toList();
+    relay = new FaultyRelay(seed);
     try {
       for (SiteConfig site : config.sites()) {
         List<String> seeds =
@@ -79,8 +85,33 @@ public final class Endpoints implements AutoCloseable {
       case JAVA -> getJavaEndpoint(node.site());
       case RELAYED -> new JavaEndpoint(relayedClients.get(node.site()), protocol, null);
       case HTTP -> new HttpEndpoint(httpClient, node);
-      case REDIS -> redisEndpoints.get(node.id());
+      case REDIS -> redisEndpoints.computeIfAbsent(node, RedisEndpoint::new);
     };
+  }
+
+  /**
+   * Returns the leader of {@code key} at {@code site} by its topology, which has added nodes too.
+   */
+  Optional<StorageNodeConfig> findLeader(int site, String key) {
+    Admin admin = getClient(site).getAdmin();
+    int leader = admin.getLeader(computePartition(key));
+    return admin.getTopology().nodes().stream()
+        .filter(node -> node.id() == leader)
+        .findAny()
+        .map(node -> convertNode(site, node));
+  }
+
+  private static StorageNodeConfig convertNode(int site, Topology.Node node) {
+    Address address = Address.parse(node.nativeAddress());
+    return new StorageNodeConfig(
+        node.id(),
+        site,
+        node.name(),
+        address.host(),
+        address.port(),
+        Address.parse(node.httpAddress()).port(),
+        Address.parse(node.respAddress()).port(),
+        Path.of(""));
   }
 
   int computePartition(String key) {
@@ -99,7 +130,7 @@ public final class Endpoints implements AutoCloseable {
   public void close() {
     directClients.forEach(LinealClient::close);
     relayedClients.forEach(LinealClient::close);
-    redisEndpoints.forEach(RedisEndpoint::close);
+    redisEndpoints.values().forEach(RedisEndpoint::close);
     httpClient.shutdownNow();
     relay.close();
   }

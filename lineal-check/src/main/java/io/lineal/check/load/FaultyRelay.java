@@ -1,7 +1,6 @@
 package io.lineal.check.load;
 
 import io.lineal.config.Address;
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.ReadFrame;
@@ -16,6 +15,7 @@ import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
@@ -23,7 +23,6 @@ import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,20 +52,25 @@ final class FaultyRelay implements AutoCloseable {
   private final LongAdder faultCount = new LongAdder();
   private final Random random;
 
-  FaultyRelay(List<StorageNodeConfig> nodes, long seed) throws IOException {
+  FaultyRelay(long seed) {
     random = new Random(seed);
-    for (StorageNodeConfig node : nodes) {
-      ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-      sockets.add(listener);
-      relayAddresses.put(
-          node.getNativeAddress().toString(),
-          listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort());
-      Thread.startVirtualThread(() -> acceptConnections(listener, node.getNativeAddress()));
-    }
   }
 
+  /** Starts to relay {@code nativeAddress} when it is first seen, because nodes may be added. */
   String getRelayAddress(String nativeAddress) {
-    return Objects.requireNonNull(relayAddresses.get(nativeAddress), nativeAddress);
+    return relayAddresses.computeIfAbsent(
+        nativeAddress, address -> startListener(Address.parse(address)));
+  }
+
+  private String startListener(Address target) {
+    try {
+      ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+      sockets.add(listener);
+      Thread.startVirtualThread(() -> acceptConnections(listener, target));
+      return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   long getFaultCount() {

@@ -127,7 +127,11 @@ public final class Workload {
       recorder.sendRequest(
           endpoint,
           Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
-    } else if (config.getReplicas(node.site(), endpoints.computePartition(key)).contains(node)) {
+    } else if (endpoints
+        .getClient(node.site())
+        .getAdmin()
+        .getReplicas(endpoints.computePartition(key))
+        .contains(node.id())) {
       recorder.sendRequest(
           endpoints.getReplicaEndpoint(node), Request.createRead(key, Level.REPLICA, 0));
     }
@@ -162,10 +166,9 @@ public final class Workload {
         };
     StorageNodeConfig node = nodes.get(random.nextInt(nodes.size()));
     // Any other node answers a Redis command with a redirect.
-    int leaderId =
-        endpoints.getClient(node.site()).getAdmin().getLeader(endpoints.computePartition(key));
     return endpoints.getEndpoint(
-        protocol, protocol == Protocol.REDIS && leaderId >= 0 ? nodes.get(leaderId) : node);
+        protocol,
+        protocol == Protocol.REDIS ? endpoints.findLeader(node.site(), key).orElse(node) : node);
   }
 
   private String drawHotKey(RandomGenerator random) {

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sets up a connection between two sites, as slowly as a TCP handshake over their link. */
 final class TunnelConnector {
@@ -25,14 +27,23 @@ final class TunnelConnector {
   private record Target(int site, InetSocketAddress address) {}
 
   private final Map<String, Integer> siteByName = new HashMap<>();
-  private final Map<Endpoint, Target> targets = new HashMap<>();
+  private final Supplier<ClusterConfig> configSource;
   private final LinkTable links;
   private final List<RelayLoop> loops;
 
-  TunnelConnector(ClusterConfig config, LinkTable links, List<RelayLoop> loops) {
+  private volatile Map<Endpoint, Target> targets;
+
+  TunnelConnector(Supplier<ClusterConfig> configSource, LinkTable links, List<RelayLoop> loops) {
+    ClusterConfig config = configSource.get();
+    this.configSource = configSource;
     this.links = links;
     this.loops = loops;
     config.sites().forEach(site -> siteByName.put(site.name(), site.id()));
+    targets = indexTargets(config);
+  }
+
+  private static Map<Endpoint, Target> indexTargets(ClusterConfig config) {
+    Map<Endpoint, Target> targets = new HashMap<>();
     for (var node : config.getStorageNodes()) {
       for (Address address : node.getAddresses()) {
         Target target = new Target(node.site(), address.toSocketAddress());
@@ -41,6 +52,15 @@ final class TunnelConnector {
         targets.put(new Endpoint(literal, address.port()), target);
       }
     }
+    return targets;
+  }
+
+  /** Reads the configuration again for an unknown endpoint, which may be that of a new node. */
+  private @Nullable Target findTarget(Endpoint endpoint) {
+    if (!targets.containsKey(endpoint)) {
+      targets = indexTargets(configSource.get());
+    }
+    return targets.get(endpoint);
   }
 
   /** Hands {@code client} to a relay loop, which calls {@code closeListener} at the end. */
@@ -49,7 +69,7 @@ final class TunnelConnector {
     SocksHandshake handshake = new SocksHandshake(client.socket());
     SocksHandshake.Request request = handshake.readRequest();
     Integer sourceSite = siteByName.get(request.userName());
-    Target target = targets.get(new Endpoint(request.host(), request.port()));
+    Target target = findTarget(new Endpoint(request.host(), request.port()));
     if (sourceSite == null || target == null || sourceSite == target.site()) {
       handshake.writeReply(SocksHandshake.NOT_ALLOWED);
       throw new ProtocolException(

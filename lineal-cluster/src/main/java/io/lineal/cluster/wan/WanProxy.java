@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,13 +57,20 @@ public final class WanProxy implements AutoCloseable {
 
   /** Runs the proxy process. The arguments are the configuration file and the state file. */
   public static void main(String[] arguments) throws IOException {
-    try (WanProxy proxy = start(ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]))) {
+    try (WanProxy proxy =
+        start(() -> ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]))) {
       throw new IOException("the WAN proxy failed", proxy.failure.join());
     }
   }
 
   /** Listens at {@link ClusterConfig#wanProxy}, with the links that {@code stateFile} holds. */
   public static WanProxy start(ClusterConfig config, Path stateFile) throws IOException {
+    return start(() -> config, stateFile);
+  }
+
+  private static WanProxy start(Supplier<ClusterConfig> configSource, Path stateFile)
+      throws IOException {
+    ClusterConfig config = configSource.get();
     Address address =
         config
             .wanProxy()
@@ -73,7 +81,7 @@ public final class WanProxy implements AutoCloseable {
                         "wan_proxy must be a loopback address, unless insecure = true"));
     WanProxy proxy = new WanProxy(new LinkTable(config, stateFile));
     try {
-      proxy.startServices(config, address);
+      proxy.startServices(configSource, address);
       return proxy;
     } catch (IOException e) {
       proxy.close();
@@ -93,7 +101,8 @@ public final class WanProxy implements AutoCloseable {
     }
   }
 
-  private void startServices(ClusterConfig config, Address address) throws IOException {
+  private void startServices(Supplier<ClusterConfig> configSource, Address address)
+      throws IOException {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int loopCount = Math.clamp(coreCount / CORES_PER_LOOP, 1, MAX_LOOP_COUNT);
     List<RelayLoop> loops =
@@ -101,7 +110,7 @@ public final class WanProxy implements AutoCloseable {
             .limit(loopCount)
             .toList();
     loops.forEach(loop -> startService(loop::relayUntilInterrupted));
-    startListener(address, new TunnelConnector(config, links, loops)::connectClient);
+    startListener(address, new TunnelConnector(configSource, links, loops)::connectClient);
     startListener(getControlAddress(address), this::serveControlRequest);
     LOG.info("Listening at {} with {} relay threads", address, loopCount);
   }

@@ -112,6 +112,11 @@ final class Follower {
     } else if (partition.state().isServingAllKeys()
         && heartbeat.standbyIncarnation() == host.settings().incarnation()
         && heartbeat.readyPosition() >= 0) {
+      if (!context.eligibility().isReadable()
+          && partition.checkpointer().getCheckpoint().position() == 0) {
+        // N2: the replica that this one replaces is kept until the first checkpoint here.
+        partition.checkpointer().requestCheckpoint();
+      }
       context.eligibility().markReadable();
       context.eligibility().setProblem("");
     }

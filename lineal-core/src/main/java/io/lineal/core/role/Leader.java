@@ -92,6 +92,10 @@ public final class Leader implements Role, Appender.Listener {
     replication.tick();
     router.tick();
     rebalance();
+    if (!closed && successor == null && lease.isActive() && writer.needsNewEpoch()) {
+      successor = host.settings().node();
+      startHandover();
+    }
   }
 
   @Override
@@ -206,6 +210,14 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void resign(@Nullable Integer nextLeader, long backoffNanos) {
+    if (nextLeader != null && nextLeader == host.settings().node()) {
+      context
+          .transition()
+          .accept(
+              Standby.createSuccessor(
+                  context, new Message.Handover(writer.getEpoch(), leaseWaitEnded)));
+      return;
+    }
     context.transition().accept(new Standby(context, backoffNanos));
     if (nextLeader != null) {
       host.send(nextLeader, new Message.Handover(writer.getEpoch(), leaseWaitEnded));

@@ -34,6 +34,7 @@ public final class Standby implements Role {
   private final Host host;
   private final Eligibility eligibility;
   private @Nullable Follower follower;
+  private @Nullable Handover ownHandover;
   private long silenceNanos;
   private long lastTickNanos;
   private long openingNanos;
@@ -62,8 +63,19 @@ public final class Standby implements Role {
     return new Standby(context, alone ? 0 : STARTUP_DELAY_NANOS);
   }
 
+  /** Q1: creates the role of a leader that hands over to itself. */
+  static Standby createSuccessor(RoleContext context, Handover handover) {
+    Standby standby = new Standby(context, 0);
+    standby.ownHandover = handover;
+    return standby;
+  }
+
   @Override
-  public void start() {}
+  public void start() {
+    if (ownHandover != null) {
+      acceptHandover(ownHandover);
+    }
+  }
 
   @Override
   public void close() {

@@ -34,6 +34,9 @@ public interface PartitionLog {
     /** Returns the lowest position that is not trimmed. */
     long getFirstPosition();
 
+    /** Returns true if the log is to move to other queue nodes, which takes a new epoch (Q1). */
+    boolean needsNewEpoch();
+
     /** Sets the receiver of this writer's events. Called once, before the first append. */
     void setListener(Listener listener);
 

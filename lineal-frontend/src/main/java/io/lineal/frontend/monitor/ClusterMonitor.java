@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.client.LinealException;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the storage nodes of all sites for their state. A node that fails has an error entry. */
@@ -25,11 +27,13 @@ public final class ClusterMonitor {
   private static final long STATUS_CACHE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final ClusterConfig config;
+  private final Supplier<Placement> placement;
   private final PeerClient peers;
   private @Nullable CompletableFuture<ObjectNode> cachedStatus;
   private long cachedStatusNanos;
 
-  public ClusterMonitor(ClusterConfig config, PeerClient peers) {
+  public ClusterMonitor(ClusterConfig config, Supplier<Placement> placement, PeerClient peers) {
+    this.placement = placement;
     this.config = config;
     this.peers = peers;
   }
@@ -46,7 +50,7 @@ public final class ClusterMonitor {
       config.sites().forEach(site -> siteNames.add(site.name()));
       cachedStatusNanos = now;
       cachedStatus =
-          queryNodes(config.getStorageNodes(), "/v1/status")
+          queryNodes(placement.get().listNodes(), "/v1/status")
               .thenApply(nodes -> cluster.set("nodes", nodes));
     }
     return cachedStatus;
@@ -55,10 +59,7 @@ public final class ClusterMonitor {
   /** Returns each replica's version of {@code key}, and the master that the newest one names. */
   public CompletableFuture<ObjectNode> locate(Key key) {
     int partition = Slots.getPartition(key.getSlot(), config.partitionCount());
-    List<StorageNodeConfig> replicas =
-        config.sites().stream()
-            .flatMap(site -> config.getReplicas(site.id(), partition).stream())
-            .toList();
+    List<StorageNodeConfig> replicas = placement.get().listReplicas(partition);
     String path = "/v1/replica/" + HexFormat.of().withPrefix("%").formatHex(key.getBytes());
     return queryNodes(replicas, path)
         .thenApply(

@@ -46,7 +46,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
    * ranges} stays, so that a failure since they were computed leaves no slot uncovered.
    */
   private List<StorageNodeConfig> listPeers(List<Range> ranges) {
-    return node.config().sites().get(node.self().site()).storageNodes().stream()
+    return node.view().getPlacement().getSite(node.self().site()).nodes().stream()
         .filter(
             peer ->
                 node.view().isReachable(peer.id())

@@ -17,12 +17,12 @@ final class SlotMap {
   record Range(int first, int last, StorageNodeConfig owner) {}
 
   private final NodeContext node;
-  private final List<StorageNodeConfig> nodesById;
+
   private final int partitionCount;
 
   SlotMap(NodeContext node) {
     this.node = node;
-    this.nodesById = node.config().getStorageNodes();
+
     this.partitionCount = node.config().partitionCount();
   }
 
@@ -60,6 +60,7 @@ final class SlotMap {
 
   private StorageNodeConfig getOwner(int slot) {
     int leader = node.view().getLeader(Slots.getPartition(slot, partitionCount));
-    return leader >= 0 && node.view().isReachable(leader) ? nodesById.get(leader) : node.self();
+    StorageNodeConfig owner = node.view().getPlacement().findNode(leader);
+    return owner != null && node.view().isReachable(leader) ? owner : node.self();
   }
 }

@@ -18,6 +18,7 @@ public sealed interface Frame
         StatusRequestFrame,
         StatusFrame,
         PeerFrame,
+        AdminFrame,
         ErrorFrame {
   FrameType getType();
 

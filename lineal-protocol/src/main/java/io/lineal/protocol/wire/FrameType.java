@@ -16,5 +16,6 @@ public enum FrameType {
   SCAN_PAGE,
   STATUS_REQUEST,
   STATUS,
-  PEER
+  PEER,
+  ADMIN
 }

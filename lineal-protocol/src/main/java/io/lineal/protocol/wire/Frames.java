@@ -97,6 +97,7 @@ public final class Frames {
       case STATUS_REQUEST -> new StatusRequestFrame(in.readLongLE());
       case STATUS -> new StatusFrame(in.readLongLE(), Encoding.readString(in));
       case PEER -> PeerFrame.read(in);
+      case ADMIN -> AdminFrame.read(in);
     };
   }
 }

@@ -67,7 +67,8 @@ class FramesTest {
           new ScanPageFrame(1, new ScanPage(List.of(), null)),
           new StatusRequestFrame(1),
           new StatusFrame(1, "{}"),
-          new PeerFrame(PeerFrame.NODE, FIELDS));
+          new PeerFrame(PeerFrame.NODE, FIELDS),
+          new AdminFrame(7, List.of("drain-storage-node", "a")));
 
   @Test
   void everyFrameTypeRoundTripsInOneStream() {
@@ -106,7 +107,7 @@ class FramesTest {
   void codesOfVersionOneAreStable() {
     assertThat(Arrays.toString(FrameType.values()))
         .startsWith(
-            "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER");
+            "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER, ADMIN");
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
             "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN");

@@ -1,6 +1,7 @@
 package io.lineal.queue.journal;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * What one node stores. Fences and trim points only grow and entries never change, so inventories
@@ -14,6 +15,25 @@ public record Inventory(
 
   /** The entries of a ledger from {@code firstEntryId} up to but excluding {@code endEntryId}. */
   public record EntryRange(long ledgerId, long firstEntryId, long endEntryId) {}
+
+  public boolean covers(EntryRange range) {
+    return entries.stream()
+        .anyMatch(
+            stored ->
+                stored.ledgerId == range.ledgerId
+                    && stored.firstEntryId <= range.firstEntryId
+                    && stored.endEntryId >= range.endEntryId);
+  }
+
+  /** Keeps every fence and trim point, and the entries of the matching partitions. */
+  public Inventory selectEntries(IntPredicate partitionFilter) {
+    return new Inventory(
+        fencedLedgerIds,
+        trimPoints,
+        entries.stream()
+            .filter(range -> partitionFilter.test(LedgerIds.getPartition(range.ledgerId)))
+            .toList());
+  }
 
   public boolean isEmpty() {
     return fencedLedgerIds.isEmpty() && entries.isEmpty();

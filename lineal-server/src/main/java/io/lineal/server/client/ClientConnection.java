@@ -10,6 +10,7 @@ import io.lineal.protocol.RecordTooLargeException;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.MalformedFrameException;
@@ -127,6 +128,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       case ScanFrame scan -> handleScan(scan);
       case PingFrame ping -> sendPong(ping.token());
       case StatusRequestFrame request -> handleStatusRequest(request.requestId());
+      case AdminFrame command -> handleAdminCommand(command);
       case TopologyRequestFrame _ -> {
         subscribedToTopology = true;
         pushTopology();
@@ -240,6 +242,24 @@ final class ClientConnection extends AcceptedConnection implements Responder {
                           : ReplyFrame.createRefusal(requestId, Status.OVERLOADED));
                 },
                 shard);
+  }
+
+  private void handleAdminCommand(AdminFrame command) {
+    if (pendingStatusCount == MAX_PENDING_STATUS_COUNT) {
+      refuse(command.requestId(), Status.OVERLOADED);
+      return;
+    }
+    pendingStatusCount++;
+    Principal principal = authorizer == null ? Principal.UNRESTRICTED : authorizer.principal();
+    Thread.startVirtualThread(
+        () -> {
+          Frame reply = new AdminRequest(service, principal, command).computeReply();
+          shard.executeUnlessShutDown(
+              () -> {
+                pendingStatusCount--;
+                send(reply);
+              });
+        });
   }
 
   void pushTopology() {

@@ -2,6 +2,8 @@ package io.lineal.server.client;
 
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.replica.ReplicaRunner;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,4 +17,12 @@ public interface ClientService {
   Topology getTopology();
 
   CompletableFuture<String> collectStatusJson();
+
+  /**
+   * Returns the result of an admin command as JSON. Blocks.
+   *
+   * @throws IllegalArgumentException to refuse the command
+   * @throws IOException if the outcome is unknown, and the caller should repeat the command
+   */
+  String runAdminCommand(List<String> words) throws IOException;
 }

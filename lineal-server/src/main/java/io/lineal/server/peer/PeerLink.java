@@ -5,6 +5,7 @@ import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.net.Shard;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +21,10 @@ final class PeerLink {
 
   private final Shard shard;
   private final PeerNetwork network;
-  private final StorageNodeConfig target;
+
   private final int targetShard;
   private final Transport.Lane lane;
+  private StorageNodeConfig target;
   private @Nullable OutboundConnection connection;
   private long backoffNanos;
   private boolean established;
@@ -59,6 +61,8 @@ final class PeerLink {
   private OutboundConnection getConnection() {
     OutboundConnection result = connection;
     if (result == null) {
+      // The node may have restarted at another address.
+      target = Objects.requireNonNullElse(network.findNode(target.id()), target);
       OutboundConnection attempt =
           new OutboundConnection(shard, this, target.id(), network.createHello(targetShard));
       shard.runAfter(backoffNanos, () -> network.connect(shard, target, attempt));

@@ -1,5 +1,6 @@
 package io.lineal.server.peer;
 
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.net.Shard;
@@ -21,20 +22,27 @@ public final class PeerLinks {
 
   /** Sends {@code frame} at the end of this pass, or drops it. */
   public void send(int node, Transport.Lane lane, PeerFrame frame) {
-    getLink(node, lane, frame.partition()).send(frame);
+    StorageNodeConfig target = network.findNode(node);
+    if (target != null) {
+      getLink(target, lane, frame.partition()).send(frame);
+    }
   }
 
   /** Opens the link that {@link #send} would use, unless it is open. */
   public void connect(int node, Transport.Lane lane, int partition) {
-    getLink(node, lane, partition).connect();
+    StorageNodeConfig target = network.findNode(node);
+    if (target != null) {
+      getLink(target, lane, partition).connect();
+    }
   }
 
-  private PeerLink getLink(int node, Transport.Lane lane, int partition) {
-    return links.computeIfAbsent(
-        new LinkKey(node, network.getTargetShard(node, partition), lane), this::createLink);
-  }
-
-  private PeerLink createLink(LinkKey key) {
-    return new PeerLink(shard, network, network.getNode(key.node()), key.targetShard(), key.lane());
+  private PeerLink getLink(StorageNodeConfig target, Transport.Lane lane, int partition) {
+    LinkKey key = new LinkKey(target.id(), network.getTargetShard(target, partition), lane);
+    PeerLink link = links.get(key);
+    if (link == null) {
+      link = new PeerLink(shard, network, target, key.targetShard(), lane);
+      links.put(key, link);
+    }
+    return link;
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.server.peer;
 
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
@@ -17,16 +18,16 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Knows how to reach the other storage nodes. Thread-safe. */
 public final class PeerNetwork {
   private final ClusterConfig config;
-  private final List<StorageNodeConfig> nodes;
+  private final Supplier<Placement> placement;
   private final NodeIdentity identity;
   private final @Nullable NodeTls tls;
   private final IntConsumer onProcessExit;
@@ -38,11 +39,12 @@ public final class PeerNetwork {
    */
   public PeerNetwork(
       ClusterConfig config,
+      Supplier<Placement> placement,
       NodeIdentity identity,
       @Nullable NodeTls tls,
       IntConsumer onProcessExit) {
     this.config = config;
-    this.nodes = config.getStorageNodes();
+    this.placement = placement;
     this.identity = identity;
     this.tls = tls;
     this.onProcessExit = onProcessExit;
@@ -61,7 +63,8 @@ public final class PeerNetwork {
       throw new MalformedFrameException(
           "the peer belongs to another cluster; this one has " + identity.cluster());
     }
-    if (hello.node() < 0 || hello.node() >= nodes.size() || hello.node() == identity.node()) {
+    // An unknown ID is accepted: it may be that of a new node which brings the news of itself.
+    if (hello.node() < 0 || hello.node() == identity.node()) {
       throw new MalformedFrameException(
           "node ID " + hello.node() + " is not that of another storage node");
     }
@@ -71,14 +74,14 @@ public final class PeerNetwork {
     return crossSiteBytes.sum();
   }
 
-  StorageNodeConfig getNode(int node) {
-    return nodes.get(node);
+  @Nullable StorageNodeConfig findNode(int node) {
+    return placement.get().findNode(node);
   }
 
-  int getTargetShard(int node, int partition) {
+  int getTargetShard(StorageNodeConfig node, int partition) {
     return partition == PeerFrame.NODE
         ? HelloFrame.CONTROL_SHARD
-        : config.getShard(nodes.get(node).site(), partition);
+        : placement.get().getShard(node, partition, config.settings().storageThreads());
   }
 
   boolean isLocal(StorageNodeConfig node) {

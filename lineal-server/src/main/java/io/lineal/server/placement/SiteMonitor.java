@@ -1,61 +1,49 @@
 package io.lineal.server.placement;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Exchanges announcements with the other nodes, and derives the {@link SiteView} and substitutes
- * from them.
+ * Exchanges announcements within the site, and derives the {@link SiteView} from them and the
+ * placement.
  */
 public final class SiteMonitor {
-  private static final int TICKS_PER_PLACEMENT_CHECK = 10;
-
-  /** Receives the monitor's conclusions, on the control thread. */
-  public interface Observer {
-    void handleTopologyChange();
-
-    void addReplica(int partition);
-
-    void removeReplica(int partition);
-  }
-
-  private final Map<Integer, ReplicaState> localStates = new HashMap<>();
+  private final Map<Integer, ReplicaState> localStates = new TreeMap<>();
   private final ClusterConfig config;
   private final StorageNodeConfig self;
-  private final Set<Integer> configuredPartitions;
   private final Shard controlShard;
   private final PeerLinks links;
-  private final Observer observer;
+  private final Runnable onTopologyChange;
   private final Announcements announcements;
-  private final SubstitutePolicy policy;
+  private Placement placement;
   private volatile SiteView view;
+  private boolean announcementRequested;
   private boolean refreshRequested;
-  private long tickCount;
 
+  /** Starts with the placement of the configuration, until {@link #setPlacement}. */
   public SiteMonitor(
       ClusterConfig config,
       StorageNodeConfig self,
       Shard controlShard,
       PeerLinks links,
-      Observer observer) {
+      Runnable onTopologyChange) {
     this.config = config;
     this.self = self;
-    this.configuredPartitions = Set.copyOf(config.getPartitions(self));
     this.controlShard = controlShard;
     this.links = links;
-    this.observer = observer;
-    this.announcements = new Announcements(config.getStorageNodes().size());
-    this.policy = new SubstitutePolicy(config, self, announcements);
-    this.view = SiteView.create(config, self.site(), announcements);
+    this.onTopologyChange = onTopologyChange;
+    this.announcements = new Announcements(config.settings().rebuildDelay());
+    this.placement = Placement.createInitial(config);
+    this.view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
   }
 
   public void start() {
@@ -69,56 +57,54 @@ public final class SiteMonitor {
 
   public void setLocalState(ReplicaState state) {
     if (!state.equals(localStates.put(state.partition(), state))) {
-      announceToSite();
+      requestAnnouncement();
     }
   }
 
   public void removeLocalState(int partition) {
     localStates.remove(partition);
-    announceToSite();
-  }
-
-  public void handleAnnouncement(int node, byte[] announcement) {
-    refreshViewIf(announcements.put(node, ReplicaState.decodeAll(announcement)));
+    requestAnnouncement();
   }
 
   public void handleProcessExit(int node) {
     refreshViewIf(announcements.markUnreachable(node));
   }
 
+  void handleAnnouncement(int node, List<ReplicaState> states) {
+    refreshViewIf(announcements.put(node, states));
+  }
+
+  /** Sets the stored placement. The view has it when this returns. */
+  void setPlacement(Placement stored) {
+    placement = stored;
+    announcements.setMembers(
+        stored.getSite(self.site()).nodes().stream().map(StorageNodeConfig::id).toList());
+    refreshView();
+  }
+
+  void sendMessage(int node, NodeMessage message) {
+    links.send(node, Transport.Lane.CONTROL, message.toFrame());
+  }
+
   private void handleTick() {
     refreshViewIf(announcements.advanceTick());
     announceToSite();
-    if (++tickCount % TICKS_PER_PLACEMENT_CHECK == 0) {
-      checkPlacement();
-    }
   }
 
-  private void checkPlacement() {
-    for (int partition = 0; partition < config.partitionCount(); partition++) {
-      if (!localStates.containsKey(partition)) {
-        if (policy.shouldAddReplica(partition)) {
-          observer.addReplica(partition);
-        }
-      } else if (policy.shouldRemoveReplica(partition)) {
-        observer.removeReplica(partition);
-      }
-    }
-    // Other sites know the configured replicas, and need to hear only of substitutes.
-    if (!configuredPartitions.containsAll(localStates.keySet())) {
-      announceTo(
-          config.getStorageNodes().stream().filter(node -> node.site() != self.site()).toList());
+  /** A failover changes many replicas in one pass, and each announcement rebuilds every view. */
+  private void requestAnnouncement() {
+    if (!announcementRequested) {
+      announcementRequested = true;
+      controlShard.defer(this::announceToSite);
     }
   }
 
   private void announceToSite() {
-    refreshViewIf(announcements.put(self.id(), Map.copyOf(localStates)));
-    announceTo(config.sites().get(self.site()).storageNodes());
-  }
-
-  private void announceTo(List<StorageNodeConfig> nodes) {
-    PeerFrame frame = new PeerFrame(PeerFrame.NODE, ReplicaState.encodeAll(localStates.values()));
-    for (StorageNodeConfig node : nodes) {
+    announcementRequested = false;
+    List<ReplicaState> states = List.copyOf(localStates.values());
+    handleAnnouncement(self.id(), states);
+    PeerFrame frame = new NodeMessage.Announcement(states).toFrame();
+    for (StorageNodeConfig node : placement.getSite(self.site()).nodes()) {
       if (node.id() != self.id()) {
         links.send(node.id(), Transport.Lane.CONTROL, frame);
       }
@@ -135,9 +121,9 @@ public final class SiteMonitor {
   private void refreshView() {
     refreshRequested = false;
     Topology previous = view.topology();
-    view = SiteView.create(config, self.site(), announcements);
+    view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
     if (!view.topology().equals(previous)) {
-      observer.handleTopologyChange();
+      onTopologyChange.run();
     }
   }
 }

@@ -1,82 +1,100 @@
 package io.lineal.server.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.config.Assignment;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.SiteConfig;
+import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.Topology;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * An immutable snapshot of what one node knows about placement and leadership, for any thread.
  *
- * @param replicaNodes by site and partition: the configured replicas, then any substitutes
+ * @param replicaNodes by site and partition: the assigned replicas, then this site's surplus ones
  * @param leaders by partition: the leader at this site, or {@link #NO_LEADER}
- * @param reachableNodes the nodes that recently announced themselves, this one included
  */
 public record SiteView(
+    Placement placement,
+    SiteHealth health,
     Topology topology,
     List<List<List<Integer>>> replicaNodes,
-    List<Integer> leaders,
-    Set<Integer> reachableNodes) {
+    List<Integer> leaders) {
   public static final int NO_LEADER = -1;
 
-  static SiteView create(ClusterConfig config, int site, Announcements announcements) {
-    List<List<List<Integer>>> replicaNodes =
-        config.sites().stream()
-            .map(
-                each ->
-                    IntStream.range(0, config.partitionCount())
-                        .mapToObj(
-                            partition -> listReplicaNodes(config, each, partition, announcements))
-                        .toList())
-            .toList();
+  static SiteView create(ClusterConfig config, int site, Placement placement, SiteHealth health) {
+    List<List<List<Integer>>> replicaNodes = new ArrayList<>();
+    placement
+        .sites()
+        .forEach(
+            each ->
+                replicaNodes.add(each.partitions().stream().map(Assignment::listNodes).toList()));
+    List<List<Integer>> localNodes = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
     List<Topology.Partition> partitions = new ArrayList<>();
     for (int partition = 0; partition < config.partitionCount(); partition++) {
-      List<Integer> nodes = replicaNodes.get(site).get(partition);
-      int leader = findLeader(nodes, partition, announcements);
+      List<Integer> nodes =
+          Stream.concat(
+                  replicaNodes.get(site).get(partition).stream(),
+                  health.getStates(partition).keySet().stream())
+              .distinct()
+              .toList();
+      int leader = health.findLeader(partition);
       List<Topology.Replica> replicas = new ArrayList<>();
       for (int node : nodes) {
-        ReplicaState state = announcements.getState(node, partition);
+        ReplicaState state = health.getState(node, partition);
+        int shard =
+            placement.getShard(
+                requireNonNull(placement.findNode(node)),
+                partition,
+                config.settings().storageThreads());
         replicas.add(
-            new Topology.Replica(
-                node,
-                config.getShard(site, partition),
-                node == leader,
-                state.epoch(),
-                state.readable()));
+            new Topology.Replica(node, shard, node == leader, state.epoch(), state.readable()));
       }
+      localNodes.add(nodes);
       leaders.add(leader);
       partitions.add(new Topology.Partition(replicas));
     }
-    List<StorageNodeConfig> siteNodes = config.sites().get(site).storageNodes();
+    replicaNodes.set(site, localNodes);
     Topology topology =
         new Topology(
             config.sites().stream().map(SiteConfig::name).toList(),
             site,
-            siteNodes.stream().map(SiteView::describeNode).toList(),
+            placement.getSite(site).nodes().stream().map(SiteView::describeNode).toList(),
             partitions);
-    Set<Integer> reachableNodes =
-        siteNodes.stream()
-            .map(StorageNodeConfig::id)
-            .filter(announcements::isReachable)
-            .collect(Collectors.toUnmodifiableSet());
-    return new SiteView(topology, replicaNodes, leaders, reachableNodes);
+    return new SiteView(placement, health, topology, replicaNodes, leaders);
+  }
+
+  public SitePlacement getLocalPlacement() {
+    return placement.getSite(topology.site());
   }
 
   public List<Integer> getReplicaNodes(int site, int partition) {
     return replicaNodes.get(site).get(partition);
   }
 
-  public boolean isReadable(int partition, int node) {
-    return topology.partitions().get(partition).replicas().stream()
-        .anyMatch(replica -> replica.readable() && replica.node() == node);
+  public Set<Integer> getReachableNodes() {
+    return health.reachableNodes();
+  }
+
+  /**
+   * Returns true if {@code node} is a member that serves its replicas, except those still joining.
+   */
+  public boolean isReady(int node) {
+    SitePlacement local = getLocalPlacement();
+    return getReachableNodes().contains(node)
+        && local.listPartitions(node).stream()
+            .filter(partition -> local.partitions().get(partition).joiningNode() != node)
+            .allMatch(
+                partition ->
+                    health.getState(node, partition).readable()
+                        && leaders.get(partition) != NO_LEADER);
   }
 
   /**
@@ -88,23 +106,14 @@ public record SiteView(
         .anyMatch(replica -> replica.readable() && replica.node() != node);
   }
 
-  private static List<Integer> listReplicaNodes(
-      ClusterConfig config, SiteConfig site, int partition, Announcements announcements) {
-    Stream<Integer> configured =
-        config.getReplicas(site.id(), partition).stream().map(StorageNodeConfig::id);
-    Stream<Integer> announced =
-        site.storageNodes().stream()
-            .map(StorageNodeConfig::id)
-            .filter(node -> announcements.hasReplica(node, partition));
-    return Stream.concat(configured, announced).distinct().toList();
-  }
-
-  /** A fenced leader may not know it yet, so the highest epoch wins. */
-  private static int findLeader(List<Integer> nodes, int partition, Announcements announcements) {
-    return nodes.stream()
-        .filter(node -> announcements.getState(node, partition).leader())
-        .max(Comparator.comparingLong(node -> announcements.getState(node, partition).epoch()))
-        .orElse(NO_LEADER);
+  /**
+   * N3: a replica that is no longer assigned may be the best copy until the assigned ones serve.
+   */
+  boolean isDeletable(int partition, int node) {
+    List<Integer> assigned = getLocalPlacement().partitions().get(partition).listNodes();
+    return !assigned.contains(node)
+        && assigned.contains(leaders.get(partition))
+        && health.areReadable(assigned, partition);
   }
 
   private static Topology.Node describeNode(StorageNodeConfig node) {

@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
+import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.spi.Scheduler;
@@ -37,13 +38,12 @@ public record ReplicaEnvironment(
     ReplicaLatencies latencies) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  Shard getShard(int partition) {
-    return shards.get(config.getShard(self.site(), partition));
+  int getShardIndex(int partition) {
+    return monitor.getView().placement().getShard(self, partition, shards.size());
   }
 
-  PartitionTransport createTransport(int partition) {
-    return new PartitionTransport(
-        partition, links.get(config.getShard(self.site(), partition)), monitor::getView);
+  PartitionTransport createTransport(int partition, int shardIndex) {
+    return new PartitionTransport(partition, links.get(shardIndex), monitor::getView);
   }
 
   /** Blocks while the files are opened. */
@@ -56,7 +56,13 @@ public record ReplicaEnvironment(
 
   ReplicaSettings createSettings(int partition) {
     Settings settings = config.settings();
-    int localReplicaCount = Math.max(1, config.getPartitions(self).size());
+    SitePlacement site = monitor.getView().getLocalPlacement();
+    // A new node has few replicas yet, and must leave memory for the rest of its share.
+    int localReplicaCount =
+        Math.max(
+            site.listPartitions(self.id()).size(),
+            Math.ceilDiv(
+                config.partitionCount() * config.replicaCount(), site.listActiveNodes().size()));
     return new ReplicaSettings(
         self.site(),
         config.sites().size(),

@@ -33,12 +33,10 @@ public final class ReplicaManager {
     this.directory = directory;
   }
 
-  /**
-   * Starts the configured replicas, and any other that is on disk: it may be the only current one.
-   */
+  /** Starts the replicas on disk. One that is no longer assigned may be the only current one. */
   public synchronized void start() throws IOException {
     started = true;
-    environment.config().getPartitions(environment.self()).forEach(this::addReplica);
+
     directory.listPartitions().forEach(this::addReplica);
   }
 
@@ -62,6 +60,10 @@ public final class ReplicaManager {
     if (supervisor != null && partitionsToRemove.add(partition)) {
       supervisor.requestStop();
     }
+  }
+
+  public boolean hasReplica(int partition) {
+    return supervisors.get(partition) != null;
   }
 
   public @Nullable ReplicaRunner findReplica(int partition) {

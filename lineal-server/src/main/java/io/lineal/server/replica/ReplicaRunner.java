@@ -54,9 +54,10 @@ public final class ReplicaRunner {
     this.environment = environment;
     this.partition = partition;
     this.sampler = new LatencySampler(environment.latencies());
-    this.shard = environment.getShard(partition);
+    int shardIndex = environment.getShardIndex(partition);
+    this.shard = environment.shards().get(shardIndex);
     this.scheduler = new ReplicaScheduler(shard, this::terminate);
-    this.transport = environment.createTransport(partition);
+    this.transport = environment.createTransport(partition, shardIndex);
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler));
     this.store = environment.openStore(partition, scheduler, this::terminate);
     try {
@@ -79,6 +80,7 @@ public final class ReplicaRunner {
   CompletableFuture<@Nullable Throwable> start() {
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
     scheduler.execute(this::keepLinksOpen);
+    scheduler.execute(this::publishFirstCheckpoint);
     return termination;
   }
 
@@ -171,6 +173,15 @@ public final class ReplicaRunner {
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::keepLinksOpen);
   }
 
+  /** N2: a move waits for it. */
+  private void publishFirstCheckpoint() {
+    if (replica.getStatus().checkpointPosition() > 0) {
+      publishState();
+    } else {
+      scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishFirstCheckpoint);
+    }
+  }
+
   private void publishState() {
     ReplicaStatus status = replica.getStatus();
     LOG.info(
@@ -181,7 +192,12 @@ public final class ReplicaRunner {
         status.epoch(),
         status.position());
     environment.publishState(
-        new ReplicaState(partition, status.leader(), status.epoch(), status.readable()));
+        new ReplicaState(
+            partition,
+            status.leader(),
+            status.epoch(),
+            status.readable(),
+            status.checkpointPosition() > 0));
   }
 
   private void terminate(@Nullable Throwable failure) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
@@ -41,6 +42,7 @@ class PeerLinksTest {
           senderShard,
           new PeerNetwork(
               config,
+              () -> Placement.createInitial(config),
               NodeIdentity.of(config, config.getStorageNodes().getFirst()),
               null,
               exitedNodes::add));

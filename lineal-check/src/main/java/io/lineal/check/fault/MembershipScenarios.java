@@ -1,0 +1,126 @@
+package io.lineal.check.fault;
+
+import io.lineal.check.history.Fault;
+import io.lineal.cluster.NodeAdmin;
+import io.lineal.cluster.Role;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** One round of each scenario that changes the nodes of a site. */
+final class MembershipScenarios {
+  private static final int ADDED_NODE_COUNT = 3;
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private final FaultContext context;
+  private final int site;
+  private final NodeAdmin admin;
+
+  private MembershipScenarios(FaultContext context) {
+    this.context = context;
+    site = context.drawSite();
+    admin = new NodeAdmin(context.endpoints.getClient(site), _ -> {});
+  }
+
+  static void resizeSite(FaultContext context) throws IOException, InterruptedException {
+    MembershipScenarios round = new MembershipScenarios(context);
+    round.removeNodes(round.addNodes(Role.STORAGE, ADDED_NODE_COUNT, _ -> {}));
+    NodeConfig replaced = context.drawElement(round.getSite().queueNodes());
+    var _ = round.addNodes(Role.QUEUE, 1, _ -> {});
+    round.removeNodes(List.of(replaced));
+  }
+
+  static void interruptMoves(FaultContext context) throws IOException, InterruptedException {
+    MembershipScenarios round = new MembershipScenarios(context);
+    round.interruptStorageMoves();
+    round.interruptLogMoves();
+  }
+
+  private interface Interruption {
+    void injectFault(NodeConfig addedNode) throws IOException, InterruptedException;
+  }
+
+  /** The site's first node is the coordinator. The last kill is for good. */
+  private void interruptStorageMoves() throws IOException, InterruptedException {
+    List<NodeConfig> added =
+        addNodes(
+            Role.STORAGE,
+            1,
+            target -> {
+              for (NodeConfig node : List.of(target, getSite().storageNodes().getFirst())) {
+                waitForReplicaMove();
+                context.nodes.killNode(node, Duration.ofSeconds(1));
+              }
+            });
+    var _ = admin.drainNode(added.getFirst());
+    waitForReplicaMove();
+    context.nodes.sendKill(added);
+    removeNodes(added);
+  }
+
+  private void interruptLogMoves() throws IOException, InterruptedException {
+    List<QueueNodeConfig> original = getSite().queueNodes();
+    var _ =
+        addNodes(
+            Role.QUEUE,
+            1,
+            target -> {
+              context.waitForEvent(
+                  "a log on " + target.name(),
+                  () -> admin.listNodes().queueNodes().getLast().logCount() > 0);
+              context.nodes.wipeNode(target);
+            });
+    String leader =
+        context.waitForValue("a ZooKeeper leader", () -> context.cluster.findZooKeeperLeader(site));
+    List<QueueNodeConfig> killed =
+        original.stream().filter(node -> node.name().equals(leader)).toList();
+    var _ = admin.drainNode(killed.getFirst());
+    context.nodes.sendKill(killed);
+    removeNodes(killed);
+  }
+
+  private void waitForReplicaMove() throws IOException {
+    context.waitForEvent(
+        "a replica to be moving", () -> admin.listNodes().movingReplicaCount() > 0);
+  }
+
+  private List<NodeConfig> addNodes(Role role, int count, Interruption interruption)
+      throws IOException, InterruptedException {
+    List<NodeConfig> nodes = new ArrayList<>();
+    context.log.recordFault(
+        Fault.Kind.ADD_NODES,
+        "%d %s at %s".formatted(count, role, getSite().name()),
+        site,
+        () -> {
+          while (nodes.size() < count) {
+            nodes.add(context.cluster.addNode(admin, role));
+          }
+          interruption.injectFault(nodes.getFirst());
+          var _ = admin.waitUntilSettled(nodes, TIMEOUT);
+        });
+    return nodes;
+  }
+
+  private void removeNodes(List<? extends NodeConfig> nodes)
+      throws IOException, InterruptedException {
+    context.log.recordFault(
+        Fault.Kind.REMOVE_NODES,
+        nodes.stream().map(NodeConfig::name).collect(Collectors.joining(", ")),
+        site,
+        () -> {
+          var _ = admin.removeNodes(nodes, TIMEOUT);
+          for (NodeConfig node : nodes) {
+            context.cluster.deleteNode(node);
+          }
+        });
+  }
+
+  private SiteConfig getSite() {
+    return context.cluster.getConfig().sites().get(site);
+  }
+}

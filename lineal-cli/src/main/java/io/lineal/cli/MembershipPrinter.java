@@ -1,0 +1,68 @@
+package io.lineal.cli;
+
+import io.lineal.cluster.Json;
+import io.lineal.cluster.NodeAdmin;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.server.placement.MembershipReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** Prints the members of a site, as text or JSON. */
+final class MembershipPrinter {
+  @Option(names = "--json", description = "Prints one JSON document.")
+  private boolean json;
+
+  /** Queue nodes are named by {@code queueNodes} if it has their address. */
+  void printReport(PrintWriter out, MembershipReport report, List<QueueNodeConfig> queueNodes)
+      throws IOException {
+    if (json) {
+      Json.print(out, report);
+      return;
+    }
+    for (MembershipReport.StorageMember node : report.storageNodes()) {
+      out.printf(
+          "%-24s %-21s %-20s id %d, %d replicas, %d leaders%n",
+          node.name(),
+          node.address(),
+          formatState(node.ready(), node.draining()),
+          node.id(),
+          node.replicaCount(),
+          node.leaderCount());
+    }
+    for (MembershipReport.QueueMember node : report.queueNodes()) {
+      String name =
+          queueNodes.stream()
+              .filter(listed -> NodeAdmin.getMemberName(listed).equals(node.address()))
+              .map(QueueNodeConfig::name)
+              .findAny()
+              .orElse("queue node");
+      out.printf(
+          "%-24s %-21s %-20s %d logs, ZooKeeper %s%n",
+          name,
+          node.address(),
+          formatState(node.ready(), node.draining()),
+          node.logCount(),
+          node.voter() ? "voter" : "observer");
+    }
+    out.printf(
+        "%s is %s%n",
+        report.site(), report.storageStable() && report.queueStable() ? "balanced" : "rebalancing");
+    out.flush();
+  }
+
+  void printProgress(PrintWriter err, MembershipReport report) {
+    err.printf(
+        "%s: replicas by node %s, %d moving; logs by node %s%n",
+        report.site(),
+        report.storageNodes().stream().map(MembershipReport.StorageMember::replicaCount).toList(),
+        report.movingReplicaCount(),
+        report.queueNodes().stream().map(MembershipReport.QueueMember::logCount).toList());
+    err.flush();
+  }
+
+  private static String formatState(boolean ready, boolean draining) {
+    return (ready ? "ready" : "not ready") + (draining ? ", draining" : "");
+  }
+}

@@ -1,0 +1,217 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.NodeAdmin;
+import io.lineal.cluster.Role;
+import io.lineal.config.Address;
+import io.lineal.config.Checks;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.server.placement.MembershipReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "node",
+    description = "Adds, drains and removes storage and queue nodes, under load.")
+final class NodeCommand {
+  private static final int MAX_NEW_NODE_COUNT = 100;
+
+  static final class Wait {
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        defaultValue = "24h",
+        description =
+            "How long to wait for the moves, which go on regardless; 0 returns at once. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+  }
+
+  static final class NewNodes {
+    @Option(
+        names = "--storage-nodes",
+        paramLabel = "N",
+        description = "With --directory: creates and starts this many storage nodes at --site.")
+    private int storageCount;
+
+    @Option(
+        names = "--queue-nodes",
+        paramLabel = "N",
+        description = "With --directory: creates and starts this many queue nodes at --site.")
+    private int queueCount;
+  }
+
+  private interface Change {
+    MembershipReport apply(NodeAdmin admin) throws IOException;
+  }
+
+  @Spec private CommandSpec spec;
+
+  @Command(
+      name = "list",
+      description = "Lists the members of a site, with their replicas and logs.")
+  void listNodes(@Mixin ClusterSelector cluster, @Mixin MembershipPrinter printer)
+      throws IOException {
+    runChange(cluster, cluster.readSeeds(), printer, NodeAdmin::listNodes);
+  }
+
+  @Command(
+      name = "add",
+      description =
+          "Makes nodes members of their site, or ends their drain, and waits until they have their share.")
+  void addNodes(
+      @Mixin ClusterSelector cluster,
+      @Mixin NewNodes newNodes,
+      @Mixin Wait wait,
+      @Mixin MembershipPrinter printer,
+      @Parameters(
+              paramLabel = "NODE",
+              description = "Nodes of one site that the configuration lists.")
+          @Nullable List<String> names)
+      throws IOException {
+    if ((names == null) == (newNodes.storageCount == 0 && newNodes.queueCount == 0)) {
+      throw new ParameterException(
+          spec.commandLine(), "Specify either NODE, or --storage-nodes or --queue-nodes");
+    }
+    List<NodeConfig> nodes =
+        names == null ? createNodes(cluster, newNodes) : findNodes(cluster, names);
+    runChange(
+        cluster,
+        readSeeds(cluster, nodes),
+        printer,
+        admin -> {
+          for (NodeConfig node : nodes) {
+            var _ = admin.addNode(node);
+          }
+          return waitUntilSettled(admin, nodes, wait);
+        });
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all replicas or logs off nodes, which stay members.")
+  void drainNodes(
+      @Mixin ClusterSelector cluster,
+      @Mixin Wait wait,
+      @Mixin MembershipPrinter printer,
+      @Parameters(paramLabel = "NODE", arity = "1..*", description = "Nodes of one site.")
+          List<String> names)
+      throws IOException {
+    List<NodeConfig> nodes = findNodes(cluster, names);
+    runChange(
+        cluster,
+        readSeeds(cluster, nodes),
+        printer,
+        admin -> {
+          for (NodeConfig node : nodes) {
+            var _ = admin.drainNode(node);
+          }
+          return waitUntilSettled(admin, nodes, wait);
+        });
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Drains nodes, running or not, and removes them. With --directory, also stops them and deletes their data.")
+  void removeNodes(
+      @Mixin ClusterSelector cluster,
+      @Mixin Wait wait,
+      @Mixin MembershipPrinter printer,
+      @Parameters(paramLabel = "NODE", arity = "1..*", description = "Nodes of one site.")
+          List<String> names)
+      throws IOException {
+    List<NodeConfig> nodes = findNodes(cluster, names);
+    runChange(
+        cluster,
+        readSeeds(cluster, nodes),
+        printer,
+        admin -> admin.removeNodes(nodes, wait.timeout));
+    Optional<LocalCluster> local = cluster.attachLocalCluster();
+    if (local.isPresent()) {
+      for (NodeConfig node : nodes) {
+        local.get().deleteNode(node);
+      }
+    }
+  }
+
+  private List<NodeConfig> createNodes(ClusterSelector cluster, NewNodes newNodes)
+      throws IOException {
+    Checks.checkRange("--storage-nodes", newNodes.storageCount, 0, MAX_NEW_NODE_COUNT);
+    Checks.checkRange("--queue-nodes", newNodes.queueCount, 0, MAX_NEW_NODE_COUNT);
+    LocalCluster local =
+        cluster
+            .attachLocalCluster()
+            .orElseThrow(
+                () ->
+                    new ParameterException(
+                        spec.commandLine(),
+                        "--storage-nodes and --queue-nodes require --directory"));
+    List<NodeConfig> nodes = new ArrayList<>();
+    try (LinealClient client = cluster.connect(cluster.readSeeds())) {
+      NodeAdmin admin = new NodeAdmin(client, _ -> {});
+      for (int index = 0; index < newNodes.storageCount + newNodes.queueCount; index++) {
+        nodes.add(local.addNode(admin, index < newNodes.storageCount ? Role.STORAGE : Role.QUEUE));
+      }
+    } catch (LinealException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return nodes;
+  }
+
+  private List<NodeConfig> findNodes(ClusterSelector cluster, List<String> names)
+      throws IOException {
+    var _ = cluster.readSeeds();
+    ClusterConfig config =
+        cluster
+            .readConfig()
+            .orElseThrow(
+                () ->
+                    new ParameterException(spec.commandLine(), "Specify --directory or --config"));
+    List<NodeConfig> nodes = names.stream().map(config::getNode).distinct().toList();
+    if (nodes.stream().map(NodeConfig::site).distinct().count() > 1) {
+      throw new ParameterException(
+          spec.commandLine(), "The nodes " + names + " are not of one site");
+    }
+    return nodes;
+  }
+
+  private static List<Address> readSeeds(ClusterSelector cluster, List<NodeConfig> nodes)
+      throws IOException {
+    return ClusterSelector.getSeeds(cluster.readSites().get(nodes.getFirst().site()));
+  }
+
+  private static MembershipReport waitUntilSettled(
+      NodeAdmin admin, List<NodeConfig> nodes, Wait wait) throws IOException {
+    return wait.timeout.isZero() ? admin.listNodes() : admin.waitUntilSettled(nodes, wait.timeout);
+  }
+
+  private void runChange(
+      ClusterSelector cluster, List<Address> seeds, MembershipPrinter printer, Change change)
+      throws IOException {
+    List<QueueNodeConfig> queueNodes =
+        cluster.readConfig().map(ClusterConfig::getQueueNodes).orElse(List.of());
+    try (LinealClient client = cluster.connect(seeds)) {
+      NodeAdmin admin =
+          new NodeAdmin(
+              client, report -> printer.printProgress(spec.commandLine().getErr(), report));
+      printer.printReport(spec.commandLine().getOut(), change.apply(admin), queueNodes);
+    } catch (LinealException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.LedgerStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The periodic work of a serving queue node: trimming, repair and following the membership. The
+ * node whose ZooKeeper peer leads is the coordinator, which also applies {@link QueuePlanner}.
+ */
+final class Maintenance implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
+  private final QueueNodeAddress self;
+  private final LedgerStore store;
+  private final EmbeddedZooKeeper zooKeeper;
+  private final PeerRepair repair;
+  private final Supplier<NodeStatus> ownStatus;
+  private final MetadataStore metadataStore;
+  private final SharedValue<QueueMembership> storedMembership;
+  private IntPredicate isHeld = _ -> false;
+
+  Maintenance(
+      QueueNodeSettings settings,
+      LedgerStore store,
+      EmbeddedZooKeeper zooKeeper,
+      PeerRepair repair,
+      Supplier<NodeStatus> ownStatus) {
+    this.self = settings.getAddress();
+    this.store = store;
+    this.zooKeeper = zooKeeper;
+    this.repair = repair;
+    this.ownStatus = ownStatus;
+    metadataStore = new MetadataStore(List.of(self), settings.tls());
+    storedMembership =
+        new SharedValue<>(
+            metadataStore, QueueMembership.PATH, QueueMembership.FORMAT, zooKeeper.getMembership());
+  }
+
+  void runRound() throws IOException, InterruptedException {
+    Map<QueueNodeAddress, NodeStatus> statuses =
+        repair.repairFromPeers(zooKeeper.getMembership(), isHeld);
+    statuses.put(self, ownStatus.get());
+    // Read after the inventories, so that no entry which they lack is trimmed only there.
+    QueueMetadata metadata = zooKeeper.readMetadata();
+    if (metadata == null) {
+      // The voters may have restarted before this peer received the change that made them.
+      zooKeeper.setMembership(
+          statuses.values().stream()
+              .map(NodeStatus::membership)
+              .max(Comparator.comparingLong(QueueMembership::version))
+              .orElseThrow());
+      return;
+    }
+    metadata.listTrimPoints().forEach(store::trim);
+    isHeld = partition -> metadata.isHolder(self.getBookieId(), partition);
+    QueueMembership membership = metadata.membership();
+    if (membership != null) {
+      zooKeeper.setMembership(membership);
+      if (zooKeeper.isLeading()) {
+        coordinate(new QueuePlanner(membership, metadata.chains(), statuses));
+      }
+    }
+  }
+
+  private void coordinate(QueuePlanner planner) {
+    QueueMembership planned = planner.planStep();
+    if (planned.equals(planner.membership())) {
+      return;
+    }
+    try {
+      QueueMembership stored =
+          storedMembership.update(
+              current -> current.equals(planner.membership()) ? planned : current);
+      LOG.info(
+          "Queue membership {}: logs by node {}, stable={}",
+          stored.version(),
+          stored.members().stream().map(stored::countLogs).toList(),
+          stored.stable());
+    } catch (IOException e) {
+      LOG.info("Cannot store the queue membership now: {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    metadataStore.close();
+  }
+}

@@ -1,0 +1,93 @@
+package io.lineal.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.queue.journal.EntryAddress;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a queue node reads from one ZooKeeper data tree.
+ *
+ * @param membership null until a storage node has stored one
+ * @param chains by partition
+ */
+record QueueMetadata(
+    @Nullable SiteRecord site,
+    @Nullable QueueMembership membership,
+    Map<Integer, LedgerChain> chains) {
+
+  static QueueMetadata read(DataTree tree) throws IOException {
+    SiteRecord site = findSite(tree);
+    DataNode membership = tree.getNode(QueueMembership.PATH);
+    Map<Integer, LedgerChain> chains = new HashMap<>();
+    if (site != null) {
+      for (String name : listChildren(tree, site.getLogsPath())) {
+        DataNode chain = tree.getNode(site.getLogsPath() + "/" + name);
+        if (chain != null) {
+          chains.put(Integer.valueOf(name), LedgerChain.decode(chain.getData()));
+        }
+      }
+    }
+    return new QueueMetadata(
+        site,
+        membership == null ? null : QueueMembership.FORMAT.decode(membership.getData()),
+        chains);
+  }
+
+  static @Nullable SiteRecord findSite(DataTree tree) throws IOException {
+    DataNode node = tree.getNode(SiteRecord.PATH);
+    return node == null ? null : SiteRecord.decode(node.getData());
+  }
+
+  private static List<String> listChildren(DataTree tree, String path) {
+    try {
+      return tree.getChildren(path, null, null);
+    } catch (KeeperException.NoNodeException noLogYet) {
+      return List.of();
+    }
+  }
+
+  /** Returns each log's first entry. */
+  List<EntryAddress> listTrimPoints() {
+    return chains.entrySet().stream()
+        .map(entry -> entry.getValue().getAddress(entry.getKey(), entry.getValue().firstPosition()))
+        .toList();
+  }
+
+  /** Returns the distinct sets of bookies, with {@code bookieId}, that a log is or will be on. */
+  Set<List<String>> listEnsembles(String bookieId) {
+    return IntStream.range(0, getPartitionCount())
+        .boxed()
+        .flatMap(this::streamEnsembles)
+        .filter(ensemble -> ensemble.contains(bookieId))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns true if the bookie should have the log of {@code partition}. All have warm-up logs. */
+  boolean isHolder(String bookieId, int partition) {
+    return partition >= getPartitionCount()
+        || streamEnsembles(partition).anyMatch(ensemble -> ensemble.contains(bookieId));
+  }
+
+  private int getPartitionCount() {
+    return membership == null ? 0 : membership.ensembles().size();
+  }
+
+  private Stream<List<String>> streamEnsembles(int partition) {
+    return Stream.of(
+            requireNonNull(membership).getEnsemble(partition),
+            chains.getOrDefault(partition, LedgerChain.EMPTY).ensemble())
+        .map(Ensemble::bookieIds);
+  }
+}

@@ -1,0 +1,193 @@
+package io.lineal.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.config.HostSpread;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the next step towards an even spread of the logs, with no log and no vote on a draining
+ * node. Logs move only while ZooKeeper's voters are settled, and the reverse, because a log's move
+ * needs ZooKeeper and a change of voters interrupts it.
+ *
+ * @param statuses of the nodes that have caught up
+ */
+record QueuePlanner(
+    QueueMembership membership,
+    Map<Integer, LedgerChain> chains,
+    Map<QueueNodeAddress, NodeStatus> statuses) {
+  private static final int MAX_MOVING_LOG_COUNT = 4;
+
+  private record Move(
+      int partition,
+      QueueMember source,
+      QueueMember target,
+      boolean required,
+      int countDifference) {}
+
+  /** Returns {@code membership} itself if there is nothing to do now. */
+  QueueMembership planStep() {
+    for (QueueMember member : membership.members()) {
+      if (member.state() == QueueMember.State.JOINING && isReady(member)) {
+        return membership.withMember(member.withState(QueueMember.State.ACTIVE));
+      }
+    }
+    if (!areVotersSettled()) {
+      return membership;
+    }
+    long movingCount = streamPartitions().filter(partition -> !isSettled(partition)).count();
+    Optional<Move> move = findMove();
+    if (move.isPresent()) {
+      return movingCount >= MAX_MOVING_LOG_COUNT
+          ? membership
+          : membership.withLogMoved(
+              move.get().partition(), move.get().source(), move.get().target());
+    }
+    return movingCount > 0 ? membership : changeVoter().orElseGet(this::markStableIfDone);
+  }
+
+  private QueueMembership markStableIfDone() {
+    boolean unfinished =
+        membership.members().stream()
+            .anyMatch(
+                member ->
+                    member.state() == QueueMember.State.JOINING
+                        || (member.isDraining()
+                            && (member.voter() || membership.countLogs(member) > 0)));
+    return unfinished ? membership : membership.markStable();
+  }
+
+  /** Q3: a voter that missed two changes could form a second quorum with a removed one. */
+  private boolean areVotersSettled() {
+    List<QueueMember> voters = membership.listVoters();
+    List<QueueMember> lagging = voters.stream().filter(voter -> !hasCurrentVoters(voter)).toList();
+    return voters.size() - lagging.size() >= Quorums.getMajority(voters.size())
+        && lagging.stream().noneMatch(this::isReady);
+  }
+
+  private boolean hasCurrentVoters(QueueMember member) {
+    NodeStatus status = statuses.get(member.address());
+    return status != null
+        && status.ready()
+        && listVoterIds(status.membership()).equals(listVoterIds(membership));
+  }
+
+  private static List<Integer> listVoterIds(QueueMembership source) {
+    return source.listVoters().stream().map(QueueMember::id).toList();
+  }
+
+  /** Q3: adds or removes one voter, so that each old quorum intersects each new one. */
+  private Optional<QueueMembership> changeVoter() {
+    List<QueueMember> voters = membership.listVoters();
+    List<QueueMember> staying = voters.stream().filter(voter -> !voter.isDraining()).toList();
+    if (!staying.stream().allMatch(this::hasCurrentVoters)) {
+      return Optional.empty();
+    }
+    if (voters.size() > membership.getEnsembleSize()) {
+      QueueMember leaving =
+          voters.stream()
+              .filter(QueueMember::isDraining)
+              .min(Comparator.comparing(this::isReady))
+              .orElse(voters.getLast());
+      return Optional.of(membership.withMember(leaving.withVoter(false)));
+    }
+    return streamTargets()
+        .filter(member -> staying.size() < voters.size() && !member.voter())
+        .min(Comparator.comparingLong(member -> countOnHost(staying, member)))
+        .map(member -> membership.withMember(member.withVoter(true)));
+  }
+
+  private Optional<Move> findMove() {
+    Map<QueueMember, Integer> logCounts =
+        membership.members().stream()
+            .collect(Collectors.toMap(member -> member, membership::countLogs));
+    int hostLimit =
+        HostSpread.computeLimit(
+            membership.members().stream()
+                .filter(member -> !member.isDraining())
+                .map(member -> member.address().host())
+                .toList(),
+            membership.getEnsembleSize());
+    return streamPartitions()
+        .filter(this::isOnAssignedEnsemble)
+        .flatMap(
+            partition ->
+                membership.listHolders(partition).stream()
+                    .flatMap(source -> streamMoves(partition, source, logCounts, hostLimit)))
+        .filter(move -> move.required() || move.countDifference() > 1)
+        .max(Comparator.comparing(Move::required).thenComparingInt(Move::countDifference));
+  }
+
+  /** Q2: the nodes that stay must be a majority that has every closed ledger. */
+  private Stream<Move> streamMoves(
+      int partition, QueueMember source, Map<QueueMember, Integer> logCounts, int hostLimit) {
+    List<QueueMember> holders = membership.listHolders(partition);
+    List<QueueMember> staying = holders.stream().filter(holder -> !holder.equals(source)).toList();
+    if (!hasMajorityClosedLedgers(partition, staying)) {
+      return Stream.empty();
+    }
+    boolean required = source.isDraining() || countOnHost(staying, source) >= hostLimit;
+    return streamTargets()
+        .filter(target -> !holders.contains(target) && countOnHost(staying, target) < hostLimit)
+        .map(
+            target ->
+                new Move(
+                    partition,
+                    source,
+                    target,
+                    required,
+                    logCounts.getOrDefault(source, 0) - logCounts.getOrDefault(target, 0)));
+  }
+
+  private boolean isSettled(int partition) {
+    List<QueueMember> readyHolders =
+        membership.listHolders(partition).stream().filter(this::isReady).toList();
+    return isOnAssignedEnsemble(partition)
+        && readyHolders.size() >= Quorums.getMajority(membership.getEnsembleSize())
+        && readyHolders.stream().allMatch(holder -> hasClosedLedgers(partition, holder));
+  }
+
+  private boolean isOnAssignedEnsemble(int partition) {
+    LedgerChain chain = chains.get(partition);
+    return chain != null
+        && chain.ensemble().bookieIds().equals(membership.getEnsemble(partition).bookieIds());
+  }
+
+  private boolean hasMajorityClosedLedgers(int partition, List<QueueMember> holders) {
+    return holders.stream().filter(holder -> hasClosedLedgers(partition, holder)).count()
+        >= Quorums.getMajority(membership.getEnsembleSize());
+  }
+
+  private boolean hasClosedLedgers(int partition, QueueMember holder) {
+    NodeStatus status = statuses.get(holder.address());
+    return status != null
+        && requireNonNull(chains.get(partition)).listClosedRanges(partition).stream()
+            .allMatch(status.inventory()::covers);
+  }
+
+  private boolean isReady(QueueMember member) {
+    NodeStatus status = statuses.get(member.address());
+    return status != null && status.ready();
+  }
+
+  private Stream<QueueMember> streamTargets() {
+    return membership.members().stream()
+        .filter(member -> member.state() == QueueMember.State.ACTIVE && isReady(member));
+  }
+
+  private Stream<Integer> streamPartitions() {
+    return IntStream.range(0, membership.ensembles().size()).boxed();
+  }
+
+  private static long countOnHost(List<QueueMember> members, QueueMember reference) {
+    return members.stream()
+        .filter(member -> member.address().host().equals(reference.address().host()))
+        .count();
+  }
+}

@@ -1,0 +1,97 @@
+package io.lineal.queue;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * A value in the site's ZooKeeper, with a local copy. Thread-safe; all but {@link #getCached}
+ * block.
+ */
+public final class SharedValue<T> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** The versioned stored form of a value. */
+  public record Format<T>(int version, Encoding.Encoder<T> encoder, Encoding.Decoder<T> decoder) {
+    public byte[] encode(T value) throws IOException {
+      return Encoding.encode(version, value, encoder);
+    }
+
+    public T decode(byte[] bytes) throws IOException {
+      return Encoding.decode(version, bytes, decoder);
+    }
+  }
+
+  private final MetadataStore metadata;
+  private final String path;
+  private final Format<T> format;
+  private volatile T cached;
+  private int cachedVersion = MetadataStore.ABSENT;
+
+  /** {@code initial} stands for the value until one is stored. */
+  SharedValue(MetadataStore metadata, String path, Format<T> format, T initial) {
+    this.metadata = metadata;
+    this.path = path;
+    this.format = format;
+    this.cached = initial;
+  }
+
+  public T getCached() {
+    return cached;
+  }
+
+  /** Returns the value as one ZooKeeper peer has it. An unchanged value is not transferred. */
+  public synchronized T refresh() throws IOException {
+    Deadline deadline = new Deadline("reading " + path, TIMEOUT);
+    if (metadata.readVersion(path, deadline) > cachedVersion) {
+      load(deadline);
+    }
+    return cached;
+  }
+
+  /** Stores {@code value} unless there is one, and returns the stored value. */
+  public synchronized T createIfAbsent(T value) throws IOException {
+    Deadline deadline = new Deadline("creating " + path, TIMEOUT);
+    for (load(deadline); cachedVersion == MetadataStore.ABSENT; load(deadline)) {
+      var _ = compareAndSet(value, deadline);
+    }
+    return cached;
+  }
+
+  /**
+   * Replaces the value by compare-and-set, and returns the result. {@code change} must be
+   * idempotent: after a lost reply it is applied to its own result.
+   */
+  public synchronized T update(UnaryOperator<T> change) throws IOException {
+    Deadline deadline = new Deadline("changing " + path, TIMEOUT);
+    while (true) {
+      load(deadline);
+      T changed = change.apply(cached);
+      if (changed.equals(cached) || compareAndSet(changed, deadline)) {
+        return cached;
+      }
+    }
+  }
+
+  private void load(Deadline deadline) throws IOException {
+    Optional<MetadataStore.Value> stored = metadata.read(path, deadline);
+    if (stored.isPresent() && stored.get().version() > cachedVersion) {
+      cached = format.decode(stored.get().data());
+      cachedVersion = stored.get().version();
+    }
+  }
+
+  private boolean compareAndSet(T value, Deadline deadline) throws IOException {
+    try {
+      boolean stored = metadata.compareAndSet(path, cachedVersion, format.encode(value), deadline);
+      if (stored) {
+        cached = value;
+        cachedVersion++;
+      }
+      return stored;
+    } catch (QueueMismatchException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.lineal.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.queue.journal.LedgerIds;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Queue nodes join and leave while the four logs of the site are written. */
+final class MembershipTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final int PARTITION_COUNT = TestSite.IDENTITY.partitionCount();
+
+  @TempDir Path directory;
+
+  private final Map<Integer, BlockingWriter> writers = new HashMap<>();
+  private final List<String> committed = new ArrayList<>();
+
+  @Test
+  void keepsEveryEntryWhenAMajorityOfTheFirstNodesIsReplaced() throws Exception {
+    try (TestSite site = new TestSite(directory, 3)) {
+      site.startAll();
+      QueueClient client = site.joinClient();
+      QueueClient staleClient = site.joinClient();
+      commitToAllLogs(site, client);
+      assertThatThrownBy(
+              () -> client.updateMembership(current -> current.drainNode(getBookieId(site, 0))))
+          .hasMessageContaining("add a node first");
+
+      site.stopNode(0);
+      for (int index = 3; index < 5; index++) {
+        QueueNodeAddress address = site.addAddress();
+        client.updateMembership(current -> current.addNode(address));
+        site.startNode(index);
+      }
+      for (int index = 0; index < 2; index++) {
+        String bookieId = getBookieId(site, index);
+        client.updateMembership(current -> current.drainNode(bookieId));
+      }
+      writeUntilStable(site, client);
+      for (int index = 0; index < 2; index++) {
+        String bookieId = getBookieId(site, index);
+        client.updateMembership(current -> current.removeNode(bookieId));
+        site.stopNode(index);
+      }
+
+      // Q1: this client still has the first ensemble, of which one node is left.
+      assertThat(openLog(site, staleClient, 0).readTexts()).isEqualTo(committed);
+      site.stopNode(2);
+      site.awaitReady(3, 4);
+      assertLogsAreComplete(site, client);
+    }
+  }
+
+  @Test
+  void spreadsLogsOverFourNodesAndRestoresAWipedObserver() throws Exception {
+    try (TestSite site = new TestSite(directory, 4)) {
+      site.startAll();
+      QueueClient client = site.joinClient();
+      QueueMembership membership = client.refreshMembership();
+      assertThat(membership.members()).map(membership::countLogs).containsOnly(3);
+      assertThat(membership.members())
+          .map(QueueMember::voter)
+          .containsExactly(true, true, true, false);
+      commitToAllLogs(site, client);
+
+      site.stopNode(3);
+      TestFiles.delete(site.getDirectory(3));
+      site.start(3);
+
+      assertThat(
+              site.fetchStatus(3)
+                  .inventory()
+                  .selectEntries(partition -> partition < PARTITION_COUNT)
+                  .entries())
+          .map(range -> LedgerIds.getPartition(range.ledgerId()))
+          .containsOnly(1, 2, 3);
+      site.stopNode(0);
+      site.awaitReady(1, 2, 3);
+      assertLogsAreComplete(site, client);
+    }
+  }
+
+  private void writeUntilStable(TestSite site, QueueClient client) {
+    await()
+        .pollInSameThread()
+        .atMost(TIMEOUT)
+        .ignoreException(IOException.class)
+        .until(
+            () -> {
+              commitToAllLogs(site, client);
+              return client.refreshMembership().stable();
+            });
+  }
+
+  /** Starts a new epoch when the log asks for one, as a leader does. */
+  private void commitToAllLogs(TestSite site, QueueClient client) {
+    committed.add("entry " + committed.size());
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      BlockingWriter writer = writers.get(partition);
+      if (writer == null || writer.getWriter().needsNewEpoch()) {
+        writer = openLog(site, client, partition);
+        writers.put(partition, writer);
+      }
+      writer.commit(committed.getLast());
+    }
+  }
+
+  private void assertLogsAreComplete(TestSite site, QueueClient client) {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      assertThat(openLog(site, client, partition).readTexts()).isEqualTo(committed);
+    }
+  }
+
+  /** Repeats an attempt that met a ZooKeeper election, as a standby does. */
+  private static BlockingWriter openLog(TestSite site, QueueClient client, int partition) {
+    return await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(TIMEOUT)
+        .ignoreException(CompletionException.class)
+        .until(() -> site.open(client, partition), _ -> true);
+  }
+
+  private static String getBookieId(TestSite site, int index) {
+    return site.getAddresses().get(index).getBookieId();
+  }
+}

@@ -1,0 +1,81 @@
+package io.lineal.server.placement;
+
+import io.lineal.config.Assignment;
+import io.lineal.config.Units;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The load of each node under a set of assignments, as if their moves had ended. A replica costs
+ * its partition's size, and a leader also its traffic. Both are scaled so that the mean node has 1.
+ */
+final class LoadModel {
+  // Added to every partition, so that differences which cost a node little move nothing.
+  private static final double BASE_BYTES = 256 * Units.MIB;
+  private static final double BASE_REQUESTS_PER_SECOND = 50_000;
+
+  /** The difference that a move must leave between its nodes; it keeps noise from undoing it. */
+  private static final double MARGIN = 0.1;
+
+  private final double[] sizes;
+  private final double[] traffic;
+  private final Map<Integer, Double> sizeByNode = new HashMap<>();
+  private final Map<Integer, Double> trafficByNode = new HashMap<>();
+
+  /** A partition that is missing from {@code loads} counts as empty and idle. */
+  LoadModel(
+      List<Assignment> assignments,
+      Map<Integer, PartitionLoad> loads,
+      int nodeCount,
+      int replicaCount) {
+    List<PartitionLoad> all =
+        IntStream.range(0, assignments.size())
+            .mapToObj(
+                partition -> loads.getOrDefault(partition, new PartitionLoad(partition, 0, 0)))
+            .toList();
+    sizes =
+        scaleToSum(
+            all.stream().mapToDouble(load -> BASE_BYTES + load.bytes()).toArray(),
+            (double) nodeCount / replicaCount);
+    traffic =
+        scaleToSum(
+            all.stream()
+                .mapToDouble(load -> BASE_REQUESTS_PER_SECOND + load.requestsPerSecond())
+                .toArray(),
+            nodeCount);
+    for (int partition = 0; partition < assignments.size(); partition++) {
+      List<Integer> nodes = assignments.get(partition).listFinalNodes();
+      trafficByNode.merge(nodes.getFirst(), traffic[partition], Double::sum);
+      for (int node : nodes) {
+        sizeByNode.merge(node, sizes[partition], Double::sum);
+      }
+    }
+  }
+
+  /** Returns what moving a replica gains; positive only if the sum of the squared loads falls. */
+  double computeSizeGain(int partition, int source, int target) {
+    return computeGain(sizeByNode, sizes[partition], source, target);
+  }
+
+  /** Like {@link #computeSizeGain}, for moving the leadership. */
+  double computeTrafficGain(int partition, int source, int target) {
+    return computeGain(trafficByNode, traffic[partition], source, target);
+  }
+
+  private static double computeGain(
+      Map<Integer, Double> loadByNode, double weight, int source, int target) {
+    return weight
+        * (loadByNode.getOrDefault(source, 0.0)
+            - loadByNode.getOrDefault(target, 0.0)
+            - weight
+            - MARGIN);
+  }
+
+  private static double[] scaleToSum(double[] values, double sum) {
+    double factor = sum / Arrays.stream(values).sum();
+    return Arrays.stream(values).map(value -> value * factor).toArray();
+  }
+}

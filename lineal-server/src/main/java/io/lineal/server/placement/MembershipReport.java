@@ -1,0 +1,49 @@
+package io.lineal.server.placement;
+
+import java.util.List;
+
+/**
+ * The members of one site: the answer to every {@link NodeCommands} command.
+ *
+ * @param storageStable true if the replicas are where the last change requires; likewise the logs
+ */
+public record MembershipReport(
+    String site,
+    boolean storageStable,
+    int movingReplicaCount,
+    List<StorageMember> storageNodes,
+    boolean queueStable,
+    List<QueueMember> queueNodes) {
+
+  /** {@code replicaCount} includes replicas that are still being copied or deleted. */
+  public record StorageMember(
+      int id,
+      String name,
+      String address,
+      boolean draining,
+      boolean ready,
+      int replicaCount,
+      int leaderCount) {}
+
+  /** {@code address} is that of the bookie. */
+  public record QueueMember(
+      String address, boolean draining, boolean ready, boolean voter, int logCount) {}
+
+  /** {@code name} is a storage node's name or a queue node's address. */
+  public boolean isMember(String name) {
+    return storageNodes.stream().anyMatch(node -> node.name.equalsIgnoreCase(name))
+        || queueNodes.stream().anyMatch(node -> node.address.equals(name));
+  }
+
+  /**
+   * Returns true if the member {@code name} is empty if it drains, or else ready with its share.
+   */
+  public boolean isSettled(String name) {
+    return storageNodes.stream()
+            .filter(node -> node.name.equalsIgnoreCase(name))
+            .allMatch(node -> node.draining ? node.replicaCount == 0 : node.ready && storageStable)
+        && queueNodes.stream()
+            .filter(node -> node.address.equals(name))
+            .allMatch(node -> queueStable && (node.draining || node.ready));
+  }
+}

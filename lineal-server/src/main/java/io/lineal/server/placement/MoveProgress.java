@@ -1,0 +1,48 @@
+package io.lineal.server.placement;
+
+import io.lineal.config.Assignment;
+import java.util.List;
+import java.util.Optional;
+
+/** N2: advances the moves that have started, by what their replicas announce. */
+record MoveProgress(SiteHealth health) {
+
+  /** Returns {@code assignment} itself while its move has to wait. */
+  Assignment advanceMove(int partition, Assignment assignment) {
+    int leader = health.findLeader(partition);
+    // A node that sees no leader may itself be the one that is cut off.
+    if (!assignment.isMoving() || leader == SiteView.NO_LEADER) {
+      return assignment;
+    }
+    int joining = assignment.joiningNode();
+    int leaving = assignment.leavingNode();
+    if (hasFailed(joining)) {
+      return assignment.withoutNode(joining);
+    }
+    List<Integer> staying = assignment.listFinalNodes();
+    Optional<Integer> failed = staying.stream().filter(this::hasFailed).findFirst();
+    if (failed.isPresent() && !hasFailed(leaving)) {
+      return assignment.withLeavingNode(failed.get());
+    }
+    ReplicaState joined = health.getState(joining, partition);
+    boolean isBuilt = joining == Assignment.NONE || (joined.readable() && joined.checkpointed());
+    if (!isBuilt || !(hasFailed(leaving) || health.areReadable(staying, partition))) {
+      return assignment;
+    }
+    // A leader hands over to a replica that outranks it, which the target of its own move does.
+    if (leader == leaving) {
+      return assignment.withPreferredLeader(staying.getFirst());
+    }
+    return assignment.withoutNode(leaving);
+  }
+
+  /** Returns true if the target of the partition's move does not serve yet. */
+  boolean isCopying(int partition, Assignment assignment) {
+    return assignment.joiningNode() != Assignment.NONE
+        && !health.getState(assignment.joiningNode(), partition).readable();
+  }
+
+  private boolean hasFailed(int node) {
+    return health.failedNodes().contains(node);
+  }
+}

@@ -1,0 +1,70 @@
+package io.lineal.server.placement;
+
+import io.lineal.config.SitePlacement;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.queue.Encoding;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * A message between storage nodes that concerns no single partition: {@code version:1 type:1 body}.
+ */
+public sealed interface NodeMessage {
+  int VERSION = 1;
+
+  /** The sender's replicas, sent to every node of its site. */
+  record Announcement(List<ReplicaState> states) implements NodeMessage {}
+
+  /** The partitions that the sender leads, sent to its site's coordinator. */
+  record Loads(List<PartitionLoad> loads) implements NodeMessage {}
+
+  /** A site's placement, sent by its coordinator to other sites. */
+  record RemotePlacement(SitePlacement placement) implements NodeMessage {}
+
+  default PeerFrame toFrame() {
+    try {
+      return new PeerFrame(PeerFrame.NODE, Encoding.encode(VERSION, this, NodeMessage::write));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static NodeMessage decode(byte[] bytes) {
+    try {
+      return Encoding.decode(VERSION, bytes, NodeMessage::read);
+    } catch (IOException | IllegalArgumentException e) {
+      throw new MalformedFrameException("a node message is invalid: " + e);
+    }
+  }
+
+  private static void write(DataOutput output, NodeMessage message) throws IOException {
+    switch (message) {
+      case Announcement announcement -> {
+        output.writeByte(0);
+        Encoding.writeList(output, announcement.states(), ReplicaState::write);
+      }
+      case Loads loads -> {
+        output.writeByte(1);
+        Encoding.writeList(output, loads.loads(), PartitionLoad::write);
+      }
+      case RemotePlacement remote -> {
+        output.writeByte(2);
+        PlacementFormat.SITE.encoder().write(output, remote.placement());
+      }
+    }
+  }
+
+  private static NodeMessage read(DataInput input) throws IOException {
+    int type = input.readByte();
+    return switch (type) {
+      case 0 -> new Announcement(Encoding.readList(input, ReplicaState::read));
+      case 1 -> new Loads(Encoding.readList(input, PartitionLoad::read));
+      case 2 -> new RemotePlacement(PlacementFormat.SITE.decoder().read(input));
+      default -> throw new IOException("type " + type + " is unknown");
+    };
+  }
+}

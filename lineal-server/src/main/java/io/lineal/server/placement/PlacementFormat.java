@@ -1,0 +1,91 @@
+package io.lineal.server.placement;
+
+import io.lineal.config.Assignment;
+import io.lineal.config.Placement;
+import io.lineal.config.SitePlacement;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.queue.Encoding;
+import io.lineal.queue.SharedValue;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** The stored form of a {@link Placement}, and the form in which a site sends its own part. */
+final class PlacementFormat {
+  private static final int VERSION = 1;
+
+  static final SharedValue.Format<SitePlacement> SITE =
+      new SharedValue.Format<>(VERSION, PlacementFormat::writeSite, PlacementFormat::readSite);
+  static final SharedValue.Format<Placement> CLUSTER =
+      new SharedValue.Format<>(
+          VERSION,
+          (output, placement) ->
+              Encoding.writeList(output, placement.sites(), PlacementFormat::writeSite),
+          input -> new Placement(Encoding.readList(input, PlacementFormat::readSite)));
+
+  private PlacementFormat() {}
+
+  private static void writeSite(DataOutput output, SitePlacement site) throws IOException {
+    output.writeByte(site.site());
+    output.writeLong(site.version());
+    Encoding.writeList(output, site.nodes(), PlacementFormat::writeNode);
+    Encoding.writeList(output, site.drainingNodes(), DataOutput::writeInt);
+    Encoding.writeList(output, site.partitions(), PlacementFormat::writeAssignment);
+    output.writeBoolean(site.stable());
+  }
+
+  private static SitePlacement readSite(DataInput input) throws IOException {
+    int site = input.readUnsignedByte();
+    return new SitePlacement(
+        site,
+        input.readLong(),
+        Encoding.readList(input, in -> readNode(in, site)),
+        Set.copyOf(Encoding.readList(input, DataInput::readInt)),
+        Encoding.readList(input, PlacementFormat::readAssignment),
+        input.readBoolean());
+  }
+
+  private static void writeNode(DataOutput output, StorageNodeConfig node) throws IOException {
+    output.writeInt(node.id());
+    output.writeUTF(node.name());
+    output.writeUTF(node.host());
+    output.writeShort(node.nativePort());
+    output.writeShort(node.httpPort());
+    output.writeShort(node.respPort());
+    output.writeUTF(node.dataDirectory().toString());
+  }
+
+  private static StorageNodeConfig readNode(DataInput input, int site) throws IOException {
+    return new StorageNodeConfig(
+        input.readInt(),
+        site,
+        input.readUTF(),
+        input.readUTF(),
+        input.readUnsignedShort(),
+        input.readUnsignedShort(),
+        input.readUnsignedShort(),
+        Path.of(input.readUTF()));
+  }
+
+  private static void writeAssignment(DataOutput output, Assignment assignment) throws IOException {
+    Encoding.writeList(
+        output,
+        assignment.replicas(),
+        (out, replica) -> {
+          out.writeInt(replica.node());
+          out.writeShort(replica.threadIndex());
+        });
+    output.writeInt(assignment.joiningNode());
+    output.writeInt(assignment.leavingNode());
+  }
+
+  private static Assignment readAssignment(DataInput input) throws IOException {
+    return new Assignment(
+        Encoding.readList(
+            input, in -> new Assignment.Replica(in.readInt(), in.readUnsignedShort())),
+        input.readInt(),
+        input.readInt());
+  }
+}

@@ -1,0 +1,231 @@
+package io.lineal.server.placement;
+
+import io.lineal.config.Assignment;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
+import io.lineal.config.SitePlacement;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.queue.QueueClient;
+import io.lineal.queue.SharedValue;
+import io.lineal.security.NodeTls;
+import io.lineal.server.net.Shard;
+import io.lineal.server.replica.ReplicaEnvironment;
+import io.lineal.server.replica.ReplicaManager;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * N1: keeps this node's replicas equal to the placement in the site's ZooKeeper. On the coordinator
+ * it also rebalances, and tells the other sites. It has a thread of its own, because ZooKeeper
+ * calls block; while they fail, the last placement stays in effect.
+ */
+public final class PlacementService {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
+  private static final String PATH = "/placement";
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int ROUNDS_PER_REPORT = 4;
+
+  private final Map<Integer, SitePlacement> receivedPlacements = new ConcurrentHashMap<>();
+  private final LoadMeter loadMeter = new LoadMeter();
+  private final ClusterConfig config;
+  private final StorageNodeConfig self;
+  private final Shard controlShard;
+  private final SiteMonitor monitor;
+  private final ReplicaManager replicas;
+  private final QueueClient queue;
+  private final SharedValue<Placement> stored;
+  private @Nullable Placement published;
+  private long roundCount;
+
+  public PlacementService(ReplicaEnvironment environment, ReplicaManager replicas) {
+    this.config = environment.config();
+    this.self = environment.self();
+    this.controlShard = environment.controlShard();
+    this.monitor = environment.monitor();
+    this.replicas = replicas;
+    this.queue = environment.queue();
+    this.stored =
+        queue.createSharedValue(PATH, PlacementFormat.CLUSTER, Placement.createInitial(config));
+  }
+
+  public NodeCommands createCommands(@Nullable NodeTls tls) {
+    return new NodeCommands(config, self.site(), stored, queue, monitor::getView, tls);
+  }
+
+  /**
+   * Reads the placement, which the first node of a site creates from its configuration.
+   *
+   * @throws ConfigException if the configuration gives this node another ID than the cluster has
+   */
+  public void joinSite() throws IOException {
+    // Other sites keep the highest version, so a site with a new queue must start above its old
+    // one.
+    SitePlacement initial =
+        SitePlacement.createInitial(config, self.site(), System.currentTimeMillis());
+    Placement placement = stored.createIfAbsent(Placement.createInitial(config).withSite(initial));
+    placement.checkIdentity(self);
+    if (placement.getSite(self.site()).findNode(self.name()).isEmpty()) {
+      LOG.warn(
+          "{} is not a member of its site, and holds no replica until 'lineal node add'",
+          self.name());
+    }
+    publishPlacement(stored.update(this::updateOwnAddresses));
+  }
+
+  /** Follows the placement until the thread is interrupted. */
+  public void run() throws InterruptedException {
+    for (; ; roundCount++) {
+      try {
+        runRound();
+      } catch (IOException e) {
+        LOG.debug("The placement cannot change now", e);
+      } catch (RuntimeException e) {
+        // Stopping would pass the coordinator's role, and the fault, on to every other node.
+        LOG.error("A round of placement failed", e);
+      }
+      Thread.sleep(ROUND_INTERVAL);
+    }
+  }
+
+  /** May be called on any thread. */
+  public void handleMessage(int node, byte[] bytes) {
+    switch (NodeMessage.decode(bytes)) {
+      case NodeMessage.Announcement announcement ->
+          controlShard.dispatch(() -> monitor.handleAnnouncement(node, announcement.states()));
+      case NodeMessage.Loads report ->
+          report.loads().stream()
+              .filter(load -> load.partition() < config.partitionCount())
+              .forEach(loadMeter::addSample);
+      case NodeMessage.RemotePlacement(SitePlacement site) -> {
+        if (site.site() == self.site()
+            || site.site() >= config.sites().size()
+            || site.partitions().size() != config.partitionCount()) {
+          throw new MalformedFrameException(
+              "the placement is not that of another site of this cluster");
+        }
+        receivedPlacements.put(site.site(), site);
+      }
+    }
+  }
+
+  private Placement updateOwnAddresses(Placement placement) {
+    SitePlacement site = placement.getSite(self.site());
+    return site.findNode(self.name()).isPresent()
+        ? placement.withSite(site.withNode(self))
+        : placement;
+  }
+
+  private void runRound() throws IOException {
+    applyPlacement(monitor.getView());
+    var _ = queue.refreshMembership();
+    Placement placement = stored.refresh();
+    if (!mergeReceived(placement).equals(placement)) {
+      placement = stored.update(this::mergeReceived);
+    }
+    publishPlacement(placement);
+    SiteView view = monitor.getView();
+    int coordinator = view.health().findCoordinator().orElse(SiteView.NO_LEADER);
+    if (roundCount % ROUNDS_PER_REPORT == 0) {
+      reportLoads(coordinator);
+    }
+    if (coordinator == self.id()) {
+      rebalance(view);
+      if (roundCount % ROUNDS_PER_REPORT == 0) {
+        sendToOtherSites(stored.getCached());
+      }
+    }
+  }
+
+  private Placement mergeReceived(Placement placement) {
+    Placement merged = placement;
+    for (SitePlacement site : receivedPlacements.values()) {
+      merged = merged.withSite(site);
+    }
+    return merged;
+  }
+
+  private void publishPlacement(Placement placement) {
+    if (!placement.equals(published)) {
+      published = placement;
+      controlShard.submit(() -> monitor.setPlacement(placement)).syncUninterruptibly();
+    }
+  }
+
+  private void applyPlacement(SiteView view) {
+    view.getLocalPlacement().listPartitions(self.id()).forEach(replicas::addReplica);
+    for (int partition = 0; partition < config.partitionCount(); partition++) {
+      if (replicas.hasReplica(partition) && view.isDeletable(partition, self.id())) {
+        replicas.removeReplica(partition);
+      }
+    }
+  }
+
+  private void reportLoads(int coordinator) {
+    List<PartitionLoad> loads =
+        loadMeter.measureLoads(
+            replicas
+                .collectReports()
+                .orTimeout(REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join(),
+            System.nanoTime());
+    if (coordinator == self.id()) {
+      loads.forEach(loadMeter::addSample);
+    } else {
+      loadMeter.clearAverages();
+      sendMessage(coordinator, new NodeMessage.Loads(loads));
+    }
+  }
+
+  private void rebalance(SiteView view) throws IOException {
+    SitePlacement current = view.getLocalPlacement();
+    SitePlacement planned =
+        new Rebalancer(config, current, view.health(), loadMeter.getAverages()).planPlacement();
+    // The next version has no effect if another change has taken that number.
+    if (!planned.equals(current)
+        && stored
+            .update(placement -> placement.withSite(planned))
+            .getSite(self.site())
+            .equals(planned)) {
+      logChanges(current, planned);
+    }
+  }
+
+  private static void logChanges(SitePlacement previous, SitePlacement next) {
+    for (int partition = 0; partition < next.partitions().size(); partition++) {
+      Assignment assignment = next.partitions().get(partition);
+      if (!assignment.equals(previous.partitions().get(partition))) {
+        LOG.info(
+            "Partition {} is assigned to the nodes {}: joining={}, leaving={}",
+            partition,
+            assignment.listNodes(),
+            assignment.joiningNode(),
+            assignment.leavingNode());
+      }
+    }
+  }
+
+  /** One node of each site stores it for the others. They take turns, since any may be down. */
+  private void sendToOtherSites(Placement placement) {
+    NodeMessage message = new NodeMessage.RemotePlacement(placement.getSite(self.site()));
+    for (SitePlacement site : placement.sites()) {
+      if (site.site() != self.site()) {
+        sendMessage(
+            site.nodes().get((int) (roundCount / ROUNDS_PER_REPORT % site.nodes().size())).id(),
+            message);
+      }
+    }
+  }
+
+  private void sendMessage(int node, NodeMessage message) {
+    controlShard.executeUnlessShutDown(() -> monitor.sendMessage(node, message));
+  }
+}

@@ -1,0 +1,45 @@
+package io.lineal.server.placement;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * What the members of a site last announced. Nobody modifies it.
+ *
+ * @param failedNodes the nodes that have been silent for {@code failover.rebuild_delay}
+ * @param statesByPartition by partition and node, the replicas of the reachable nodes
+ */
+public record SiteHealth(
+    Set<Integer> reachableNodes,
+    Set<Integer> failedNodes,
+    Map<Integer, Map<Integer, ReplicaState>> statesByPartition) {
+
+  ReplicaState getState(int node, int partition) {
+    return getStates(partition).getOrDefault(node, ReplicaState.createUnavailable(partition));
+  }
+
+  Map<Integer, ReplicaState> getStates(int partition) {
+    return statesByPartition.getOrDefault(partition, Map.of());
+  }
+
+  /** A fenced leader may not know it yet, so the highest epoch wins. */
+  int findLeader(int partition) {
+    return getStates(partition).entrySet().stream()
+        .filter(entry -> entry.getValue().leader())
+        .max(Comparator.comparingLong(entry -> entry.getValue().epoch()))
+        .map(Map.Entry::getKey)
+        .orElse(SiteView.NO_LEADER);
+  }
+
+  boolean areReadable(List<Integer> nodes, int partition) {
+    return nodes.stream().allMatch(node -> getState(node, partition).readable());
+  }
+
+  /** Views may disagree about it, which the compare-and-set of the placement makes harmless. */
+  OptionalInt findCoordinator() {
+    return reachableNodes.stream().mapToInt(Integer::intValue).min();
+  }
+}

@@ -1,0 +1,111 @@
+package io.lineal.server.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.config.Assignment;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
+import io.lineal.config.SitePlacement;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.server.TestConfigs;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Partition 0 of a site of three nodes, which is assigned to nodes 0 and 1. */
+class SiteViewTest {
+  private final ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 3, 1);
+  private final Announcements announcements = new Announcements(Duration.ofSeconds(10));
+
+  SiteViewTest() {
+    announcements.setMembers(List.of(0, 1, 2));
+  }
+
+  @Test
+  void leaderWithTheHighestEpochWins() {
+    announce(0, new ReplicaState(0, true, 4, true, true));
+    announce(1, new ReplicaState(0, true, 5, true, true));
+
+    assertThat(createView().topology().partitions().getFirst().replicas())
+        .extracting(Topology.Replica::leader)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void silentNodeStopsServingAndLaterCountsAsFailed() {
+    announce(0, new ReplicaState(0, true, 4, true, true));
+    assertThat(createView().isReady(0)).isTrue();
+
+    advanceTime(Duration.ofMillis(500));
+    assertThat(createView().leaders()).containsExactly(SiteView.NO_LEADER);
+    assertThat(createView().isReady(0)).isFalse();
+
+    advanceTime(Duration.ofSeconds(9));
+    assertThat(createView().health().failedNodes()).doesNotContain(0);
+    advanceTime(Duration.ofMillis(500));
+    assertThat(createView().health().failedNodes()).contains(0);
+  }
+
+  @Test
+  void surplusReplicaStaysUntilTheAssignedOnesAreReadable() {
+    announce(0, ReplicaState.createUnavailable(0));
+    announce(1, new ReplicaState(0, true, 2, true, true));
+    announce(2, new ReplicaState(0, false, 2, true, true));
+    assertThat(createView().getReplicaNodes(0, 0)).containsExactly(0, 1, 2);
+    assertThat(createView().isDeletable(0, 2)).isFalse();
+
+    announce(0, new ReplicaState(0, false, 2, true, true));
+    assertThat(IntStream.range(0, 3).filter(node -> createView().isDeletable(0, node)))
+        .containsExactly(2);
+  }
+
+  @Test
+  void nodeThatIsNoMemberIsIgnored() {
+    announce(7, new ReplicaState(0, true, 9, true, true));
+
+    assertThat(createView().leaders()).containsExactly(SiteView.NO_LEADER);
+  }
+
+  @Test
+  void messagesAreRestoredAndTruncatedOnesAreRefused() {
+    SitePlacement site = Placement.createInitial(config).getSite(0).drainNode("site0-storage1", 2);
+    SitePlacement moving =
+        site.withPartitions(
+            List.of(site.partitions().getFirst().startMove(1, new Assignment.Replica(2, 1))),
+            false);
+    for (NodeMessage message :
+        List.of(
+            new NodeMessage.RemotePlacement(moving),
+            new NodeMessage.Loads(List.of(new PartitionLoad(3, 1L << 40, 0.5))))) {
+      byte[] bytes = message.toFrame().message();
+      assertThat(NodeMessage.decode(bytes)).isEqualTo(message);
+      for (int length = 0; length < bytes.length; length++) {
+        byte[] truncated = Arrays.copyOf(bytes, length);
+        assertThatThrownBy(() -> NodeMessage.decode(truncated))
+            .isInstanceOf(MalformedFrameException.class);
+      }
+    }
+  }
+
+  private void announce(int node, ReplicaState... states) {
+    NodeMessage received =
+        NodeMessage.decode(new NodeMessage.Announcement(List.of(states)).toFrame().message());
+    announcements.put(node, ((NodeMessage.Announcement) received).states());
+  }
+
+  private void advanceTime(Duration duration) {
+    for (long tick = 0; tick < duration.dividedBy(Announcements.TICK); tick++) {
+      announcements.advanceTick();
+    }
+  }
+
+  private SiteView createView() {
+    return SiteView.create(
+        config, 0, Placement.createInitial(config), announcements.createSnapshot());
+  }
+}
