@@ -2,54 +2,25 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
-import io.lineal.protocol.FieldsBuilder;
-import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
-import io.lineal.protocol.Status;
-import io.lineal.protocol.WriteRequest;
-import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Scripted races on three sites of two replicas. The property checks run throughout. */
+/** Scripted races. The property checks run throughout. */
 @ParameterizedClass(name = "importsByValue={0}")
 @ValueSource(booleans = {false, true})
-class ScenarioTest {
-  private static final Key KEY = Key.of("user");
-  private static final Key OTHER_KEY = Key.of("other");
-  private static final long TIMEOUT = 9 * SECOND;
-
-  private final Environment environment = new Environment(1);
-  private final Cluster cluster;
-  private final Client client;
-  private final LivenessChecker liveness;
-
+class ScenarioTest extends ScriptedScenario {
   ScenarioTest(boolean importsByValue) {
-    Configuration configuration =
-        new Configuration(
-            List.of(2, 2, 2),
-            importsByValue,
-            /* suspicionTimeout= */ Duration.ofMillis(250),
-            /* leaseDuration= */ Duration.ofMillis(150),
-            /* historyBytes= */ 4000,
-            /* retentionBytes= */ 1000,
-            /* maxLogBytes= */ 1 << 20,
-            FaultRates.NONE);
-    cluster = new Cluster(environment, configuration);
-    client = new Client(cluster);
-    liveness = new LivenessChecker(cluster, client);
+    super(importsByValue, /* retentionBytes= */ 1000);
   }
 
   @BeforeEach
@@ -210,49 +181,5 @@ class ScenarioTest {
     node.crash();
     node.replaceDisk(disk);
     node.start();
-  }
-
-  private Client.Call update(int site, Key key, String fieldName) {
-    return write(
-        site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);
-  }
-
-  private Client.Call write(int site, Key key, Operation operation, byte[] fields, int masterSite) {
-    return client.write(site, createWrite(key, operation, fields, masterSite));
-  }
-
-  private Write createWrite(Key key, Operation operation, byte[] fields, int masterSite) {
-    WriteRequest request =
-        new WriteRequest(
-            0,
-            key,
-            environment.loop.getNanos() + TIMEOUT,
-            environment.random.nextLong(),
-            operation,
-            fields,
-            WriteRequest.UNCONDITIONAL,
-            /* siteCount= */ 1,
-            masterSite);
-    return cluster.timelines.registerWrite(request);
-  }
-
-  private Client.Call readAny(int site, Key key) {
-    long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
-    return client.read(site, new ReadRequest(0, key, deadlineNanos, ReadLevel.ANY, 0));
-  }
-
-  private long awaitVersion(Client.Call call) {
-    waitUntil(call::isDone);
-    Reply reply = requireNonNull(call.getFinalReply(), "the call timed out");
-    assertThat(reply.status()).isEqualTo(Status.OK);
-    return reply.getVersion();
-  }
-
-  private void waitUntil(BooleanSupplier condition) {
-    assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
-  }
-
-  private static byte[] encodeField(String name) {
-    return new FieldsBuilder().set(name.getBytes(UTF_8), "value".getBytes(UTF_8)).build();
   }
 }

@@ -1,0 +1,185 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.format.Membership.VERSION_STEP;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.SiteCondition.State;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** F8: site 0 is lost in states that random faults seldom reach. Imports are by reference. */
+class RebuildScenarioTest extends ScriptedScenario {
+  private static final Key NEW_KEY = Key.of("new");
+
+  RebuildScenarioTest() {
+    super(/* importsByValue= */ false, /* retentionBytes= */ 1 << 20);
+  }
+
+  /** The move makes site 1 log the record, so that no restart forgets version 3. */
+  @BeforeEach
+  void insertRecordThatAllSitesKeep() {
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    awaitVersion(move(KEY, 1));
+    assertThat(awaitVersion(move(KEY, 0))).isEqualTo(3);
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void wipedSiteCommitsNothingWithoutAnOrder() {
+    destroySiteZero();
+
+    List<Client.Call> calls =
+        List.of(update(0, KEY, "a"), update(0, NEW_KEY, "a"), readAny(0, KEY));
+    environment.loop.runFor(TIMEOUT);
+
+    assertThat(calls).allMatch(call -> call.getFinalReply() == null);
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state()).isEqualTo(State.LOST);
+  }
+
+  @Test
+  void rebuildReleasesWaitingReplicasAndKeepsWritesBeyondTheGap() {
+    awaitVersion(update(0, KEY, "forgotten"));
+    awaitVersion(client.write(0, createMultiSiteInsert(OTHER_KEY)));
+    awaitVersion(write(0, NEW_KEY, Operation.UPDATE, encodeField("moved"), /* masterSite= */ 2));
+    liveness.checkConvergence();
+    destroySiteZero();
+    restartWithEmptyDisks(cluster.nodes.stream().filter(node -> node.site != 0).toList());
+    environment.loop.runFor(5 * SECOND);
+    assertThat(cluster.selectLeader(1).getStatus().readable()).isFalse();
+
+    rebuildSiteZero();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(1, KEY))).isEqualTo(VERSION_STEP + 3);
+    assertThat(awaitVersion(readAny(1, OTHER_KEY))).isEqualTo(VERSION_STEP + 1);
+    assertThat(awaitVersion(readAny(1, NEW_KEY))).isEqualTo(1);
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name");
+    liveness.checkKeysWritable();
+  }
+
+  /** The standby has a move to site 2 and an insert, and leads once the merge has missed them. */
+  @Test
+  void writesThatOnlyStandbyHasStayLost() {
+    Runnable heal = cluster.network.isolateSite(2);
+    awaitVersion(update(0, NEW_KEY, "lost"));
+    awaitVersion(move(KEY, 2));
+    environment.loop.runFor(SECOND / 2);
+    Node leader = cluster.getNodes(1).getFirst();
+    SimulatedProcess standby = cluster.getNodes(1).getLast().getProcess();
+    standby.pause();
+    destroySiteZero();
+    restartWithEmptyDisks(List.of(leader));
+    environment.loop.runFor(12 * SECOND); // B8: the leader serves no copy before.
+    heal.run();
+
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(4 * SECOND);
+    Runnable healOrigin = cluster.network.isolateSite(0);
+    leader.crash();
+    standby.resume();
+    environment.loop.runFor(4 * SECOND);
+    update(2, KEY, "forked");
+    environment.loop.runFor(TIMEOUT);
+    leader.start();
+    healOrigin.run();
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
+    assertThat(environment.getCoverage()).containsKey(Coverage.HIDDEN_INSERT);
+    assertThat(awaitVersion(update(1, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void secondRebuildReusesNoVersionOfLostFirstRebuild() {
+    destroySiteZero();
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(8 * SECOND);
+    Runnable heal = cluster.network.isolateSite(0);
+    environment.loop.runFor(15 * SECOND);
+    assertThat(awaitVersion(update(0, KEY, "lost"))).isEqualTo(VERSION_STEP + 4);
+    assertThat(awaitVersion(update(0, NEW_KEY, "lost"))).isEqualTo(VERSION_STEP + 1);
+    destroySiteZero();
+    heal.run();
+
+    rebuildSiteZero();
+
+    assertThat(awaitVersion(update(0, KEY, "kept"))).isEqualTo(2 * VERSION_STEP + 4);
+    assertThat(awaitVersion(update(0, NEW_KEY, "kept"))).isEqualTo(2 * VERSION_STEP + 1);
+    liveness.checkConvergence();
+  }
+
+  /** T1: the retry is within its deadline, and the rebuilt site does not know its write ID. */
+  @Test
+  void retryOfSurvivingWriteIsNotAppliedAgain() {
+    Write write =
+        createWrite(KEY, Operation.UPDATE, encodeField("once"), WriteRequest.AUTOMATIC_MASTER);
+    awaitVersion(client.write(0, write));
+    environment.loop.runFor(SECOND / 5);
+    destroySiteZero();
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(7 * SECOND);
+
+    client.write(0, write);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 4);
+  }
+
+  @Test
+  void siteThatKeptItsTrimmedLogLosesNoWrite() {
+    environment.loop.runFor(300 * SECOND);
+    assertThat(cluster.getLog(0).getTrimPosition()).isGreaterThan(1);
+    Runnable heal = cluster.network.isolateSite(0);
+    assertThat(awaitVersion(update(0, KEY, "unshipped"))).isEqualTo(4);
+    restartWithEmptyDisks(cluster.getNodes(0));
+    heal.run();
+
+    rebuildSiteZero();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(VERSION_STEP + 4);
+    assertThat(environment.getCoverage()).containsKey(Coverage.REBUILD_WITH_LOG);
+  }
+
+  private Client.Call move(Key key, int site) {
+    return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
+  }
+
+  private Write createMultiSiteInsert(Key key) {
+    return createWrite(
+        key,
+        Operation.UPDATE,
+        encodeField("name"),
+        /* siteCount= */ 2,
+        WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  private void destroySiteZero() {
+    cluster.getNodes(0).forEach(Node::crash);
+    cluster.replaceLog(0);
+    restartWithEmptyDisks(cluster.getNodes(0));
+  }
+
+  private void rebuildSiteZero() {
+    cluster.operator.rebuild(0);
+    liveness.checkSitesServing();
+  }
+
+  private static void restartWithEmptyDisks(List<Node> nodes) {
+    for (Node node : nodes) {
+      node.crash();
+      node.replaceDisk(new SimulatedDisk());
+      node.start();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Three sites of two replicas with no random faults, and the calls that scripts make on them. */
+abstract class ScriptedScenario {
+  static final Key KEY = Key.of("user");
+  static final Key OTHER_KEY = Key.of("other");
+  static final long TIMEOUT = 9 * SECOND;
+
+  final Environment environment = new Environment(1);
+  final Cluster cluster;
+  final Client client;
+  final LivenessChecker liveness;
+
+  ScriptedScenario(boolean importsByValue, long retentionBytes) {
+    Configuration configuration =
+        new Configuration(
+            List.of(2, 2, 2),
+            importsByValue,
+            /* suspicionTimeout= */ Duration.ofMillis(250),
+            /* leaseDuration= */ Duration.ofMillis(150),
+            /* historyBytes= */ 4000,
+            retentionBytes,
+            /* maxLogBytes= */ 1000 * retentionBytes,
+            FaultRates.NONE);
+    cluster = new Cluster(environment, configuration);
+    client = new Client(cluster);
+    liveness = new LivenessChecker(cluster, client);
+  }
+
+  Client.Call update(int site, Key key, String fieldName) {
+    return write(
+        site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  Client.Call write(int site, Key key, Operation operation, byte[] fields, int masterSite) {
+    return client.write(site, createWrite(key, operation, fields, masterSite));
+  }
+
+  Write createWrite(Key key, Operation operation, byte[] fields, int masterSite) {
+    return createWrite(key, operation, fields, /* siteCount= */ 1, masterSite);
+  }
+
+  Write createWrite(Key key, Operation operation, byte[] fields, int siteCount, int masterSite) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            key,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            operation,
+            fields,
+            WriteRequest.UNCONDITIONAL,
+            siteCount,
+            masterSite);
+    return cluster.timelines.registerWrite(request);
+  }
+
+  Client.Call readAny(int site, Key key) {
+    long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
+    return client.read(site, new ReadRequest(0, key, deadlineNanos, ReadLevel.ANY, 0));
+  }
+
+  long awaitVersion(Client.Call call) {
+    waitUntil(call::isDone);
+    Reply reply = requireNonNull(call.getFinalReply(), "the call timed out");
+    assertThat(reply.status()).isEqualTo(Status.OK);
+    return reply.getVersion();
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
+  }
+
+  static byte[] encodeField(String name) {
+    return new FieldsBuilder().set(name.getBytes(UTF_8), "value".getBytes(UTF_8)).build();
+  }
+}
