@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.FrameAssembler;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
@@ -13,12 +14,12 @@ import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -231,7 +232,10 @@ final class Connection {
   }
 
   /** Handles the events of one socket. */
-  private final class FrameHandler extends ByteToMessageDecoder {
+  private final class FrameHandler extends ChannelInboundHandlerAdapter {
+    private final FrameAssembler assembler =
+        new FrameAssembler(PooledByteBufAllocator.DEFAULT, this::consumeFrames);
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
       channel = context.channel();
@@ -242,22 +246,27 @@ final class Connection {
     }
 
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    public void channelRead(ChannelHandlerContext context, Object received) {
       boolean wasSilent = quietCheckCount >= SILENT_CHECK_COUNT;
       quietCheckCount = 0;
       receivedSinceCheck = true;
-      while (context.channel().isOpen()) {
+      assembler.addInput((ByteBuf) received);
+      if (wasSilent) {
+        listener.onUsabilityChanged();
+      }
+    }
+
+    private void consumeFrames(ByteBuf in) {
+      while (channel != null && channel.isOpen()) {
         if (!listener.tryConsumeReply(in)) {
           Frame frame = Frames.read(in, Frames.MAX_LENGTH);
           if (frame == null) {
-            break;
+            return;
           }
           handleFrame(frame);
         }
       }
-      if (wasSilent) {
-        listener.onUsabilityChanged();
-      }
+      in.skipBytes(in.readableBytes());
     }
 
     @Override
@@ -269,6 +278,7 @@ final class Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+      assembler.clear();
       channel = null;
       clock = null;
       unansweredProbeCount = 0;

@@ -12,6 +12,7 @@ import io.lineal.protocol.wire.Topology;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
@@ -64,6 +65,8 @@ final class SiteTransport implements Connection.Listener {
             .group(eventLoop)
             .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
+            // Unlike the default, it returns the buffer that was freed last, which is still cached.
+            .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
