@@ -33,6 +33,14 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) 
     }
   }
 
+  /** Returns true if {@code in} starts with a whole frame of this type. */
+  public static boolean isNext(ByteBuf in) {
+    int start = in.readerIndex();
+    return in.readableBytes() >= Frames.HEADER_BYTES
+        && in.getByte(start + Integer.BYTES) == Encoding.getCode(FrameType.READ)
+        && in.getUnsignedIntLE(start) <= in.readableBytes() - Integer.BYTES;
+  }
+
   static ReadFrame read(ByteBuf in) {
     long requestId = in.readLongLE();
     long deadlineNanos = in.readLongLE();

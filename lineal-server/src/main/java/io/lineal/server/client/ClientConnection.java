@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.RecordTooLargeException;
@@ -47,6 +48,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final ClientService service;
   private final Set<ClientConnection> openConnections;
   private final int siteCount;
+  private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
 
   /** Null if nothing is restricted, so that requests then pay for no check. */
   private final @Nullable RequestAuthorizer authorizer;
@@ -101,12 +103,20 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     if (WriteFrame.isOversized(in)) {
       return refuseOversizedWrite(in);
     }
-    Frame frame = Frames.read(in, Frames.MAX_REQUEST_LENGTH);
+    Frame frame = lookahead.readFrame(in);
     if (frame == null) {
       return false;
     }
     handleFrame(frame);
     return true;
+  }
+
+  /** Clients send a shard only its own keys, and most shards lead one partition. */
+  private void prefetchRecords(List<Key> keys) {
+    ReplicaRunner replica = service.findReplica(keys.getFirst().getSlot());
+    if (replica != null && replica.getShard() == shard) {
+      replica.prefetchRecords(keys);
+    }
   }
 
   private boolean refuseOversizedWrite(ByteBuf in) {

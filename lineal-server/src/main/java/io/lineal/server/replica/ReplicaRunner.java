@@ -5,6 +5,7 @@ import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.Status;
@@ -18,6 +19,7 @@ import io.lineal.store.PartitionStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -95,6 +97,13 @@ public final class ReplicaRunner {
 
   public Shard getShard() {
     return shard;
+  }
+
+  /** Hints that {@code keys} will be read. Only for the thread of {@link #getShard}. */
+  public void prefetchRecords(List<Key> keys) {
+    if (!scheduler.isStopped()) {
+      store.prefetch(keys);
+    }
   }
 
   /** Serves a validated request. Only for the thread of {@link #getShard}. */
