@@ -44,7 +44,7 @@ final class EmbeddedBookie implements Closeable {
     configuration.setNettyMaxFrameSizeBytes(LedgerClient.MAX_FRAME_BYTES);
     configuration.setMaxBatchReadSize(LedgerClient.MAX_FRAME_BYTES);
     configuration.setServerNumIOThreads(1);
-    // The I/O thread hands adds straight to the journal, and waits when its queue is full.
+    // The I/O thread writes adds to the journal itself.
     configuration.setNumAddWorkerThreads(0);
     configuration.setNumReadWorkerThreads(2);
     configuration.setNumHighPriorityWorkerThreads(4);

@@ -32,6 +32,9 @@ final class JournalBookie extends MinimalBookie {
       ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException {
     add(entry, false, callback, context, key);
+    // The I/O thread runs this after it has read every ready socket, so one sync covers them all.
+    // A journal thread would cost two more wake-ups per entry (journal/cpu-placement.md).
+    ((BookieRequestHandler) context).ctx().executor().execute(store::writeQueued);
   }
 
   @Override

@@ -12,10 +12,11 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +31,16 @@ final class JournalWriter {
   private final SegmentPool pool;
   private final JournalIndex index;
   private final Consumer<Segment> onSealed;
-  private final BlockingQueue<Request> queue = new LinkedBlockingQueue<>();
+  private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
+  private final Semaphore wakeUps = new Semaphore(0);
   private final ByteBuffer buffer = DirectIo.allocateBuffer(MAX_BATCH_BYTES);
   private final SecureRandom random = new SecureRandom();
   private final LongAdder writeCount = new LongAdder();
   private final LongAdder writeNanos = new LongAdder();
   private @Nullable Segment active;
   private int offset;
+  private boolean failed;
   private volatile long progress;
 
   JournalWriter(SegmentPool pool, JournalIndex index, Consumer<Segment> onSealed) {
@@ -46,7 +49,7 @@ final class JournalWriter {
     this.onSealed = onSealed;
   }
 
-  /** Continues in the newest segment of an earlier run. Called before {@link #writeNextBatch}. */
+  /** Continues in the newest segment of an earlier run. Called before {@link #writeQueued}. */
   void resume(Segment segment, int endOffset) throws IOException {
     active = segment;
     offset = endOffset;
@@ -72,10 +75,23 @@ final class JournalWriter {
     return writeNanos.sum();
   }
 
-  /** Waits while the queue is full. Records become durable in the order of submission. */
+  /** Queues a record for the thread in {@link #awaitSubmission}. */
   CompletableFuture<@Nullable Void> submit(JournalRecord record) throws InterruptedIOException {
+    CompletableFuture<@Nullable Void> durable = enqueue(record);
+    wakeUps.release();
+    return durable;
+  }
+
+  /**
+   * Queues a record for the next {@link #writeQueued}, and waits while the queue is full. Records
+   * become durable in the order of the queue.
+   */
+  CompletableFuture<@Nullable Void> enqueue(JournalRecord record) throws InterruptedIOException {
     try {
-      queueCapacity.acquire(getQueueCost(record));
+      if (!queueCapacity.tryAcquire(getQueueCost(record), 0, TimeUnit.SECONDS)) {
+        wakeUps.release();
+        queueCapacity.acquire(getQueueCost(record));
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while the journal's queue was full");
@@ -85,13 +101,26 @@ final class JournalWriter {
     return request.durable();
   }
 
+  void awaitSubmission() throws InterruptedException {
+    wakeUps.acquire();
+    wakeUps.drainPermits();
+  }
+
   /** The minimum bounds the number of small records in the queue. */
   private static int getQueueCost(JournalRecord record) {
     return Math.max(1024, SegmentFormat.getRecordSize(record));
   }
 
-  /** Waits for a record and writes a batch. After an exception the file's state is unknown. */
-  void writeNextBatch() throws IOException, InterruptedException {
+  /** After an exception the file's state is unknown, so later calls write nothing. */
+  synchronized void writeQueued() throws IOException, InterruptedException {
+    while (!failed && !queue.isEmpty()) {
+      failed = true;
+      writeNextBatch();
+      failed = false;
+    }
+  }
+
+  private void writeNextBatch() throws IOException, InterruptedException {
     List<Request> requests = takeRequests();
     List<JournalRecord> records = requests.stream().map(Request::record).toList();
     boolean hasSpace = ensureSpace(SegmentFormat.getBatchSize(getTotalSize(records)));
@@ -108,8 +137,8 @@ final class JournalWriter {
     }
   }
 
-  private List<Request> takeRequests() throws InterruptedException {
-    Request first = queue.take();
+  private List<Request> takeRequests() {
+    Request first = queue.remove();
     List<Request> requests = new ArrayList<>(List.of(first));
     int size = BATCH_HEADER_BYTES + SegmentFormat.getRecordSize(first.record());
     for (Request next = queue.peek(); next != null; next = queue.peek()) {

@@ -37,6 +37,7 @@ public final class LedgerStore implements Closeable {
   }
 
   private final JournalIndex index = new JournalIndex();
+  private final Consumer<Throwable> onFailure;
   private final SegmentPool pool;
   private final SegmentReclaimer reclaimer;
   private final JournalWriter writer;
@@ -54,6 +55,7 @@ public final class LedgerStore implements Closeable {
    */
   public LedgerStore(Path directory, DamageListener damageListener, Consumer<Throwable> onFailure)
       throws IOException {
+    this.onFailure = onFailure;
     pool = new SegmentPool(directory);
     reclaimer = new SegmentReclaimer(pool, index);
     writer = new JournalWriter(pool, index, reclaimer::addSealed);
@@ -61,12 +63,13 @@ public final class LedgerStore implements Closeable {
     index.getFencedLedgerIds().forEach(this::raiseFence);
     Step writeBatch =
         () -> {
-          writer.writeNextBatch();
+          writer.awaitSubmission();
+          writer.writeQueued();
           return true;
         };
-    startThread("journal-writer", writeBatch, onFailure);
-    startThread("journal-allocator", pool::adjustSpares, onFailure);
-    startThread("journal-reclaimer", () -> reclaimer.reclaimSegments(writer), onFailure);
+    startThread("journal-writer", writeBatch);
+    startThread("journal-allocator", pool::adjustSpares);
+    startThread("journal-reclaimer", () -> reclaimer.reclaimSegments(writer));
   }
 
   private void loadSegments(DamageListener damageListener) throws IOException {
@@ -92,7 +95,7 @@ public final class LedgerStore implements Closeable {
     }
   }
 
-  private void startThread(String name, Step step, Consumer<Throwable> onFailure) {
+  private void startThread(String name, Step step) {
     Runnable loop =
         () -> {
           try {
@@ -102,16 +105,30 @@ public final class LedgerStore implements Closeable {
               }
             }
           } catch (IOException | InterruptedException | RuntimeException | Error e) {
-            if (!closed) {
-              onFailure.accept(e);
-            }
+            reportFailure(e);
           }
         };
     threads.add(Thread.ofPlatform().name(name).daemon().start(loop));
   }
 
+  private void reportFailure(Throwable failure) {
+    if (!closed) {
+      onFailure.accept(failure);
+    }
+  }
+
+  /** Writes and syncs the queued entries on the calling thread. */
+  public void writeQueued() {
+    try {
+      writer.writeQueued();
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      reportFailure(e);
+    }
+  }
+
   /**
-   * Stores a writer's entry. {@code payload} must not change until the result completes.
+   * Queues a writer's entry for {@link #writeQueued}. {@code payload} must not change until the
+   * result completes.
    *
    * @return null if the ledger is fenced
    */
@@ -120,19 +137,24 @@ public final class LedgerStore implements Closeable {
     synchronized (fencedLedgerIdByPartition) {
       int partition = LedgerIds.getPartition(address.ledgerId());
       boolean fenced = address.ledgerId() <= fencedLedgerIdByPartition.getOrDefault(partition, -1L);
-      return fenced ? null : addCopy(address, payload);
+      return fenced ? null : writer.enqueue(createRecord(address, payload));
     }
   }
 
   /** Stores an entry that recovery or repair read from another node, whatever the fence. */
   public CompletableFuture<@Nullable Void> addCopy(EntryAddress address, ByteBuffer payload)
       throws IOException {
+    return writer.submit(createRecord(address, payload));
+  }
+
+  private static JournalRecord createRecord(EntryAddress address, ByteBuffer payload)
+      throws IOException {
     if (address.ledgerId() < 0
         || address.entryId() < 0
         || payload.remaining() > MAX_PAYLOAD_BYTES) {
       throw new IOException("invalid entry of " + payload.remaining() + " bytes at " + address);
     }
-    return writer.submit(new JournalRecord(address.ledgerId(), address.entryId(), payload));
+    return new JournalRecord(address.ledgerId(), address.entryId(), payload);
   }
 
   /**
