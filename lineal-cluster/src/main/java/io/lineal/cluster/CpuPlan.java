@@ -28,12 +28,22 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
 
   /** Returns the CPUs that only the generator's threads use, or nothing. */
   public List<Integer> getGeneratorCpus() {
-    int count = hasEnoughCpus() ? (cpus.size() - getShardCount()) * 2 / 3 : 0;
+    int count = hasEnoughCpus() ? (cpus.size() - getShardCount()) * 3 / 4 : 0;
     // Not the last CPUs: on the measured machine those also served the disk's interrupts.
     return count == 0 ? List.of() : cpus.subList(getShardCount(), getShardCount() + count);
   }
 
-  /** Returns the CPUs of the cluster's processes. */
+  /**
+   * Returns the CPUs of threads that run for a millisecond or more at a time: the proxy's, and the
+   * generator's collector and compiler. A pinned thread could not move out of their way.
+   */
+  public List<Integer> getBackgroundCpus() {
+    return hasEnoughCpus()
+        ? cpus.subList(getShardCount() + getGeneratorCpus().size(), cpus.size())
+        : cpus;
+  }
+
+  /** Returns the CPUs of the nodes. */
   List<Integer> getClusterCpus() {
     List<Integer> generatorCpus = getGeneratorCpus();
     return cpus.stream().filter(cpu -> !generatorCpus.contains(cpu)).toList();

@@ -44,7 +44,7 @@ record ProcessSpec(
                         LocalCluster.PROXY_NAME,
                         Role.PROXY,
                         List.of(address, WanProxy.getControlAddress(address)),
-                        cpuPlan.getClusterCpus(),
+                        cpuPlan.getBackgroundCpus(),
                         JvmOptions.forProxy(machine),
                         List.of(
                             WanProxy.class.getName(),

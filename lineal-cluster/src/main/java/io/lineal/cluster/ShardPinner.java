@@ -1,11 +1,5 @@
 package io.lineal.cluster;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -20,7 +14,6 @@ import java.util.regex.Pattern;
  * do on demand, inherits the shard's CPU and has to be released again.
  */
 public final class ShardPinner {
-  private static final Path THREADS = Path.of("/proc/self/task");
   private static final Pattern SHARD_NAME = Pattern.compile("shard(\\d+)-");
 
   // These run for many milliseconds at a time, and a pinned shard cannot move out of their way.
@@ -32,8 +25,8 @@ public final class ShardPinner {
 
   private final List<Integer> shardCpus;
   private final List<Integer> processCpus = ThreadScheduling.getProcessCpus();
-  private Set<Path> knownThreads = Set.of();
-  private Set<Path> settledThreads = Set.of();
+  private Set<Integer> knownThreads = Set.of();
+  private Set<Integer> settledThreads = Set.of();
 
   private ShardPinner(List<Integer> shardCpus) {
     this.shardCpus = shardCpus;
@@ -56,32 +49,20 @@ public final class ShardPinner {
 
   /** Places each thread twice, because for a moment a new one still has the name of its parent. */
   private void placeNewThreads() {
-    Set<Path> threads = new HashSet<>();
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(THREADS)) {
-      entries.forEach(threads::add);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Set<Integer> threads = ThreadScheduling.listThreadIds();
     threads.stream().filter(thread -> !settledThreads.contains(thread)).forEach(this::placeThread);
     settledThreads = knownThreads;
     knownThreads = threads;
   }
 
-  private void placeThread(Path thread) {
-    try {
-      int threadId = Integer.parseInt(thread.getFileName().toString());
-      String name = Files.readString(thread.resolve("comm"));
-      Matcher shard = SHARD_NAME.matcher(name);
-      ThreadScheduling.setCpus(
-          threadId,
-          shard.lookingAt()
-              ? List.of(shardCpus.get(Integer.parseInt(shard.group(1))))
-              : processCpus);
-      if (BACKGROUND_NAME.matcher(name).lookingAt()) {
-        ThreadScheduling.setNiceness(threadId, BACKGROUND_NICENESS);
-      }
-    } catch (IOException _) {
-      // The thread has exited.
+  private void placeThread(int threadId) {
+    String name = ThreadScheduling.getThreadName(threadId);
+    Matcher shard = SHARD_NAME.matcher(name);
+    ThreadScheduling.setCpus(
+        threadId,
+        shard.lookingAt() ? List.of(shardCpus.get(Integer.parseInt(shard.group(1)))) : processCpus);
+    if (BACKGROUND_NAME.matcher(name).lookingAt()) {
+      ThreadScheduling.setNiceness(threadId, BACKGROUND_NICENESS);
     }
   }
 }

@@ -3,22 +3,30 @@ package io.lineal.cluster;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Where, and at which priority, Linux runs a thread. */
 public final class ThreadScheduling {
   /** The thread ID that stands for the caller. */
   public static final int CURRENT_THREAD = 0;
 
+  private static final Path THREADS = Path.of("/proc/self/task");
   private static final int MASK_WORD_COUNT = 16;
   private static final MethodHandle GET_AFFINITY =
       findFunction("sched_getaffinity", JAVA_LONG, ADDRESS);
@@ -34,6 +42,24 @@ public final class ThreadScheduling {
     long[] mask = new long[MASK_WORD_COUNT];
     invoke(GET_AFFINITY, (int) ProcessHandle.current().pid(), mask);
     return BitSet.valueOf(mask).stream().boxed().toList();
+  }
+
+  /** Returns the IDs of this process's threads. */
+  public static Set<Integer> listThreadIds() {
+    try (Stream<Path> threads = Files.list(THREADS)) {
+      return threads.map(path -> Integer.valueOf(path.getFileName().toString())).collect(toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the first 15 characters of a thread's name, or "" if it has exited. */
+  public static String getThreadName(int threadId) {
+    try {
+      return Files.readString(THREADS.resolve(threadId + "/comm")).strip();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /** Returns false if the thread has exited or may use none of {@code cpus}. */

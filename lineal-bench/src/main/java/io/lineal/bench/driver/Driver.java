@@ -1,6 +1,7 @@
 package io.lineal.bench.driver;
 
 import io.lineal.bench.workload.Share;
+import io.lineal.cluster.CpuPlan;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,11 +51,9 @@ public interface Driver extends AutoCloseable {
   /** Opens a connection to {@code site} that has a thread of its own. */
   Connection connect(int site);
 
-  /**
-   * Returns the CPUs that are reserved for the generator, which runs at most one thread on each.
-   */
-  default List<Integer> getGeneratorCpus() {
-    return List.of();
+  /** Returns the division of this machine's CPUs, if the cluster runs here too. */
+  default Optional<CpuPlan> getCpuPlan() {
+    return Optional.empty();
   }
 
   /** Opens {@code count} connections to {@code site} that share one thread. */

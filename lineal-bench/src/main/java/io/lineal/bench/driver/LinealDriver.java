@@ -112,8 +112,8 @@ public final class LinealDriver implements Driver {
   }
 
   @Override
-  public List<Integer> getGeneratorCpus() {
-    return resources == null ? List.of() : CpuPlan.forThisMachine(config).getGeneratorCpus();
+  public Optional<CpuPlan> getCpuPlan() {
+    return resources == null ? Optional.empty() : Optional.of(CpuPlan.forThisMachine(config));
   }
 
   @Override

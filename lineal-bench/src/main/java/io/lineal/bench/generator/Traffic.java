@@ -6,6 +6,7 @@ import io.lineal.bench.driver.ExclusiveConnectionPool;
 import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
+import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.ThreadScheduling;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The generator threads of all sites for one run. One thread controls it. */
@@ -24,6 +26,8 @@ public final class Traffic implements AutoCloseable {
   private static final double RATE_PER_THREAD = 180_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
+  private static final Pattern RUNTIME_THREAD_NAME =
+      Pattern.compile("C[12] Compiler|ZWorker|Shenandoah");
   private static final long QUERY_TIMEOUT_SECONDS = 30;
 
   private final Driver driver;
@@ -56,7 +60,7 @@ public final class Traffic implements AutoCloseable {
                 index ->
                     new Generator(workers.get(index), workers, streams.get(index), driver, state))
             .toList();
-    pinWorkers();
+    driver.getCpuPlan().ifPresent(this::pinThreads);
   }
 
   /** Returns the {@link System#nanoTime} at which the warm-up starts. */
@@ -125,7 +129,7 @@ public final class Traffic implements AutoCloseable {
   /** Gives each site a thread, then adds threads where the rate per thread is highest. */
   private int[] computeThreadCounts() {
     int siteCount = workload.getSiteCount();
-    int reservedCount = driver.getGeneratorCpus().size();
+    int reservedCount = driver.getCpuPlan().map(plan -> plan.getGeneratorCpus().size()).orElse(0);
     int limit = reservedCount > 0 ? reservedCount : Runtime.getRuntime().availableProcessors();
     double[] siteRates =
         IntStream.range(0, siteCount)
@@ -147,8 +151,13 @@ public final class Traffic implements AutoCloseable {
     return counts;
   }
 
-  private void pinWorkers() {
-    List<Integer> cpus = driver.getGeneratorCpus();
+  private void pinThreads(CpuPlan plan) {
+    for (int threadId : ThreadScheduling.listThreadIds()) {
+      if (RUNTIME_THREAD_NAME.matcher(ThreadScheduling.getThreadName(threadId)).lookingAt()) {
+        ThreadScheduling.setCpus(threadId, plan.getBackgroundCpus());
+      }
+    }
+    List<Integer> cpus = plan.getGeneratorCpus();
     for (int index = 0; index < Math.min(workers.size(), cpus.size()); index++) {
       List<Integer> cpu = List.of(cpus.get(index));
       workers

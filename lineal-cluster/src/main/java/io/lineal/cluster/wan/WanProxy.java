@@ -31,8 +31,7 @@ public final class WanProxy implements AutoCloseable {
       SHARED_BUFFER_BYTES + 2L * MAX_CONNECTION_COUNT * BlockPool.BLOCK_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(WanProxy.class);
-  private static final int CORES_PER_LOOP = 10;
-  private static final int MAX_LOOP_COUNT = 3;
+  private static final int MAX_LOOP_COUNT = 2;
 
   private interface Task {
     void run() throws IOException, InterruptedException;
@@ -104,7 +103,7 @@ public final class WanProxy implements AutoCloseable {
   private void startServices(Supplier<ClusterConfig> configSource, Address address)
       throws IOException {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int loopCount = Math.clamp(coreCount / CORES_PER_LOOP, 1, MAX_LOOP_COUNT);
+    int loopCount = Math.clamp(coreCount - 1, 1, MAX_LOOP_COUNT);
     List<RelayLoop> loops =
         Stream.generate(() -> new RelayLoop(SHARED_BUFFER_BYTES / loopCount))
             .limit(loopCount)
