@@ -8,6 +8,9 @@ import java.util.concurrent.TimeUnit;
  * in the node's network interface (journal/catch-up.md).
  */
 public final class RateLimiter {
+  // Makes up for late timers, so that a busy thread still reaches the rate.
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final Scheduler scheduler;
   private final long bytesPerSecond;
   private long dueNanos;
@@ -21,9 +24,9 @@ public final class RateLimiter {
   /** Counts {@code byteCount} bytes, and runs {@code next} once the rate allows more. */
   public void runAfterBytes(long byteCount, Runnable next) {
     long nowNanos = scheduler.getNanos();
-    long delayNanos = Math.max(dueNanos - nowNanos, 0);
+    long delayNanos = Math.max(dueNanos - nowNanos, -MAX_CREDIT_NANOS);
     dueNanos = nowNanos + delayNanos + byteCount * TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
-    if (delayNanos == 0) {
+    if (delayNanos <= 0) {
       next.run();
     } else {
       scheduler.schedule(delayNanos, next);

@@ -17,6 +17,7 @@ public final class StandbyFeed {
   private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_SYNCHRONIZED_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
+  private static final long MAX_PROMPT_LAG_ENTRIES = 8;
   private static final long UNKNOWN = -1;
 
   private final Host host;
@@ -32,6 +33,7 @@ public final class StandbyFeed {
   private long pushedPosition;
   private long readyPosition = UNKNOWN;
   private boolean confirming;
+  private boolean prompt;
 
   StandbyFeed(Partition partition, Appender appender, long epoch, int node) {
     this.host = partition.host();
@@ -59,6 +61,11 @@ public final class StandbyFeed {
         && !status.copying()
         && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
         && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
+  }
+
+  /** Returns true if the standby had no backlog at its last status, which a handover would await. */
+  public boolean isPrompt() {
+    return prompt;
   }
 
   /** B5: returns how many imports the standby lacks, if it has applied {@code minPosition}. */
@@ -93,6 +100,7 @@ public final class StandbyFeed {
       progressNanos = host.getNanos();
     }
     status = latest;
+    prompt = state.getPosition() - latest.appliedPosition() <= MAX_PROMPT_LAG_ENTRIES;
     statusNanos = host.getNanos();
     window.acknowledge(latest.appliedPosition());
     pushEntries();

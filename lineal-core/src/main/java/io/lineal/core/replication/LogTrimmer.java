@@ -35,6 +35,7 @@ final class LogTrimmer {
   private final List<RemoteSite> sites;
   private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0);
   private long trimmedBytes;
+  private long previousSequence;
   private long searchNanos;
   private boolean searching;
   private boolean closed;
@@ -68,6 +69,7 @@ final class LogTrimmer {
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = partition.checkpointer().getCheckpoint().loggedBytes();
     this.searchNanos = host.getNanos();
+    this.previousSequence = partition.state().getProgress().cursor().get(host.getSite());
   }
 
   long getLogBytes() {
@@ -98,6 +100,7 @@ final class LogTrimmer {
     }
     searchNanos = host.getNanos();
     Bounds bounds = computeBounds();
+    previousSequence = partition.state().getProgress().cursor().get(host.getSite());
     if (!bounds.equals(searchedBounds)) {
       searching = true;
       findFirstKeptEntry(bounds);
@@ -122,8 +125,7 @@ final class LogTrimmer {
         partition.state().getMembership().getMember(host.getSite()).phase()
             == Member.Phase.REBUILDING;
     long requiredSequence = sites.isEmpty() || isRebuilding ? Long.MAX_VALUE : sequences.getMax();
-    boolean anyCatchingUp =
-        sites.stream().anyMatch(site -> site.isReachable() && site.getStatus().catchingUp());
+    boolean anyCatchingUp = sites.stream().anyMatch(this::isCatchingUp);
     long retentionBytes =
         anyCatchingUp
             ? host.settings().getExtendedRetentionBytes()
@@ -134,6 +136,12 @@ final class LogTrimmer {
             : 0;
     return new Bounds(
         requiredPosition, retainedPosition, requiredSequence, sequences.getMin(), expiredBytes);
+  }
+
+  /** S2: the replay that follows a copy needs the log too, or another copy would follow. */
+  private boolean isCatchingUp(RemoteSite site) {
+    return site.isReachable()
+        && (site.getStatus().catchingUp() || !site.hasApplied(host.getSite(), previousSequence));
   }
 
   private void findFirstKeptEntry(Bounds bounds) {

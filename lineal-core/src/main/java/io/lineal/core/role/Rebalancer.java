@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import java.util.Objects;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -40,7 +41,9 @@ final class Rebalancer {
     if (candidate == null || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
       balancedNanos = host.getNanos();
     }
-    return host.hasReached(balancedNanos + DELAY_NANOS) ? candidate : null;
+    return host.hasReached(balancedNanos + DELAY_NANOS)
+        ? standbys.findSuccessor(feed -> Objects.equals(feed.getNode(), candidate) && feed.isPrompt())
+        : null;
   }
 
   /** A standby below the recovered position has not seen all that this replica lacks. */
