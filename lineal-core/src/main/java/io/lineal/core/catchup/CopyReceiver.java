@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,7 @@ public final class CopyReceiver {
   private static final long MIN_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int PAGE_TIMEOUT_FACTOR = 3;
+  private static final int NO_NODE = -1;
 
   private final Host host;
   private final List<Range> ranges = new ArrayList<>();
@@ -44,8 +45,8 @@ public final class CopyReceiver {
     /** Returns the log position that a source at this site must have reached, or 0. */
     long getMinPosition();
 
-    /** Returns the node to ask for the next page, if any can serve it now. */
-    OptionalInt selectSource();
+    /** Returns the nodes that can serve a page now. */
+    List<Integer> getSourceNodes();
 
     /**
      * Takes a run of record copies, after which every slot of their range above {@code reachedSlot}
@@ -61,6 +62,7 @@ public final class CopyReceiver {
     private ScanPosition position;
     private long pageId;
     private boolean awaitingPage;
+    private int sourceNode = NO_NODE;
     private long sentNanos;
     private long timeoutNanos;
 
@@ -151,6 +153,7 @@ public final class CopyReceiver {
       return;
     }
     range.awaitingPage = false;
+    range.sourceNode = NO_NODE;
     lastPageLatencyNanos = host.getNanos() - range.sentNanos;
     host.metrics().copiedBytes += page.copies().length;
     for (ChangeReader copies = new ChangeReader(page.copies(), 0);
@@ -187,15 +190,19 @@ public final class CopyReceiver {
   }
 
   private void sendRequest(Copy current, Range range, long minTimeoutNanos) {
-    OptionalInt source = current.selectSource();
+    // A slow source so gets fewer pages, and a page that timed out tends to go to another.
+    range.sourceNode =
+        current.getSourceNodes().stream()
+            .min(Comparator.comparingLong(this::countAwaitedPages))
+            .orElse(NO_NODE);
     range.sentNanos = host.getNanos();
     range.timeoutNanos = 0;
-    if (source.isPresent()) {
+    if (range.sourceNode != NO_NODE) {
       long expectedNanos = Math.max(PAGE_TIMEOUT_FACTOR * lastPageLatencyNanos, minTimeoutNanos);
       range.timeoutNanos =
           Math.clamp(expectedNanos, MIN_PAGE_TIMEOUT_NANOS, MAX_PAGE_TIMEOUT_NANOS);
       host.send(
-          source.getAsInt(),
+          range.sourceNode,
           new CopyRequest(
               host.settings().incarnation(),
               range.pageId,
@@ -205,6 +212,10 @@ public final class CopyReceiver {
               range.position,
               range.endSlot));
     }
+  }
+
+  private long countAwaitedPages(int node) {
+    return ranges.stream().filter(range -> range.sourceNode == node).count();
   }
 
   private SlotRange getPartitionSlots() {

@@ -63,7 +63,9 @@ public final class StandbyFeed {
         && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
-  /** Returns true if the standby had no backlog at its last status, which a handover would await. */
+  /**
+   * Returns true if the standby had no backlog at its last status, which a handover would await.
+   */
   public boolean isPrompt() {
     return prompt;
   }

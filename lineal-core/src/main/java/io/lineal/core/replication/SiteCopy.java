@@ -6,7 +6,6 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** S2, S3: a checkpoint copy from other sites, which passes through this site's log. */
 final class SiteCopy implements CopyReceiver.Copy {
@@ -16,7 +15,6 @@ final class SiteCopy implements CopyReceiver.Copy {
   private final SequenceVector target;
   private final Runnable onFinished;
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
-  private int requestCount;
 
   private record Page(ChangeReader copies, Runnable onConsumed) {}
 
@@ -55,12 +53,8 @@ final class SiteCopy implements CopyReceiver.Copy {
   }
 
   @Override
-  public OptionalInt selectSource() {
-    List<RemoteSite> sources = getSources();
-    return sources.isEmpty()
-        ? OptionalInt.empty()
-        : OptionalInt.of(
-            sources.get(Math.floorMod(requestCount++, sources.size())).getLeaderNode());
+  public List<Integer> getSourceNodes() {
+    return getSources().stream().map(RemoteSite::getLeaderNode).toList();
   }
 
   @Override

@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -248,8 +248,8 @@ final class Follower {
     }
 
     @Override
-    public OptionalInt selectSource() {
-      return OptionalInt.of(leaderNode);
+    public List<Integer> getSourceNodes() {
+      return List.of(leaderNode);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.lineal.core.role;
 
-import java.util.Objects;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a healthy leader hands over, and to whom. */
@@ -42,7 +42,8 @@ final class Rebalancer {
       balancedNanos = host.getNanos();
     }
     return host.hasReached(balancedNanos + DELAY_NANOS)
-        ? standbys.findSuccessor(feed -> Objects.equals(feed.getNode(), candidate) && feed.isPrompt())
+        ? standbys.findSuccessor(
+            feed -> Objects.equals(feed.getNode(), candidate) && feed.isPrompt())
         : null;
   }
 
