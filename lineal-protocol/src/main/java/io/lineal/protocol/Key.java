@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The name of a record. Keys sort by slot, then by unsigned bytes. */
 public final class Key implements Comparable<Key> {
   // End users choose keys, so the seed is random: nobody can precompute colliding keys.
-  private static final Hasher64 HASHER = Hashing.komihash5_0(new SecureRandom().nextLong());
+  private static final long HASH_SEED = new SecureRandom().nextLong();
+  private static final Hasher64 HASHER = Hashing.komihash5_0(HASH_SEED);
   private static final int NOT_COMPUTED = -1;
 
   private final byte[] bytes;
@@ -45,7 +46,17 @@ public final class Key implements Comparable<Key> {
     return bytes;
   }
 
-  /** Returns a hash that is valid in this process only. It must not be stored or sent. */
+  /** Returns the seed of this process's hashes. It must not reach a client. */
+  public static long getHashSeed() {
+    return HASH_SEED;
+  }
+
+  /** Returns what {@link #getHash} returns in a process whose seed is {@code seed}. */
+  public long computeHash(long seed) {
+    return Hashing.komihash5_0(seed).hashBytesToLong(bytes);
+  }
+
+  /** Returns a hash that is valid only with this process's {@link #getHashSeed}. */
   public long getHash() {
     return hash;
   }

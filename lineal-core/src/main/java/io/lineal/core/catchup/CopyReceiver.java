@@ -11,9 +11,9 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**

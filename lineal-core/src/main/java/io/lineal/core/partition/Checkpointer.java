@@ -1,8 +1,8 @@
 package io.lineal.core.partition;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -104,19 +104,15 @@ public final class Checkpointer {
   }
 
   private void saveIfPossible(boolean overdue) {
-    RecentWrites writes = state.getRecentWrites();
-    if (host.hasReached(startedNanos + MIN_DURATION_NANOS)) {
-      saveCheckpoint(new RecentWrites(host::getNanos));
-    } else if (overdue && writes.countWrites() <= MAX_STORED_WRITE_COUNT) {
-      saveCheckpoint(writes);
+    boolean writesExpired = host.hasReached(startedNanos + MIN_DURATION_NANOS);
+    if (writesExpired || (overdue && state.getRecentWrites().isStorable(MAX_STORED_WRITE_COUNT))) {
+      StoredWrites.Encoder encoder = new StoredWrites.Encoder(started.encodeCheckpoint());
+      if (!writesExpired) {
+        state.getRecentWrites().store(encoder);
+      }
+      awaitingWriteExpiry = false;
+      store.saveMetadata(encoder.finish(Key.getHashSeed()), this::handleSaved);
     }
-  }
-
-  private void saveCheckpoint(RecentWrites writes) {
-    awaitingWriteExpiry = false;
-    ByteSink metadata = new ByteSink(0).put(started.encodeCheckpoint());
-    writes.write(metadata);
-    store.saveMetadata(metadata.finish(), this::handleSaved);
   }
 
   private void handleSaved() {

@@ -1,13 +1,9 @@
 package io.lineal.core.partition;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,81 +31,64 @@ public final class RecentWrites {
   private static final int PREVIOUS_BY_KEY = 5;
   private static final int ENTRY_LENGTH = 6;
 
-  private static final int ENCODED_ENTRY_BYTES = 3 * Long.BYTES + Short.BYTES;
-
   private final LongSupplier clockNanos;
   private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
   private long[] newestById = new long[INITIAL_CAPACITY];
   private long[] newestByKey = new long[INITIAL_CAPACITY];
   private long oldest = 1;
   private long next = 1;
+  private @Nullable StoredWrites restored;
+  private long restoredNanos;
 
   public RecentWrites(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
   }
 
-  public void add(Key key, RecentWrite write) {
-    add(
-        key.getHash(),
-        write.writeId(),
-        write.version() << Short.SIZE | write.affectedCount(),
-        write.remainingMillis());
+  /** Adds the writes of {@code checkpoint}. They stay aside until their key is used. */
+  void restore(byte[] checkpoint) {
+    StoredWrites writes = StoredWrites.parse(checkpoint);
+    restored = writes.isEmpty() ? null : writes;
+    restoredNanos = clockNanos.getAsLong();
   }
 
-  /** Returns an upper bound on the number of writes that have not expired. */
-  long countWrites() {
+  /** Returns true if there are at most {@code maxCount} writes, and none is still set aside. */
+  boolean isStorable(int maxCount) {
     removeExpired(clockNanos.getAsLong());
-    return next - oldest;
+    return findRestored() == null && next - oldest <= maxCount;
   }
 
-  /** Appends the writes that have not expired, and then their number. */
-  void write(ByteSink output) {
-    int count = 0;
+  /** Passes on the writes that have not expired. Requires {@link #isStorable}. */
+  void store(StoredWrites.Encoder encoder) {
     for (long number = oldest; number < next; number++) {
       int offset = getOffset(number);
       RecentWrite write = getUnexpired(offset);
       if (write != null) {
-        output.putLong(entries[offset + KEY_HASH]).putLong(write.writeId());
-        output.putLong(entries[offset + RESULT]).putShort(write.remainingMillis());
-        count++;
+        encoder.add(entries[offset + KEY_HASH], write);
       }
     }
-    output.putInt(count);
   }
 
-  /** Adds the writes with which {@code bytes} end, as {@link #write} encoded them. */
-  void restore(byte[] bytes) {
-    int endOffset = bytes.length - Integer.BYTES;
-    int length = Bytes.getInt(bytes, endOffset) * ENCODED_ENTRY_BYTES;
-    ByteBuffer input =
-        ByteBuffer.wrap(bytes, endOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
-    while (input.hasRemaining()) {
-      add(input.getLong(), input.getLong(), input.getLong(), input.getChar());
-    }
+  public void add(Key key, RecentWrite write) {
+    add(key, write, clockNanos.getAsLong());
   }
 
-  private void removeExpired(long nowNanos) {
-    while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
-      oldest++;
-    }
-  }
-
-  private void add(long keyHash, long writeId, long result, int remainingMillis) {
-    long nowNanos = clockNanos.getAsLong();
-    removeExpired(nowNanos);
+  private void add(Key key, RecentWrite write, long startNanos) {
+    removeExpired(startNanos);
     if (next - oldest == newestById.length) {
       grow();
     }
     int offset = getOffset(next);
-    entries[offset + KEY_HASH] = keyHash;
-    entries[offset + WRITE_ID] = writeId;
-    entries[offset + RESULT] = result;
-    entries[offset + EXPIRY_NANOS] = nowNanos + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
+    entries[offset + KEY_HASH] = key.getHash();
+    entries[offset + WRITE_ID] = write.writeId();
+    entries[offset + RESULT] = write.version() << Short.SIZE | write.affectedCount();
+    entries[offset + EXPIRY_NANOS] =
+        startNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
     link(next++);
   }
 
   /** Returns the result of {@code writeId}, or null if it is not known or has expired. */
   public @Nullable RecentWrite find(Key key, long writeId) {
+    adoptRestored(key);
     long number = newestById[getBucket(key.getHash() ^ writeId)];
     while (number >= oldest) {
       int offset = getOffset(number);
@@ -123,6 +102,7 @@ public final class RecentWrites {
 
   /** Returns the writes to {@code key}, or null if there are too many to send with a record. */
   public @Nullable List<RecentWrite> collect(Key key) {
+    adoptRestored(key);
     List<RecentWrite> writes = new ArrayList<>();
     long number = newestByKey[getBucket(key.getHash())];
     while (number >= oldest && writes.size() <= Change.MAX_RECENT_WRITE_COUNT) {
@@ -134,6 +114,28 @@ public final class RecentWrites {
       number = entries[offset + PREVIOUS_BY_KEY];
     }
     return writes.size() <= Change.MAX_RECENT_WRITE_COUNT ? writes : null;
+  }
+
+  private void adoptRestored(Key key) {
+    StoredWrites writes = findRestored();
+    if (writes != null) {
+      writes.removeWrites(key).forEach(write -> add(key, write, restoredNanos));
+    }
+  }
+
+  private @Nullable StoredWrites findRestored() {
+    if (restored != null
+        && clockNanos.getAsLong() - restoredNanos
+            > TimeUnit.MILLISECONDS.toNanos(RETENTION_MILLIS)) {
+      restored = null;
+    }
+    return restored;
+  }
+
+  private void removeExpired(long nowNanos) {
+    while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
+      oldest++;
+    }
   }
 
   private @Nullable RecentWrite getUnexpired(int offset) {

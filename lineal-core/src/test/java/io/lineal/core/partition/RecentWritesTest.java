@@ -2,7 +2,6 @@ package io.lineal.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Key;
 import java.time.Duration;
@@ -27,18 +26,36 @@ class RecentWritesTest {
   }
 
   @Test
-  void restoresTheUnexpiredWritesFromTheEndOfACheckpoint() {
-    writes.add(BOB, new RecentWrite(8, 1, 0, 100));
+  void storesOnlyTheUnexpiredWrites() {
     writes.add(ALICE, new RecentWrite(7, 3, 2, 1000));
+    writes.add(BOB, new RecentWrite(8, 1, 0, 100));
     nowNanos += Duration.ofMillis(400).toNanos();
-    ByteSink checkpoint = new ByteSink(0).putLong(-1);
-    writes.write(checkpoint);
+    StoredWrites.Encoder encoder = new StoredWrites.Encoder(new byte[] {1, 2, 3});
+    writes.store(encoder);
 
     RecentWrites restored = new RecentWrites(() -> 0);
-    restored.restore(checkpoint.finish());
+    restored.restore(encoder.finish(Key.getHashSeed()));
 
     assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 2, 600));
-    assertThat(restored.countWrites()).isEqualTo(1);
+    assertThat(restored.collect(BOB)).isEmpty();
+  }
+
+  @Test
+  void restoresTheWritesOfAProcessWithAnotherHashSeed() {
+    long seed = Key.getHashSeed() + 1;
+    RecentWrite aliceWrite = new RecentWrite(7, 3, 2, 1000);
+    RecentWrite bobWrite = new RecentWrite(8, 1, 0, 100);
+    StoredWrites.Encoder encoder = new StoredWrites.Encoder(new byte[0]);
+    encoder.add(ALICE.computeHash(seed), aliceWrite);
+    encoder.add(BOB.computeHash(seed), bobWrite);
+
+    writes.restore(encoder.finish(seed));
+
+    assertThat(writes.isStorable(100)).isFalse();
+    assertThat(writes.find(ALICE, 7)).isEqualTo(aliceWrite);
+    assertThat(writes.collect(BOB)).containsExactly(bobWrite);
+    nowNanos += Duration.ofMillis(RecentWrites.RETENTION_MILLIS + 1).toNanos();
+    assertThat(writes.isStorable(0)).isTrue();
   }
 
   @Test
