@@ -25,6 +25,9 @@ public final class JvmOptionsPrinter {
       if (runs && parser.getCommand() instanceof ServerCommand server) {
         return server.getJvmOptions();
       }
+      if (runs && parser.getCommand() instanceof TransferCommand) {
+        return JvmOptions.forTransfer();
+      }
       if (runs
           && (parser.getCommand() instanceof BenchCommand
               || parser.getCommand() instanceof DemoCommand)) {

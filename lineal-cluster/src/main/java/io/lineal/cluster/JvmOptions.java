@@ -66,7 +66,16 @@ public final class JvmOptions {
         minimal ? List.of() : concatenate(getZgcOptions(1), getWorkingHeapOptions(heapBytes / 2)));
   }
 
-  /** Returns the options of a command that runs for long, such as an import. */
+  /**
+   * Returns the options of an import or export. Its small young generation is reused, whereas ZGC
+   * would grow the heap and pay for the first touch of each page (journal/import-speed.md).
+   */
+  public static List<String> forTransfer() {
+    return concatenate(
+        COMMON, OPTIMIZING_COMPILER, List.of("-XX:+UseSerialGC", "-Xms512m", "-Xmn384m", "-Xmx1g"));
+  }
+
+  /** Returns the options of a command that runs for long, such as a fault check. */
   public static List<String> forTool(Machine machine) {
     List<String> heap = List.of("-Xmx" + computeToolHeapBytes(machine) / Units.MIB + "m");
     return concatenate(COMMON, heap, machine.isSmall() ? MINIMAL_RUNTIME : getZgcOptions(2));

@@ -63,11 +63,10 @@ public enum Encoding {
   /** Returns the bytes of {@code text}. A failure's message names {@code subject}, not the text. */
   public byte[] decode(String text, String subject) {
     if (this == TEXT) {
-      byte[] bytes = text.getBytes(UTF_8);
-      if (!new String(bytes, UTF_8).equals(text)) {
+      if (hasUnpairedSurrogate(text)) {
         throw new IllegalArgumentException(subject + " has an unpaired surrogate");
       }
-      return bytes;
+      return text.getBytes(UTF_8);
     }
     try {
       return Base64.getDecoder().decode(text.equals(EMPTY_BASE64) ? "" : text);
@@ -76,7 +75,16 @@ public enum Encoding {
     }
   }
 
-  private static boolean isUtf8(byte[] bytes) {
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return !UTF_8.newEncoder().canEncode(text);
+      }
+    }
+    return false;
+  }
+
+  static boolean isUtf8(byte[] bytes) {
     return Arrays.equals(new String(bytes, UTF_8).getBytes(UTF_8), bytes);
   }
 }

@@ -10,8 +10,6 @@ import io.lineal.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +27,7 @@ public final class JsonLinesReader implements RowReader {
   static final int MAX_LINE_BYTES = 7 * Limits.MAX_RECORD_BYTES;
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
   private static final JsonFactory JSON = new JsonFactory();
 
   private final InputStream input;
@@ -66,9 +65,7 @@ public final class JsonLinesReader implements RowReader {
     lineNumber++;
     while (position < limit || fillBuffer()) {
       int start = position;
-      while (position < limit && buffer[position] != '\n') {
-        position++;
-      }
+      position = findLineFeed();
       if (line.size() <= MAX_LINE_BYTES) {
         line.write(buffer, start, position - start);
       }
@@ -78,6 +75,16 @@ public final class JsonLinesReader implements RowReader {
       }
     }
     return line.size() > 0;
+  }
+
+  /** Returns the index of the next line feed in {@code buffer}, or {@code limit}. */
+  private int findLineFeed() {
+    for (int index = position; index < limit; index++) {
+      if (buffer[index] == '\n') {
+        return index;
+      }
+    }
+    return limit;
   }
 
   private boolean fillBuffer() throws IOException {
@@ -90,12 +97,12 @@ public final class JsonLinesReader implements RowReader {
     if (line.size() > MAX_LINE_BYTES) {
       throw new IllegalArgumentException("the line is longer than " + MAX_LINE_BYTES + " bytes");
     }
-    try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line.toByteArray())).toString();
-      return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException("the line is not UTF-8", e);
+    // Decoding replaces malformed bytes, so only a line with that character needs the full check.
+    String text = line.toString(UTF_8);
+    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !Encoding.isUtf8(line.toByteArray())) {
+      throw new IllegalArgumentException("the line is not UTF-8");
     }
+    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
   }
 
   private Row parseRow(String text) throws IOException {

@@ -4,6 +4,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,8 +83,12 @@ public record Row(
   }
 
   private static @Nullable String removeColumn(Map<String, String> columns, String name) {
-    List<String> matches =
-        columns.keySet().stream().filter(column -> isSameColumn(column, name)).toList();
+    List<String> matches = new ArrayList<>();
+    for (String column : columns.keySet()) {
+      if (isSameColumn(column, name)) {
+        matches.add(column);
+      }
+    }
     if (matches.size() > 1) {
       throw new IllegalArgumentException("'" + name + "' occurs more than once: " + matches);
     }

@@ -1,5 +1,6 @@
 package io.lineal.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -67,6 +68,14 @@ final class ImporterTest implements Importer.Listener {
     assertThat(importText(text, 1).importedCount()).isEqualTo(1);
     assertThat(rejections).containsOnlyKeys(1L, 3L, 4L, 5L, 6L, 7L);
     assertThat(rejections.values()).noneMatch(cause -> cause.contains("secret"));
+  }
+
+  @Test
+  void malformedUtf8IsRejectedButTheReplacementCharacterIsNot() throws IOException {
+    byte[] latin1 = "{\"key\":\"Zoë\"}".getBytes(ISO_8859_1);
+    assertThatThrownBy(new JsonLinesReader(new ByteArrayInputStream(latin1), Row.KEY)::readRow)
+        .hasMessage("the line is not UTF-8");
+    assertThat(importText("{\"key\":\"Zo\uFFFD\"}", 1).importedCount()).isEqualTo(1);
   }
 
   @ParameterizedTest
