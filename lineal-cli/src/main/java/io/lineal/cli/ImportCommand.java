@@ -5,6 +5,7 @@ import io.lineal.transfer.CsvReader;
 import io.lineal.transfer.Importer;
 import io.lineal.transfer.JsonLinesReader;
 import io.lineal.transfer.Row;
+import io.lineal.transfer.RowReader;
 import io.lineal.transfer.Sites;
 import java.io.IOException;
 import java.io.InputStream;
@@ -76,15 +77,21 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
 
   private boolean importInput(Importer importer, InputStream input) {
     try {
-      importer.importRows(
-          getFormat() == Format.JSONL
-              ? new JsonLinesReader(input, keyColumn)
-              : new CsvReader(input, keyColumn, getDelimiter()));
+      importer.importRows(createReader(input));
       return true;
     } catch (IOException e) {
       printMessage("lineal: " + fileName + ": " + e.getMessage());
       return false;
     }
+  }
+
+  private RowReader createReader(InputStream input) throws IOException {
+    if (getFormat() == Format.JSONL) {
+      return new JsonLinesReader(input, keyColumn);
+    }
+    return getFormat() == Format.CSV && delimiter == null
+        ? CsvReader.createWithAnyDelimiter(input, keyColumn)
+        : new CsvReader(input, keyColumn, getDelimiter());
   }
 
   private static String formatProgress(Importer.Progress progress) {

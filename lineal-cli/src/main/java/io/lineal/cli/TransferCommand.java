@@ -29,8 +29,8 @@ abstract class TransferCommand extends ClientCommand {
   @Option(
       names = "--delimiter",
       paramLabel = "CHARACTER",
-      description = "The CSV delimiter. Default: a comma, or a tab for tsv.")
-  private @Nullable Character delimiter;
+      description = "The CSV delimiter. Default: a tab for tsv; else the header's, or a comma.")
+  @Nullable Character delimiter;
 
   private long progressNanos = System.nanoTime();
 

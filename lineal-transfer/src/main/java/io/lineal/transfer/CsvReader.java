@@ -7,9 +7,11 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.lineal.protocol.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class CsvReader implements RowReader {
   /** Base64 takes four characters for three bytes, and a row has a key beside its fields. */
   private static final int MAX_ROW_LENGTH = 2 * Limits.MAX_RECORD_BYTES;
+
+  private static final String DELIMITERS = ",;\t";
+  private static final int HEADER_PREFIX_BYTES = 1 << 16;
 
   private static final CsvFactory CSV =
       CsvFactory.builder()
@@ -47,6 +52,31 @@ public final class CsvReader implements RowReader {
           "line "
               + lineNumber
               + ": a space follows each delimiter, and would become part of each value");
+    }
+  }
+
+  /** Uses the comma, semicolon or tab: the first that makes {@code keyColumn} a column. */
+  public static CsvReader createWithAnyDelimiter(InputStream input, String keyColumn)
+      throws IOException {
+    byte[] prefix = input.readNBytes(HEADER_PREFIX_BYTES);
+    int delimiter =
+        DELIMITERS
+            .chars()
+            .filter(candidate -> hasValidHeader(prefix, keyColumn, (char) candidate))
+            .findFirst()
+            .orElse(',');
+    return new CsvReader(
+        new SequenceInputStream(new ByteArrayInputStream(prefix), input),
+        keyColumn,
+        (char) delimiter);
+  }
+
+  private static boolean hasValidHeader(byte[] prefix, String keyColumn, char delimiter) {
+    try {
+      var _ = new CsvReader(new ByteArrayInputStream(prefix), keyColumn, delimiter);
+      return true;
+    } catch (IOException invalidHeader) {
+      return false;
     }
   }
 

@@ -30,6 +30,8 @@ final class ImporterTest implements Importer.Listener {
       strings = {
         "key,master_site,name,age\nu1,east,Zoë,1.50\n",
         "\uFEFFKEY, Master Site ,name,age\r\n\r\n,,,\r\n\"u1\",EAST,\"Zoë\",1.50",
+        "\"key\";master_site;name;age\nu1;east;Zoë;1.50\n",
+        "name\tkey\tmaster_site\tage\nZoë\tu1\teast\t1.50\n",
         "key,master_site,name,age,\nu1,east,Zoë,1.50,\n",
         "{\"key\":\"u1\",\"master_site\":\"east\",\"name\":\"Zoë\",\"age\":1.50,\"note\":null}\n",
         "\uFEFF\r\n{\"Key\":\"u1\",\"version\":9,\"master_site\":\"east\",\"fields\":{\"name\":\"Zo\\u00eb\",\"age\":\"1.50\"}}\r\n\r\n"
@@ -90,7 +92,7 @@ final class ImporterTest implements Importer.Listener {
   void unreadableCsvStopsImport() {
     assertThatThrownBy(() -> importText("key, name\na, b\n", 1))
         .hasMessageContainingAll("line 1", "space");
-    assertThatThrownBy(() -> importText("key;name\na;b\n", 1))
+    assertThatThrownBy(() -> importText("key|name\na|b\n", 1))
         .hasMessageContainingAll("line 1", "--delimiter");
     assertThatThrownBy(() -> importText("key,name\na,b\nc,\"open\n", 1))
         .hasMessageContainingAll("line 3", "quote");
@@ -122,7 +124,7 @@ final class ImporterTest implements Importer.Listener {
     importer.importRows(
         text.contains("{")
             ? new JsonLinesReader(input, Row.KEY)
-            : new CsvReader(input, Row.KEY, ','));
+            : CsvReader.createWithAnyDelimiter(input, Row.KEY));
     return importer.getProgress();
   }
 }
