@@ -19,6 +19,7 @@
     <module>lineal-protocol</module>
     <module>lineal-client</module>
     <module>lineal-transfer</module>
+    <module>lineal-backup</module>
     <module>lineal-config</module>
     <module>lineal-security</module>
     <module>lineal-core</module>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

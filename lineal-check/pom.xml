@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-cluster</artifactId>
     </dependency>
   </dependencies>

@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-transfer</artifactId>
     </dependency>
     <dependency>

@@ -47,8 +47,12 @@ public record CheckReport(
       long worstWriteGapMillis) {}
 
   public static CheckReport create(
-      History history, List<String> runProblems, Map<String, Long> runCounts) {
-    List<Violation> violations = HistoryChecker.findViolations(history);
+      History history,
+      List<Violation> runViolations,
+      List<String> runProblems,
+      Map<String, Long> runCounts) {
+    List<Violation> violations = new ArrayList<>(runViolations);
+    violations.addAll(HistoryChecker.findViolations(history));
     List<String> problems = new ArrayList<>(runProblems);
     problems.addAll(HistoryChecker.findCoverageProblems(history));
     Map<String, Long> counts = countCalls(history);

@@ -54,6 +54,7 @@ public final class CheckRun implements AutoCloseable {
   private final Endpoints endpoints;
   private final StatusMonitor monitor;
   private final FaultLog log;
+  private FaultContext.Findings findings = new FaultContext.Findings(List.of(), Map.of());
 
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
     this.config = config;
@@ -71,9 +72,12 @@ public final class CheckRun implements AutoCloseable {
     try (LocalCluster cluster = LocalCluster.start(clusterOptions);
         CheckRun run = new CheckRun(cluster.getConfig(), options)) {
       FaultContext context =
-          new FaultContext(cluster, run.endpoints, run.monitor, run.log, options.seed());
+          new FaultContext(
+              cluster, clusterOptions, run.endpoints, run.monitor, run.log, options.seed());
       CheckReport report =
-          run.runAndCheck(() -> scenario.injectFaults(context, options.duration()));
+          run.runAndCheck(
+              () -> scenario.injectFaults(context, options.duration()),
+              () -> run.findings = context.runFinalChecks());
       if (report.evidenceDirectory() != null) {
         keepLogs(cluster, Path.of(report.evidenceDirectory()));
       }
@@ -91,7 +95,8 @@ public final class CheckRun implements AutoCloseable {
                   Fault.Kind.EXTERNAL,
                   config.name(),
                   Fault.ALL_SITES,
-                  () -> Thread.sleep(options.duration())));
+                  () -> Thread.sleep(options.duration())),
+          () -> {});
     }
   }
 
@@ -101,11 +106,12 @@ public final class CheckRun implements AutoCloseable {
     endpoints.close();
   }
 
-  private CheckReport runAndCheck(Concurrently.Step faults)
+  private CheckReport runAndCheck(Concurrently.Step faults, Concurrently.Step finalChecks)
       throws IOException, InterruptedException {
     runStep(new RequiredWrites(endpoints, recorder, runId)::createProbeKeys);
     runWorkload(faults);
     runStep(this::auditAndWrite);
+    runStep(finalChecks);
     Set<Integer> copiedSites =
         config.sites().stream()
             .map(SiteConfig::id)
@@ -113,7 +119,8 @@ public final class CheckRun implements AutoCloseable {
             .collect(Collectors.toSet());
     History history = recorder.createHistory(copiedSites, digests);
     options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
-    CheckReport report = CheckReport.create(history, problems, collectCounts());
+    CheckReport report =
+        CheckReport.create(history, findings.violations(), problems, collectCounts());
     if (report.passed()) {
       return report;
     }
@@ -170,6 +177,7 @@ public final class CheckRun implements AutoCloseable {
         List.of("commits", "moves", "failovers", "checkpoints", "completed_copies")) {
       counts.put(name, monitor.sumCounter(name, Fault.ALL_SITES));
     }
+    counts.putAll(findings.counts());
     return counts;
   }
 

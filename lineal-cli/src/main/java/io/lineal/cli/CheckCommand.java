@@ -137,7 +137,7 @@ final class CheckCommand implements Callable<Integer> {
 
   private CheckReport runCheck() throws IOException, InterruptedException {
     if (mode.historyFile != null) {
-      return CheckReport.create(History.read(mode.historyFile), List.of(), Map.of());
+      return CheckReport.create(History.read(mode.historyFile), List.of(), List.of(), Map.of());
     }
     checkRange("--duration", durationSeconds, MAX_DURATION_SECONDS);
     checkRange("--rate", rate, MAX_RATE);

@@ -10,10 +10,12 @@ import io.lineal.cluster.Json;
 import io.lineal.config.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,17 +25,21 @@ import picocli.CommandLine.Spec;
 
 /** A command that runs against one site through the Java client, and reports in text or JSON. */
 abstract class ClientCommand implements Callable<Integer> {
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
   @Spec private CommandSpec spec;
   @Mixin ClusterSelector cluster;
 
   @Option(names = "--json", description = "Print the result as one JSON document.")
   boolean json;
 
+  private long progressNanos = System.nanoTime();
+
   /** Returns the exit code. An {@link IllegalArgumentException} is reported as a usage error. */
-  abstract int runWith(LinealClient client) throws IOException;
+  abstract int runWith(LinealClient client) throws IOException, InterruptedException;
 
   @Override
-  public final Integer call() throws IOException {
+  public final Integer call() throws IOException, InterruptedException {
     List<Address> seeds = cluster.readSeeds();
     try (LinealClient client = cluster.connect(seeds)) {
       return runWith(client);
@@ -60,6 +66,15 @@ abstract class ClientCommand implements Callable<Integer> {
     PrintWriter err = spec.commandLine().getErr();
     err.println(message);
     err.flush();
+  }
+
+  /** Prints {@code message} unless another was printed within the progress interval. */
+  final void printProgress(Supplier<String> message) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - progressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      progressNanos = nowNanos;
+      printMessage(message.get());
+    }
   }
 
   /** Escapes control characters, so that stored text cannot forge lines or control a terminal. */

@@ -1,21 +1,17 @@
 package io.lineal.cli;
 
-import java.time.Duration;
 import java.util.Locale;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The file, format and progress display that import and export share. */
+/** The file and format that import and export share. */
 abstract class TransferCommand extends ClientCommand {
   enum Format {
     JSONL,
     CSV,
     TSV
   }
-
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
   @Parameters(paramLabel = "FILE", description = "The file, or - for the standard stream.")
   String fileName;
@@ -31,8 +27,6 @@ abstract class TransferCommand extends ClientCommand {
       paramLabel = "CHARACTER",
       description = "The CSV delimiter. Default: a tab for tsv; else the header's, or a comma.")
   @Nullable Character delimiter;
-
-  private long progressNanos = System.nanoTime();
 
   final boolean isStandardStream() {
     return fileName.equals("-");
@@ -54,14 +48,5 @@ abstract class TransferCommand extends ClientCommand {
       return delimiter;
     }
     return getFormat() == Format.TSV ? '\t' : ',';
-  }
-
-  /** Prints {@code message} unless another was printed within the progress interval. */
-  final void printProgress(Supplier<String> message) {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - progressNanos >= PROGRESS_INTERVAL.toNanos()) {
-      progressNanos = nowNanos;
-      printMessage(message.get());
-    }
   }
 }

@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.client.ChangeEvent;
+import io.lineal.client.ChangeFeed;
+import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RefusedException;
@@ -297,6 +300,69 @@ final class AccessRightsTest {
         .contains("added identity reader")
         .doesNotContain(reader);
     assertThat(Files.readString(directory.getIdentityFile())).doesNotContain(reader);
+  }
+
+  @Test
+  void feedOmitsExcludedFieldsAndNeedsReadRight() throws InterruptedException {
+    try (LinealClient client = secured.createBuilder(profile).connect()) {
+      ChangeFeed feed = ChangeFeed.open(client, FeedPosition.createEmpty(client));
+      assertThat(awaitUserEvent(feed).getRecord().toMap())
+          .containsKey("name")
+          .doesNotContainKey("password");
+
+      secured
+          .runCommand("set", "user", "password=new", "--remove", "name", "--timeout", "10s")
+          .assertSuccess();
+      ChangeEvent update = awaitUserEvent(feed);
+
+      assertThat(update.getRecord().toMap()).doesNotContainKey("password");
+      assertThat(new String(update.entry().record(), UTF_8)).doesNotContain("password");
+    }
+    try (LinealClient client = secured.createBuilder(writer).connect()) {
+      assertThatThrownBy(ChangeFeed.open(client, FeedPosition.createEmpty(client))::nextBatch)
+          .hasMessageContaining("lacks the read right");
+    }
+  }
+
+  @Test
+  void backupNeedsAdminRightAndEveryField(@TempDir Path directory) throws IOException {
+    String restricted =
+        secured.addIdentity("restricted", "--rights", "read,admin", "--exclude-fields", "password");
+    Path backup = directory.resolve("backup");
+    Path tokenFile = directory.resolve("token");
+
+    secured
+        .runCommand(
+            "backup",
+            backup,
+            "--timeout",
+            "10s",
+            "--token-file",
+            Files.writeString(tokenFile, reader))
+        .assertFailure(1, "lacks the admin right");
+    secured
+        .runCommand(
+            "backup",
+            backup,
+            "--timeout",
+            "10s",
+            "--token-file",
+            Files.writeString(tokenFile, restricted))
+        .assertFailure(1, "would lack its excluded fields");
+
+    assertThat(backup.toFile().list()).containsExactly("backup.lock");
+  }
+
+  private static ChangeEvent awaitUserEvent(ChangeFeed feed) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SecuredCluster.TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      for (ChangeEvent event : feed.nextBatch().getEvents()) {
+        if (event.getKey().equals(KEY)) {
+          return event;
+        }
+      }
+    }
+    throw new AssertionError("the feed has no event for " + KEY);
   }
 
   private static CompletableFuture<VersionedRecord> readUser(LinealClient client) {

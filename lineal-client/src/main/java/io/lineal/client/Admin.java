@@ -1,6 +1,8 @@
 package io.lineal.client;
 
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.wire.Topology;
 import java.util.List;
@@ -29,6 +31,9 @@ public interface Admin {
 
   /** Runs an admin command at one node, and returns its result as a JSON document. */
   CompletableFuture<String> runCommandAsync(int nodeId, List<String> words);
+
+  /** Asks a partition's leader for one page of its feed. {@link ChangeFeed} is built on this. */
+  CompletableFuture<ChangePage> pullChangesAsync(PullRequest request);
 
   /** Reads {@code key} from one node's replica, at the {@code ANY} level. */
   CompletableFuture<VersionedRecord> getFromNodeAsync(int nodeId, Key key);

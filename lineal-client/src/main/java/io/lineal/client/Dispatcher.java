@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.ReplyFrame;
@@ -250,6 +251,8 @@ final class Dispatcher {
     if (frame instanceof ReplyFrame reply) {
       return reply.requestId();
     } else if (frame instanceof ScanPageFrame page) {
+      return page.requestId();
+    } else if (frame instanceof ChangePageFrame page) {
       return page.requestId();
     } else if (frame instanceof StatusFrame status) {
       return status.requestId();

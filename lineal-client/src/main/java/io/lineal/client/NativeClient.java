@@ -1,7 +1,9 @@
 package io.lineal.client;
 
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.wire.AdminFrame;
@@ -156,6 +158,12 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<RecordPage> scanNodeAsync(int nodeId, ScanPosition position, int limit) {
     return submitScan(findNode(nodeId).id(), position, limit);
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> pullChangesAsync(PullRequest request) {
+    Arguments.checkRange("partition", request.partition(), 0, partitionCount - 1);
+    return transport.dispatcher.submit(new PullCall(request));
   }
 
   private CompletableFuture<RecordPage> submitScan(int node, ScanPosition position, int limit) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterPlanner {
   static final String HOST = "127.0.0.1";
   static final int DEFAULT_BASE_PORT = 7000;
-  static final int MAX_PORT_COUNT = 500;
+  static final int MAX_PORT_COUNT = LocalCluster.MAX_PORT_COUNT;
 
   private static final List<String> SITE_NAMES =
       List.of("us-west", "us-east", "eu-west", "ap-south", "ap-east");
@@ -99,7 +99,10 @@ final class ClusterPlanner {
     if (options.secure() && config.securityDirectory().isEmpty()) {
       throw new ConfigException("the directory holds a cluster that was created without --secure");
     }
-    return config.withOverrides(options.settings());
+    ClusterConfig updated = config.withOverrides(options.settings());
+    checkUnchanged(
+        Settings.GENERATION, updated.settings().generation(), config.settings().generation());
+    return updated;
   }
 
   /** Returns another node for {@code site}, with the first name and ports that are not in use. */
@@ -161,7 +164,9 @@ final class ClusterPlanner {
         defaults.rebuildDelay(),
         roundDownToMebibytes(maxLogBytes / 2),
         roundDownToMebibytes(maxLogBytes),
-        defaults.redisReadsLatest());
+        defaults.redisReadsLatest(),
+        defaults.feedRetention(),
+        defaults.generation());
   }
 
   private SiteConfig createSite(int site) {

@@ -27,6 +27,9 @@ public final class LocalCluster implements AutoCloseable {
   /** The name by which the methods for nodes address the WAN proxy. */
   public static final String PROXY_NAME = "wan-proxy";
 
+  /** A cluster uses at most this many ports, from its base port. */
+  public static final int MAX_PORT_COUNT = 500;
+
   /** Long enough for 25 JVMs on two cores, and for replaying a full log. */
   public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 

@@ -13,7 +13,7 @@ final class ConfigReader {
   static final int FORMAT_VERSION = 1;
 
   private static final List<String> SETTING_TABLES =
-      List.of("storage", "replication", "failover", "queue", "redis");
+      List.of("storage", "replication", "failover", "queue", "redis", "feed", "restore");
 
   private final Path file;
   private final TopologyValidator validator;
@@ -44,6 +44,8 @@ final class ConfigReader {
                 "failover",
                 "queue",
                 "redis",
+                "feed",
+                "restore",
                 "sites");
     var _ = root.findValue("format", ConfigReader::parseFormatVersion);
     String name = root.getValue("name", Checks::checkName);

@@ -1,5 +1,6 @@
 package io.lineal.config;
 
+import io.lineal.protocol.Generations;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -19,6 +20,8 @@ import java.util.Objects;
  * @param retentionBytes the uncompressed log that a site keeps for other sites
  * @param maxLogBytes the uncompressed log, per site, at which writes are refused
  * @param redisReadsLatest true if Redis reads are {@code LATEST} instead of {@code MONOTONIC}
+ * @param feedRetention how long a log entry is kept for feeds and incremental backups
+ * @param generation selects the range of the cluster's versions; raised for each restore
  */
 public record Settings(
     int storageThreads,
@@ -33,7 +36,9 @@ public record Settings(
     Duration rebuildDelay,
     long retentionBytes,
     long maxLogBytes,
-    boolean redisReadsLatest) {
+    boolean redisReadsLatest,
+    Duration feedRetention,
+    int generation) {
 
   public static final String THREADS = "storage.threads";
   public static final String BATCH_INTERVAL = "storage.batch_interval";
@@ -48,11 +53,14 @@ public record Settings(
   public static final String RETENTION_SIZE = "queue.retention_size";
   public static final String MAX_SIZE = "queue.max_size";
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
+  public static final String FEED_RETENTION = "feed.retention_time";
+  public static final String GENERATION = "restore.generation";
 
   private static final int MAX_THREADS = 256;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
+  private static final Duration MAX_FEED_RETENTION = Duration.ofDays(30);
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -70,7 +78,9 @@ public record Settings(
           Duration.ofMinutes(1),
           3 * Units.GIB,
           6 * Units.GIB,
-          false);
+          false,
+          Duration.ofDays(1),
+          0);
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
@@ -84,6 +94,8 @@ public record Settings(
     checkDuration(SUSPICION_TIMEOUT, suspicionTimeout, Duration.ofMillis(100));
     checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
     checkDuration(REBUILD_DELAY, rebuildDelay, Duration.ofSeconds(1), MAX_REBUILD_DELAY);
+    checkDuration(FEED_RETENTION, feedRetention, Duration.ZERO, MAX_FEED_RETENTION);
+    Checks.checkRange(GENERATION, generation, 0, Generations.MAX_GENERATION);
   }
 
   /** Returns a copy in which {@code key} has the value that {@code text} denotes. */
@@ -106,7 +118,9 @@ public record Settings(
         Units.parseDuration(getValue(values, REBUILD_DELAY)),
         Units.parseSize(getValue(values, RETENTION_SIZE)),
         Units.parseSize(getValue(values, MAX_SIZE)),
-        Units.parseBoolean(getValue(values, REDIS_READS_LATEST)));
+        Units.parseBoolean(getValue(values, REDIS_READS_LATEST)),
+        Units.parseDuration(getValue(values, FEED_RETENTION)),
+        Units.parseInteger(getValue(values, GENERATION)));
   }
 
   /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */
@@ -138,6 +152,8 @@ public record Settings(
     values.put(RETENTION_SIZE, Units.formatSize(retentionBytes));
     values.put(MAX_SIZE, Units.formatSize(maxLogBytes));
     values.put(REDIS_READS_LATEST, Boolean.toString(redisReadsLatest));
+    values.put(FEED_RETENTION, Units.formatDuration(feedRetention));
+    values.put(GENERATION, Integer.toString(generation));
     return values;
   }
 

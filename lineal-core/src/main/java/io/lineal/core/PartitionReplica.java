@@ -2,6 +2,7 @@ package io.lineal.core;
 
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
+import io.lineal.core.feed.FeedSource;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.Host;
@@ -98,6 +99,15 @@ public final class PartitionReplica implements Replica {
       partition.store().scan(from, maxBytes, (_, _) -> true, onPage);
     }
     return isReadable();
+  }
+
+  @Override
+  public void handlePull(FeedSource.Pull pull) {
+    if (role instanceof Leader leader && isReadable()) {
+      leader.getFeedSource().handlePull(pull);
+    } else {
+      pull.onRefusal().accept(Status.NOT_LEADER);
+    }
   }
 
   @Override

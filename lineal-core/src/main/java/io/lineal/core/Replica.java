@@ -1,5 +1,6 @@
 package io.lineal.core;
 
+import io.lineal.core.feed.FeedSource;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
@@ -29,6 +30,9 @@ public interface Replica {
    * Scans this replica at level {@code ANY}. Returns false, with no page, if it is not readable.
    */
   boolean handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage);
+
+  /** Serves one page of the change feed. Only a readable leader does. */
+  void handlePull(FeedSource.Pull pull);
 
   /** Takes a message that the replica on {@code node} sent. The replica may keep the array. */
   void handleMessage(int node, byte[] message);

@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites
  * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
  * @param maxLogBytes S4: the log size at which writes are refused
+ * @param feedRetention W2: how long the log is kept for feeds, within a part of the retention
+ * @param versionBase C5: every version of this cluster's generation is above it
  */
 public record ReplicaSettings(
     int site,
@@ -30,7 +32,9 @@ public record ReplicaSettings(
     long historyBytes,
     long copyBytesPerSecond,
     long retentionBytes,
-    long maxLogBytes) {
+    long maxLogBytes,
+    Duration feedRetention,
+    long versionBase) {
 
   /** S2: returns the log that is kept during a copy, at its sources and at its receiver. */
   public long getExtendedRetentionBytes() {

@@ -15,7 +15,7 @@ import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
-import io.lineal.core.format.FieldMerger;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;

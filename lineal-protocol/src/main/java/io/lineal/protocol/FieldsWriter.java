@@ -33,10 +33,11 @@ public final class FieldsWriter {
     }
   }
 
-  /** Adds the current field of {@code field}, which must not be a removal. */
+  /** Adds the current field of {@code field}, or its removal. */
   public void add(FieldCursor field) {
     byte[] source = field.getArray();
-    addEntry(source, field.getNameOffset(), field.getNameLength(), field.getValueLength());
+    int valueLength = field.isRemoval() ? FieldsFormat.REMOVED : field.getValueLength();
+    addEntry(source, field.getNameOffset(), field.getNameLength(), valueLength);
     addValue(source, field.getValueOffset(), field.getValueLength());
   }
 

@@ -100,11 +100,11 @@ public final class QueueClient implements AutoCloseable {
   }
 
   /** Returns the members as they were last read. Does not block. */
- public List<QueueNodeAddress> listNodes() {
- return membership.getCached().listAddresses();
- }
+  public List<QueueNodeAddress> listNodes() {
+    return membership.getCached().listAddresses();
+  }
 
-/** See {@link SharedValue#update}. */
+  /** See {@link SharedValue#update}. */
   public QueueMembership updateMembership(UnaryOperator<QueueMembership> change)
       throws IOException {
     return membership.update(change);

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +32,15 @@ public final class AccessPolicy {
 
   private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
 
-  /** A bulk load names the master site in each of its writes. */
+  /** A bulk load names the master site in each of its writes, and a backup has many pulls. */
   private static final long BULK_AUDIT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final String name;
   private final Set<Right> rights = EnumSet.noneOf(Right.class);
   private final List<byte[]> excludedNames;
   private final boolean readsLatest;
-  private volatile long bulkAuditNanos = System.nanoTime() - BULK_AUDIT_INTERVAL_NANOS;
+  private final AtomicLong bulkAuditNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong backupAuditNanos = new AtomicLong(System.nanoTime());
 
   AccessPolicy(String name, Set<Right> rights, List<String> excludedFields, boolean readsLatest) {
     this.name = name;
@@ -99,6 +101,20 @@ public final class AccessPolicy {
     }
   }
 
+  /** A backup without the excluded fields would lose them unnoticed, so it is refused. */
+  public void checkBackup() {
+    if (isAuditDue(backupAuditNanos)) {
+      AUDIT.info(
+          "identity={} operation=BACKUP allowed={}",
+          name,
+          hasRight(Right.ADMIN) && !hasExcludedFields());
+    }
+    checkRight(Right.ADMIN);
+    if (hasExcludedFields()) {
+      throw createRefusal("cannot take a backup, which would lack its excluded fields");
+    }
+  }
+
   /**
    * Returns a copy of the {@link RecordFormat} encoding at index 0, without the excluded fields.
    */
@@ -133,12 +149,8 @@ public final class AccessPolicy {
   }
 
   private void auditMasterChange(WriteRequest write) {
-    if (write.operation() != Operation.MOVE) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - bulkAuditNanos < BULK_AUDIT_INTERVAL_NANOS) {
-        return;
-      }
-      bulkAuditNanos = nowNanos;
+    if (write.operation() != Operation.MOVE && !isAuditDue(bulkAuditNanos)) {
+      return;
     }
     AUDIT.info(
         "identity={} operation={} key={} master_site={} allowed={}",
@@ -147,6 +159,15 @@ public final class AccessPolicy {
         URLEncoder.encode(new String(write.key().getBytes(), ISO_8859_1), ISO_8859_1),
         write.masterSite(),
         hasRight(Right.ADMIN));
+  }
+
+  private static boolean isAuditDue(AtomicLong dueNanos) {
+    long nowNanos = System.nanoTime();
+    boolean due = nowNanos - dueNanos.get() >= 0;
+    if (due) {
+      dueNanos.set(nowNanos + BULK_AUDIT_INTERVAL_NANOS);
+    }
+    return due;
   }
 
   private AuthorizationException createRefusal(String cause) {

@@ -5,11 +5,11 @@ import java.util.Locale;
 
 /** What a service identity may do. No right implies another. */
 public enum Right {
-  /** Get, scan and locate records. */
+  /** Get, scan, locate and watch records. */
   READ,
   /** Update, replace and delete records. */
   WRITE,
-  /** Choose the master site of records, and change the nodes of the cluster. */
+  /** Choose the master site of records, change the nodes of the cluster, and take backups. */
   ADMIN;
 
   /** Parses a name in any letter case. */

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 record NodeReport(
     String node,
     String site,
+    int generation,
     boolean ready,
     long pid,
     double cpuSeconds,
@@ -34,6 +35,7 @@ record NodeReport(
   static NodeReport create(
       String node,
       String site,
+      int generation,
       boolean ready,
       long crossSiteBytesSent,
       List<Integer> preferredPartitions,
@@ -45,6 +47,7 @@ record NodeReport(
     return new NodeReport(
         node,
         site,
+        generation,
         ready,
         process.pid(),
         cpuSeconds,

@@ -184,6 +184,7 @@ final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
                 NodeReport.create(
                         self.name(),
                         siteName,
+                        identity.generation(),
                         isReady(),
                         network.getCrossSiteBytesSent(),
                         monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),

@@ -20,6 +20,7 @@ record Configuration(
     long maxLogBytes,
     FaultRates rates) {
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(4);
+  private static final Duration FEED_RETENTION = Duration.ofMinutes(2);
 
   /** Delays a page of a few tiny records by some milliseconds. */
   private static final long COPY_BYTES_PER_SECOND = 50_000;
@@ -67,6 +68,8 @@ record Configuration(
         historyBytes,
         COPY_BYTES_PER_SECOND,
         retentionBytes,
-        maxLogBytes);
+        maxLogBytes,
+        FEED_RETENTION,
+        /* versionBase= */ 0);
   }
 }

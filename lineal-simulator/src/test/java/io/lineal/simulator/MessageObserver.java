@@ -40,6 +40,8 @@ final class MessageObserver {
         environment.count(Coverage.LOCAL_COPY, source.site == target.site ? 1 : 0);
         cluster.reportTransition(environment.random.nextBoolean() ? source : target);
       }
+      case Message.MutationPage page when page.mutations() != null ->
+          environment.count(Coverage.FEED_READ_OF_REMOTE_LOG, page.mutations().length > 0 ? 1 : 0);
       case Message.CopyRequest request when source.site != target.site ->
           observeCopy(source, request);
       default -> {}

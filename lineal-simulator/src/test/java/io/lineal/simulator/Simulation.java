@@ -17,6 +17,7 @@ final class Simulation {
   private final Workload workload;
   private final FaultInjector faults;
   private final LivenessChecker liveness;
+  private final FeedConsumer feedConsumer;
   private int targetedFaultBudget;
 
   Simulation(long seed) {
@@ -28,6 +29,7 @@ final class Simulation {
     workload = new Workload(cluster, client);
     faults = new FaultInjector(cluster);
     liveness = new LivenessChecker(cluster, client);
+    feedConsumer = new FeedConsumer(cluster);
   }
 
   /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
@@ -60,6 +62,7 @@ final class Simulation {
     }
     checkKeysWritable();
     liveness.checkConvergence();
+    feedConsumer.checkContents();
     if (environment.drawBoolean(0.1)) {
       liveness.checkPreferredLeaders();
       liveness.checkLogsTrimmed();
@@ -115,6 +118,8 @@ final class Simulation {
   private void runFaultPhase(long durationNanos) {
     environment.setFaultsEnabled(true);
     targetedFaultBudget = environment.drawElement(List.of(0, 5, 20));
+    environment.loop.schedule(
+        environment.random.nextLong(durationNanos), feedConsumer::schedulePull);
     cluster.setTransitionListener(this::handleTransition);
     workload.scheduleOperations((int) (durationNanos / (200 * MILLISECOND)), durationNanos);
     for (int burstCount = environment.random.nextInt(3, 12); burstCount > 0; burstCount--) {

@@ -6,6 +6,7 @@ import io.lineal.protocol.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** Writes one JSON object per record, with all its fields. */
 public final class JsonLinesFormatter implements RowFormatter {
@@ -19,7 +20,11 @@ public final class JsonLinesFormatter implements RowFormatter {
   @Override
   public byte[] formatRecord(VersionedRecord record, List<String> siteNames) throws IOException {
     Row row = Row.fromRecord(record, siteNames, Encoding.selectFor(record));
-    byte[] json = JSON.writeValueAsBytes(row.toJson(record.getVersion()));
+    return formatLine(row.toJson(record.getVersion()));
+  }
+
+  static byte[] formatLine(Map<String, Object> object) throws IOException {
+    byte[] json = JSON.writeValueAsBytes(object);
     byte[] line = Arrays.copyOf(json, json.length + 1);
     line[json.length] = '\n';
     return line;

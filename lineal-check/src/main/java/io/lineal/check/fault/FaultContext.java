@@ -2,6 +2,8 @@ package io.lineal.check.fault;
 
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.verify.Violation;
+import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
@@ -9,7 +11,9 @@ import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -17,6 +21,9 @@ import java.util.random.RandomGenerator;
 
 /** The cluster of a run, and what a scenario needs to inject faults into it. */
 public final class FaultContext {
+  /** What a scenario has found and counted, besides the history. */
+  public record Findings(List<Violation> violations, Map<String, Long> counts) {}
+
   final LocalCluster cluster;
   final ClusterConfig config;
   final Endpoints endpoints;
@@ -25,11 +32,21 @@ public final class FaultContext {
   final NodeFaults nodes;
   final WanFaults wan;
   final RandomGenerator random;
+  private final ClusterOptions clusterOptions;
+  private final List<Concurrently.Step> finalChecks = new ArrayList<>();
+  private final List<Violation> violations = new ArrayList<>();
+  private final Map<String, Long> counts = new LinkedHashMap<>();
 
   public FaultContext(
-      LocalCluster cluster, Endpoints endpoints, StatusMonitor monitor, FaultLog log, long seed)
+      LocalCluster cluster,
+      ClusterOptions clusterOptions,
+      Endpoints endpoints,
+      StatusMonitor monitor,
+      FaultLog log,
+      long seed)
       throws IOException {
     this.cluster = cluster;
+    this.clusterOptions = clusterOptions;
     this.endpoints = endpoints;
     this.monitor = monitor;
     this.log = log;
@@ -37,6 +54,35 @@ public final class FaultContext {
     nodes = new NodeFaults(cluster, log);
     wan = new WanFaults(config, cluster.getWan(), log);
     random = new SplittableRandom(seed);
+  }
+
+  /** Runs the scenario's own checks, once the traffic and the audit have ended. */
+  public Findings runFinalChecks() throws IOException, InterruptedException {
+    for (Concurrently.Step check : finalChecks) {
+      check.run();
+    }
+    return new Findings(violations, counts);
+  }
+
+  void addFinalCheck(Concurrently.Step check) {
+    finalChecks.add(check);
+  }
+
+  void addViolations(List<Violation> found) {
+    violations.addAll(found);
+  }
+
+  void addCount(String name, long value) {
+    counts.put(name, value);
+  }
+
+  /** Returns the options of a temporary cluster whose ports follow those that the user chose. */
+  ClusterOptions createSecondClusterOptions() {
+    ClusterOptions options = ClusterOptions.forTemporaryDirectory();
+    Integer basePort = clusterOptions.basePort();
+    return basePort == null
+        ? options
+        : options.withBasePort(basePort + LocalCluster.MAX_PORT_COUNT);
   }
 
   void waitUntilReady() throws IOException {

@@ -18,7 +18,10 @@ final class NodeScenarios {
   private NodeScenarios() {}
 
   static void killLeader(FaultContext context) throws IOException, InterruptedException {
-    int site = context.drawSite();
+    killLeader(context, context.drawSite());
+  }
+
+  static void killLeader(FaultContext context, int site) throws IOException, InterruptedException {
     context.expectIncrement(
         "failovers",
         site,

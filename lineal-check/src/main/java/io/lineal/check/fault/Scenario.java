@@ -42,6 +42,12 @@ public enum Scenario {
   FAILOVER_SCALING(
       "Compares failovers with 200,000 and 2 million records (one round)",
       NodeScenarios::sampleFailovers),
+  FEED_RESUME(
+      "Kills and resumes a feed's consumer through failovers, moves and a skip (one round)",
+      FeedScenario::runRound),
+  BACKUP_RESTORE(
+      "Restores a backup to the moment before a mass delete, on 500 more ports (one round)",
+      RestoreScenario::runRound),
   RANDOM("Overlapping random faults of nodes, disks, links and sites", RandomScenario::runRound);
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
@@ -81,6 +87,10 @@ public enum Scenario {
 
   /** Small logs and histories make checkpoints, trimming and copies happen within a short run. */
   public Map<String, String> getSettings() {
+    if (this == BACKUP_RESTORE) {
+      // The logs must outlast the run, and the increment must need them.
+      return Map.of("replication.history_size", "4MiB", "storage.cache_size", "256MiB");
+    }
     return this == FAILOVER_SCALING
         ? Map.of()
         : Map.of(
@@ -96,6 +106,11 @@ public enum Scenario {
   public void injectFaults(FaultContext context, Duration duration)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
+    if (this == FEED_RESUME || this == BACKUP_RESTORE) {
+      round.runRound(context);
+      context.waitUntilReady();
+      return;
+    }
     if (this == SITE_DESTROYED) {
       Thread.sleep(duration);
       round.runRound(context);

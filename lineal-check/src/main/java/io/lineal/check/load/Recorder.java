@@ -35,6 +35,10 @@ public final class Recorder {
     return faults.stream().sorted(Comparator.comparingLong(Fault::startNanos)).toList();
   }
 
+  public List<Call> getCalls() {
+    return List.copyOf(calls);
+  }
+
   public History createHistory(Set<Integer> copiedSites, List<ReplicaDigest> digests) {
     return new History(
         History.FORMAT_VERSION, getFaults(), copiedSites, digests, List.copyOf(calls));

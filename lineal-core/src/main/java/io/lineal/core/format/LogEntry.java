@@ -13,12 +13,14 @@ import java.util.Arrays;
  * @param epoch with the position, identifies the entry
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry
+ * @param createdMillis the leader's wall clock, by which the entry expires for feeds
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
  * @param membership as of this entry
  */
 public record LogEntry(
     long epoch,
     long loggedBytes,
+    long createdMillis,
     SequenceVector required,
     Membership membership,
     byte[] bytes,
@@ -28,20 +30,23 @@ public record LogEntry(
   public static LogEntry create(
       long epoch,
       long loggedBytes,
+      long createdMillis,
       SequenceVector required,
       Membership membership,
       ByteSink changes) {
     ByteSink header = new ByteSink(256).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
-    required.write(header);
+    required.write(header.putLong(createdMillis));
     membership.write(header);
     byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
     changes.copyTo(bytes, header.size());
-    return new LogEntry(epoch, loggedBytes, required, membership, bytes, header.size());
+    return new LogEntry(
+        epoch, loggedBytes, createdMillis, required, membership, bytes, header.size());
   }
 
   public static LogEntry parse(byte[] bytes) {
     ByteBuffer input = Formats.open(bytes, FORMAT_VERSION, "log entry");
     return new LogEntry(
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         SequenceVector.read(input),

@@ -1,5 +1,6 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.RecordFormat;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,11 @@ public final class SequenceVector {
       count += Math.max(other.sequences[origin] - sequences[origin], 0);
     }
     return count;
+  }
+
+  /** Returns true if it covers the mutation that produced {@code record}. */
+  public boolean coversRecord(byte[] record) {
+    return covers(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
   }
 
   public boolean covers(SequenceVector other) {

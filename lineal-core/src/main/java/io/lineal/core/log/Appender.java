@@ -234,12 +234,15 @@ public final class Appender implements PartitionLog.Listener {
     loggedBytes += loggedChanges.size();
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
+    long nowMillis = host.scheduler().getWallMillis();
     LogEntry entry =
-        LogEntry.create(writer.getEpoch(), loggedBytes, required, membership, allChanges);
+        LogEntry.create(
+            writer.getEpoch(), loggedBytes, nowMillis, required, membership, allChanges);
     LogEntry loggedEntry =
         loggedChanges.size() == allChanges.size()
             ? entry
-            : LogEntry.create(writer.getEpoch(), loggedBytes, required, membership, loggedChanges);
+            : LogEntry.create(
+                writer.getEpoch(), loggedBytes, nowMillis, required, membership, loggedChanges);
     sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
     pauseNanos =
         Math.min(

@@ -78,6 +78,7 @@ public sealed interface Message {
    * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.
    *
    * @param clockNanos T2: the sender's monotonic clock
+   * @param wallMillis W4: the sender's wall clock
    * @param receiving true if the sender has recently heard from the receiver's site
    * @param appended the sequences that the sender has imported, committed or not
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
@@ -91,6 +92,7 @@ public sealed interface Message {
       int site,
       long epoch,
       long clockNanos,
+      long wallMillis,
       boolean receiving,
       SequenceVector cursor,
       SequenceVector appended,
@@ -162,6 +164,16 @@ public sealed interface Message {
    */
   record CopyProgress(SequenceVector base, SequenceVector target, List<SlotRange> remaining)
       implements Message {}
+
+  /** W2: asks a site's leader for that site's mutations, on behalf of a feed. */
+  record MutationRequest(long requestId, long firstSequence) implements Message {}
+
+  /**
+   * The reply to a {@link MutationRequest}.
+   *
+   * @param mutations empty if they cannot be read now, and null if the first has been trimmed
+   */
+  record MutationPage(long requestId, byte @Nullable [] mutations) implements Message {}
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
   record CopyPage(long receiverIncarnation, long pageId, @Nullable ScanPosition next, byte[] copies)

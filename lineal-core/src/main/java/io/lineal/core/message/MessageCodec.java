@@ -15,6 +15,8 @@ import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.message.Message.Handover;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.KeepAlive;
+import io.lineal.core.message.Message.MutationPage;
+import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
@@ -49,6 +51,8 @@ public final class MessageCodec {
   private static final int COPY_PAGE = 11;
   private static final int KEEP_ALIVE = 12;
   private static final int COPY_PROGRESS = 13;
+  private static final int MUTATION_REQUEST = 14;
+  private static final int MUTATION_PAGE = 15;
 
   private static final Status[] STATUSES = Status.values();
   private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
@@ -86,6 +90,18 @@ public final class MessageCodec {
       }
       case CopyRequest request -> writeCopyRequest(output.putByte(COPY_REQUEST), request);
       case CopyProgress progress -> writeCopyProgress(output.putByte(COPY_PROGRESS), progress);
+      case MutationRequest request ->
+          output
+              .putByte(MUTATION_REQUEST)
+              .putLong(request.requestId())
+              .putLong(request.firstSequence());
+      case MutationPage page -> {
+        byte[] mutations = page.mutations();
+        output.putByte(MUTATION_PAGE).putLong(page.requestId()).putBoolean(mutations != null);
+        if (mutations != null) {
+          output.putSized(mutations);
+        }
+      }
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
         writeOptionalPosition(output, page.next());
@@ -120,6 +136,9 @@ public final class MessageCodec {
               readSized(input));
       case COPY_REQUEST -> readCopyRequest(input);
       case COPY_PROGRESS -> readCopyProgress(input);
+      case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());
+      case MUTATION_PAGE ->
+          new MutationPage(input.getLong(), readBoolean(input) ? readSized(input) : null);
       case COPY_PAGE ->
           new CopyPage(
               input.getLong(),
@@ -171,7 +190,7 @@ public final class MessageCodec {
 
   private static void writeSiteStatus(ByteSink output, SiteStatus status) {
     output.putByte(status.site()).putLong(status.epoch()).putLong(status.clockNanos());
-    output.putBoolean(status.receiving());
+    output.putLong(status.wallMillis()).putBoolean(status.receiving());
     status.cursor().write(output);
     status.appended().write(output);
     status.checkpointed().write(output);
@@ -184,6 +203,7 @@ public final class MessageCodec {
   private static SiteStatus readSiteStatus(ByteBuffer input) {
     return new SiteStatus(
         input.get(),
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         readBoolean(input),

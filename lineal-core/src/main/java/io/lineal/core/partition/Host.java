@@ -31,7 +31,7 @@ public record Host(
           case Message.StreamBatch _ -> Lane.STREAM;
           // A heartbeat or a handover that overtook pushes would make the standby fetch them again.
           case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
-          case Message.CopyPage _ -> Lane.COPY;
+          case Message.CopyPage _, Message.MutationPage _ -> Lane.COPY;
           default -> Lane.CONTROL;
         };
     transport.send(node, lane, MessageCodec.encode(message));

@@ -19,6 +19,7 @@ public final class PartitionState {
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
+  private final SequenceVector predecessors;
   private final long[] lastCommitTimeMillis;
   private Progress progress;
   private boolean complete;
@@ -37,6 +38,7 @@ public final class PartitionState {
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
+    this.predecessors = new SequenceVector(siteCount);
     this.lastCommitTimeMillis = new long[siteCount];
     this.progress = checkpoint;
     deriveFromProgress();
@@ -75,6 +77,11 @@ public final class PartitionState {
         && RecordFormat.getMasterSite(header, 0) == host.getSite()
         && (RecordFormat.getVersion(header, 0) > 0
             || progress.cursor().covers(getMembership().insertRecord().after()));
+  }
+
+  /** W1: returns false if the cursor covers a mutation, but not its record's previous one. */
+  public boolean hasAllPredecessors() {
+    return complete && progress.cursor().covers(predecessors);
   }
 
   /** Returns the size of the changes that this process has applied, imports included. */
@@ -116,6 +123,9 @@ public final class PartitionState {
     if (change.isMutation() && change.getOrigin() == host.getSite()) {
       // B3: an incomplete replica has the base of its own mutations, though not their `after`.
       checkOwnSequence(change);
+      if (!inSequence && !predecessors.covers(change.getAfterOrigin(), change.getAfterSequence())) {
+        predecessors.set(change.getAfterOrigin(), change.getAfterSequence());
+      }
       inSequence = true;
     }
     if (!inSequence && change.getKind() == Change.Kind.DELTA) {

@@ -3,11 +3,11 @@ package io.lineal.core.partition;
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
 import io.lineal.core.format.Change;
-import io.lineal.core.format.FieldMerger;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;

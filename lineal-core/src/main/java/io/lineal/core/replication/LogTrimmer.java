@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * S4, S5, B9: trims the log. An entry is always kept until the live local replicas and one other
  * site have checkpointed it. Within the retention, it is also kept for every other site and
- * standby.
+ * standby, and for feeds (W2).
  */
 final class LogTrimmer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogTrimmer.class);
@@ -33,7 +33,7 @@ final class LogTrimmer {
   private final Runnable onReadFailure;
   private final Standbys standbys;
   private final List<RemoteSite> sites;
-  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0);
+  private Bounds searchedBounds = new Bounds(-1, 0, 0, 0, 0, new FeedRetention(0, 0));
   private long trimmedBytes;
   private long previousSequence;
   private long searchNanos;
@@ -52,7 +52,8 @@ final class LogTrimmer {
       long retainedPosition,
       long requiredSequence,
       long retainedSequence,
-      long expiredBytes) {}
+      long expiredBytes,
+      FeedRetention feedRetention) {}
 
   LogTrimmer(
       Partition partition,
@@ -135,7 +136,12 @@ final class LogTrimmer {
             ? partition.state().getProgress().loggedBytes() - retentionBytes
             : 0;
     return new Bounds(
-        requiredPosition, retainedPosition, requiredSequence, sequences.getMin(), expiredBytes);
+        requiredPosition,
+        retainedPosition,
+        requiredSequence,
+        sequences.getMin(),
+        expiredBytes,
+        FeedRetention.compute(partition));
   }
 
   /** S2: the replay that follows a copy needs the log too, or another copy would follow. */
@@ -159,7 +165,8 @@ final class LogTrimmer {
     long sequence = entry.required().get(host.getSite());
     boolean needed = position > bounds.retainedPosition() || sequence > bounds.retainedSequence();
     return sequence > bounds.requiredSequence()
-        || (needed && entry.loggedBytes() >= bounds.expiredBytes());
+        || (needed && entry.loggedBytes() >= bounds.expiredBytes())
+        || bounds.feedRetention().includes(position, entry);
   }
 
   private void trimTo(Bounds bounds, long position) {

@@ -1,11 +1,8 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.format.ByteSink;
-import io.lineal.core.format.Change;
-import io.lineal.core.format.ChangeReader;
-import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
-import io.lineal.core.log.LogSearch;
+import io.lineal.core.log.LogReplay;
 import io.lineal.core.log.SendPacer;
 import io.lineal.core.log.SendWindow;
 import io.lineal.core.message.Message.StreamBatch;
@@ -15,7 +12,7 @@ import io.lineal.core.partition.PartitionState;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.protocol.Bytes;
 import java.time.Duration;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,13 +25,11 @@ final class OutboundStream {
 
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int BATCH_BYTES = 256 << 10;
-  private static final int LOG_READ_BYTES = 1 << 20;
   private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long UNKNOWN_POSITION = 0;
 
   private final Host host;
   private final PartitionState state;
-  private final PartitionLog.Writer log;
+  private final LogReplay replay;
   private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final int origin;
@@ -45,7 +40,6 @@ final class OutboundStream {
   private long nextSequence;
   private long acknowledgedSequence;
   private long progressNanos;
-  private long logPosition = UNKNOWN_POSITION;
   private boolean backlogged;
   private boolean readingLog;
   private boolean closed;
@@ -58,7 +52,7 @@ final class OutboundStream {
       int origin) {
     this.host = partition.host();
     this.state = partition.state();
-    this.log = log;
+    this.replay = new LogReplay(partition, log);
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;
@@ -99,7 +93,6 @@ final class OutboundStream {
       long endSequence =
           state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
       if (endSequence > nextSequence) {
-        logPosition = UNKNOWN_POSITION;
         sendBatch(endSequence, mutations);
         pacer.add(mutations.size());
       } else if (origin == host.getSite()) {
@@ -135,56 +128,18 @@ final class OutboundStream {
 
   private void readLog() {
     readingLog = true;
-    if (logPosition == UNKNOWN_POSITION) {
-      new LogSearch(
-              log,
-              (_, entry) -> entry.required().covers(origin, nextSequence),
-              this::readLogFrom,
-              this::handleReadFailure)
-          .findFirst(log.getFirstPosition(), state.getPosition());
-    } else {
-      readLogFrom(logPosition);
-    }
+    replay.readRun(nextSequence, this::sendLoggedMutations, this::handleReadFailure);
   }
 
-  private void readLogFrom(long position) {
-    if (!closed) {
-      logPosition = position;
-      log.read(
-          position,
-          state.getPosition(),
-          LOG_READ_BYTES,
-          this::sendLoggedMutations,
-          this::handleReadFailure);
-    }
-  }
-
-  private void sendLoggedMutations(List<byte[]> entries) {
+  private void sendLoggedMutations(LogReplay.@Nullable Run run) {
     readingLog = false;
     if (closed) {
       return;
     }
-    ByteSink mutations = new ByteSink(LOG_READ_BYTES / 2);
-    long endSequence = nextSequence;
-    for (byte[] bytes : entries) {
-      LogEntry entry = LogEntry.parse(bytes);
-      for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
-        Change change = changes.next();
-        if (change.isMutation()
-            && change.getOrigin() == origin
-            && change.getSequence() == endSequence) {
-          change.write(mutations);
-          endSequence++;
-        }
-      }
-      if (entry.required().covers(origin, endSequence)) {
-        reportUnavailable(); // It was in an earlier entry, which is trimmed.
-        return;
-      }
-    }
-    logPosition += entries.size();
-    if (endSequence > nextSequence) {
-      sendBatch(endSequence, mutations);
+    if (run == null) {
+      reportUnavailable();
+    } else if (run.endSequence() > nextSequence) {
+      sendBatch(run.endSequence(), run.mutations());
     }
     sendMutations();
   }
@@ -193,7 +148,6 @@ final class OutboundStream {
   private void handleReadFailure(Exception cause) {
     LOGGER.debug(
         "Replay for site {} failed at sequence {}", subscriber.getSite(), nextSequence, cause);
-    logPosition = UNKNOWN_POSITION;
     readingLog = false;
     onReadFailure.run();
   }

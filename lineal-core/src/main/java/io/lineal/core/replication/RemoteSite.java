@@ -32,6 +32,7 @@ public final class RemoteSite {
             site,
             0,
             0,
+            0,
             false,
             zero,
             zero,
@@ -78,6 +79,16 @@ public final class RemoteSite {
     return getMembership().getMember(getSite());
   }
 
+  /** Returns what the site had ordered and imported at {@link #getWallMillis}. */
+  public SequenceVector getAppended() {
+    return status.appended();
+  }
+
+  /** Returns the site's wall clock in its last status, or 0 before the first. */
+  public long getWallMillis() {
+    return status.wallMillis();
+  }
+
   /** T2: converts {@code localNanos} to the clock of the site's leader, rounding early. */
   public long toRemoteNanos(long localNanos) {
     return status.clockNanos() + (long) ((localNanos - statusNanos) * MIN_CLOCK_RATE);
@@ -96,7 +107,7 @@ public final class RemoteSite {
     return leaderNode;
   }
 
-  long getSilenceNanos() {
+  public long getSilenceNanos() {
     return host.getNanos() - statusNanos;
   }
 

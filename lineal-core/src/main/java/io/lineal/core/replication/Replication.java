@@ -217,6 +217,7 @@ public final class Replication {
             host.getSite(),
             getEpoch(),
             host.getNanos(),
+            host.scheduler().getWallMillis(),
             site.isReceiving(),
             partition.state().getProgress().cursor(),
             appender.getAppended(),

@@ -141,7 +141,7 @@ final class Sequencer {
     byte[] record = effect.record();
     long version =
         isInsert(previous)
-            ? appender.getMembership().getFirstVersion()
+            ? host.settings().versionBase() + appender.getMembership().getFirstVersion()
             : RecordFormat.getVersion(previous, 0) + 1;
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(

@@ -2,8 +2,8 @@ package io.lineal.core.request;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
-import io.lineal.core.format.FieldMerger;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;

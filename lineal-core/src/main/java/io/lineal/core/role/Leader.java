@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import io.lineal.core.feed.FeedSource;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
@@ -28,6 +29,7 @@ public final class Leader implements Role, Appender.Listener {
   private final Replication replication;
   private final Router router;
   private final Rebalancer rebalancer;
+  private final FeedSource feedSource;
   private boolean leaseWaitEnded;
   private @Nullable Integer successor;
   private boolean closed;
@@ -47,6 +49,7 @@ public final class Leader implements Role, Appender.Listener {
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
     this.rebalancer = new Rebalancer(partition, standbys, writer.getRecoveredPosition());
+    this.feedSource = new FeedSource(partition, writer, appender, replication);
   }
 
   public Router getRouter() {
@@ -55,6 +58,10 @@ public final class Leader implements Role, Appender.Listener {
 
   public Replication getReplication() {
     return replication;
+  }
+
+  public FeedSource getFeedSource() {
+    return feedSource;
   }
 
   public Standbys getStandbys() {
@@ -116,6 +123,8 @@ public final class Leader implements Role, Appender.Listener {
           router.handleSiteProgress();
         }
       }
+      case Message.MutationRequest request -> feedSource.handleMutationRequest(node, request);
+      case Message.MutationPage page -> feedSource.handleMutationPage(page);
       case Message.CopyPage _ -> replication.importChanges();
       case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
         LOGGER.info(
@@ -178,6 +187,7 @@ public final class Leader implements Role, Appender.Listener {
     appender.close();
     replication.close();
     router.close();
+    feedSource.close();
   }
 
   private void updateReadability() {

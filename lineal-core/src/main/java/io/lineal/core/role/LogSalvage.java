@@ -64,7 +64,12 @@ final class LogSalvage implements Role, PartitionLog.Listener {
     onCommitted = () -> skipTo(end);
     writer.append(
         LogEntry.create(
-                writer.getEpoch(), last.loggedBytes(), last.required(), membership, new ByteSink(0))
+                writer.getEpoch(),
+                last.loggedBytes(),
+                last.createdMillis(),
+                last.required(),
+                membership,
+                new ByteSink(0))
             .bytes());
   }
 

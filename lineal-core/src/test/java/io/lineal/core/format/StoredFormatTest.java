@@ -39,7 +39,13 @@ class StoredFormatTest {
           + "0900000000000000"
           + "0100000000000000"; // record header
   private static final String ENTRY =
-      "01" + "0300000000000000" + "6400000000000000" + VECTOR + MEMBERSHIP + MUTATION;
+      "01"
+          + "0300000000000000"
+          + "6400000000000000"
+          + "e803000000000000"
+          + VECTOR
+          + MEMBERSHIP
+          + MUTATION;
   private static final String CHECKPOINT =
       "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + MEMBERSHIP;
 
@@ -55,7 +61,7 @@ class StoredFormatTest {
             List.of(new RecentWrite(41, 4, 1, 500)))
         .write(changes);
 
-    assertThat(LogEntry.create(3, 100, createVector(), createMembership(), changes).bytes())
+    assertThat(LogEntry.create(3, 100, 1000, createVector(), createMembership(), changes).bytes())
         .asHexString()
         .isEqualToIgnoringCase(ENTRY);
   }

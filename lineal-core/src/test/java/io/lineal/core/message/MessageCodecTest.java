@@ -66,8 +66,11 @@ class MessageCodecTest {
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(drawLong()),
         new Message.Handover(drawLong(), random.nextBoolean()),
+        new Message.MutationRequest(drawLong(), drawLong()),
+        new Message.MutationPage(drawLong(), random.nextBoolean() ? drawBytes() : null),
         new Message.SiteStatus(
             drawSite(),
+            drawLong(),
             drawLong(),
             drawLong(),
             random.nextBoolean(),

@@ -19,6 +19,8 @@ public sealed interface Frame
         StatusFrame,
         PeerFrame,
         AdminFrame,
+        PullFrame,
+        ChangePageFrame,
         ErrorFrame {
   FrameType getType();
 

@@ -17,5 +17,7 @@ public enum FrameType {
   STATUS_REQUEST,
   STATUS,
   PEER,
-  ADMIN
+  ADMIN,
+  PULL,
+  CHANGE_PAGE
 }

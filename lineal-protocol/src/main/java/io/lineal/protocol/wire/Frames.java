@@ -98,6 +98,8 @@ public final class Frames {
       case STATUS -> new StatusFrame(in.readLongLE(), Encoding.readString(in));
       case PEER -> PeerFrame.read(in);
       case ADMIN -> AdminFrame.read(in);
+      case PULL -> PullFrame.read(in);
+      case CHANGE_PAGE -> ChangePageFrame.read(in);
     };
   }
 }

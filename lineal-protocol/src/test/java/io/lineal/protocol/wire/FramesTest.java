@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -65,6 +67,16 @@ class FramesTest {
               1,
               new ScanPage(List.of(new ScanPage.Entry(KEY, FIELDS)), ScanPosition.atSlot(16383))),
           new ScanPageFrame(1, new ScanPage(List.of(), null)),
+          new PullFrame(1, new PullRequest(1023, FIELDS, true, false)),
+          new ChangePageFrame(
+              1,
+              new ChangePage(
+                  List.of(new ChangePage.Entry(ChangePage.Kind.SNAPSHOT, KEY, 2, FIELDS)),
+                  FIELDS,
+                  true,
+                  false,
+                  3,
+                  4)),
           new StatusRequestFrame(1),
           new StatusFrame(1, "{}"),
           new PeerFrame(PeerFrame.NODE, FIELDS),

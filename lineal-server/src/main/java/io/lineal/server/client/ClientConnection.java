@@ -3,12 +3,14 @@ package io.lineal.server.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.RecordTooLargeException;
 import io.lineal.protocol.Request;
+import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.AdminFrame;
@@ -16,6 +18,7 @@ import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PingFrame;
+import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
@@ -136,6 +139,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     switch (frame) {
       case WriteFrame write -> handleWrite(write.request());
       case ScanFrame scan -> handleScan(scan);
+      case PullFrame pull -> handlePull(pull);
       case PingFrame ping -> sendPong(ping.token());
       case StatusRequestFrame request -> handleStatusRequest(request.requestId());
       case AdminFrame command -> handleAdminCommand(command);
@@ -223,6 +227,28 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       refuse(scan.requestId(), Status.NOT_LEADER);
     } else {
       replica.submitScan(scan, sender);
+    }
+  }
+
+  private void handlePull(PullFrame pull) {
+    int partitionCount = service.getTopology().getPartitionCount();
+    Consumer<Frame> sender = this::sendFromAnyThread;
+    FeedCursor position;
+    try {
+      position = RequestValidator.validatePull(pull.request(), siteCount, partitionCount);
+      if (authorizer != null) {
+        sender = authorizer.authorizePull(pull.request(), sender);
+      }
+    } catch (IllegalArgumentException | AccessException e) {
+      refuseWithCause(pull.requestId(), e);
+      return;
+    }
+    ReplicaRunner replica =
+        service.findReplica(Slots.getFirstSlot(pull.request().partition(), partitionCount));
+    if (replica == null) {
+      refuse(pull.requestId(), Status.NOT_LEADER);
+    } else {
+      replica.submitPull(pull, position, sender);
     }
   }
 

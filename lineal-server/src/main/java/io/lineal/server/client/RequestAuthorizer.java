@@ -1,8 +1,11 @@
 package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.security.AccessPolicy;
@@ -43,6 +46,22 @@ record RequestAuthorizer(Principal principal) {
                 : frame);
   }
 
+  /** Like {@link #authorizeRead}, for the reply to a pull. */
+  Consumer<Frame> authorizePull(PullRequest pull, Consumer<Frame> target) {
+    AccessPolicy policy = getReadPolicy();
+    if (pull.forBackup()) {
+      policy.checkBackup();
+    }
+    if (!policy.hasExcludedFields()) {
+      return target;
+    }
+    return frame ->
+        target.accept(
+            frame instanceof ChangePageFrame reply
+                ? new ChangePageFrame(reply.requestId(), filterPage(reply.page(), policy))
+                : frame);
+  }
+
   void authorizeWrite(WriteRequest write) {
     principal.getPolicy().checkWrite(write);
   }
@@ -56,6 +75,19 @@ record RequestAuthorizer(Principal principal) {
     AccessPolicy policy = principal.getPolicy();
     policy.checkRight(Right.READ);
     return policy;
+  }
+
+  private static ChangePage filterPage(ChangePage page, AccessPolicy policy) {
+    return page.withEntries(
+        page.entries().stream()
+            .map(
+                entry ->
+                    new ChangePage.Entry(
+                        entry.kind(),
+                        entry.key(),
+                        entry.timeMillis(),
+                        policy.removeExcludedFields(entry.record(), entry.record().length)))
+            .toList());
   }
 
   private static ScanPage filterPage(ScanPage page, AccessPolicy policy) {

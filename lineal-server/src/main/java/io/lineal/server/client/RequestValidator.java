@@ -1,12 +1,15 @@
 package io.lineal.server.client;
 
+import io.lineal.core.feed.FeedCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ScanFrame;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks client input before it reaches a replica. Each method throws {@link
@@ -50,6 +53,14 @@ final class RequestValidator {
     checkRange("slot", scan.from().slot(), 0, Slots.COUNT - 1);
     checkRange("the length of afterKey", scan.from().afterKey().length, 0, Limits.MAX_KEY_BYTES);
     checkRange("maxBytes", scan.maxBytes(), 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the position of {@code pull}, or null if it starts a feed. */
+  static @Nullable FeedCursor validatePull(PullRequest pull, int siteCount, int partitionCount) {
+    checkRange("partition", pull.partition(), 0, partitionCount - 1);
+    return pull.position().length == 0
+        ? null
+        : FeedCursor.parse(pull.position(), siteCount, pull.partition(), partitionCount);
   }
 
   private static void checkRange(String name, long value, long minimum, long maximum) {

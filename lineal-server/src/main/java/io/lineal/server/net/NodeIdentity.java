@@ -13,16 +13,19 @@ import java.util.UUID;
  *
  * @param cluster the settings that give stored and replicated data its meaning, as readable text
  */
-public record NodeIdentity(String cluster, String clusterName, int site, int node) {
+public record NodeIdentity(String cluster, String clusterName, int generation, int site, int node) {
   public static NodeIdentity of(ClusterConfig config, StorageNodeConfig self) {
     List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
+    int generation = config.settings().generation();
     String cluster =
-        "name %s, sites %s, %d partitions"
-            .formatted(config.name(), siteNames, config.partitionCount());
-    return new NodeIdentity(cluster, config.name(), self.site(), self.id());
+        "name %s, sites %s, %d partitions, generation %d"
+            .formatted(config.name(), siteNames, config.partitionCount(), generation);
+    return new NodeIdentity(cluster, config.name(), generation, self.site(), self.id());
   }
 
+  /** A restored cluster refuses the session tokens of its predecessor, even of the same name. */
   public long getClusterId() {
-    return UUID.nameUUIDFromBytes(clusterName.getBytes(UTF_8)).getMostSignificantBits();
+    return UUID.nameUUIDFromBytes(clusterName.getBytes(UTF_8)).getMostSignificantBits()
+        + generation;
   }
 }

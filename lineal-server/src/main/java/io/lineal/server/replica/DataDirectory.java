@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.config.AtomicFiles;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Bytes;
@@ -111,6 +112,7 @@ public final class DataDirectory implements AutoCloseable {
     values.put(
         "sites", config.sites().stream().map(SiteConfig::name).collect(Collectors.joining(",")));
     values.put("partitions", Integer.toString(config.partitionCount()));
+    values.put(Settings.GENERATION, Integer.toString(config.settings().generation()));
     values.put("site", config.sites().get(node.site()).name());
     values.put("node", node.name());
     return values;

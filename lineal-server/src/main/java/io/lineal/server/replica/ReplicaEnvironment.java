@@ -7,6 +7,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.frontend.monitor.ReplicaLatencies;
+import io.lineal.protocol.Generations;
 import io.lineal.protocol.Slots;
 import io.lineal.queue.QueueClient;
 import io.lineal.server.net.Shard;
@@ -77,7 +78,9 @@ public record ReplicaEnvironment(
         settings.historyBytes() / localReplicaCount,
         settings.copyBytesPerSecond() / Math.ceilDiv(localReplicaCount, config.replicaCount()),
         settings.retentionBytes() / config.partitionCount(),
-        settings.maxLogBytes() / config.partitionCount());
+        settings.maxLogBytes() / config.partitionCount(),
+        settings.feedRetention(),
+        Generations.getVersionBase(settings.generation()));
   }
 
   void publishState(ReplicaState state) {

@@ -3,13 +3,16 @@ package io.lineal.server.replica;
 import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.feed.FeedSource;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
-import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
@@ -122,39 +125,63 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. {@code onAnswer} runs once, on any thread. */
   public void submitScan(ScanFrame scan, Consumer<Frame> onAnswer) {
+    submitPageRequest(scan.requestId(), onAnswer, answer -> startScan(scan, answer));
+  }
+
+  /** Like {@link #submitScan}. {@code position} is the parsed one of {@code frame}. */
+  public void submitPull(PullFrame frame, @Nullable FeedCursor position, Consumer<Frame> onAnswer) {
+    long requestId = frame.requestId();
+    submitPageRequest(
+        requestId,
+        onAnswer,
+        answer ->
+            replica.handlePull(
+                new FeedSource.Pull(
+                    position,
+                    frame.request().withSnapshot(),
+                    page -> answer.accept(new ChangePageFrame(requestId, page)),
+                    status -> answer.accept(ReplyFrame.createRefusal(requestId, status)))));
+  }
+
+  private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
+    if (!replica.handleScan(
+        scan.from(),
+        Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES),
+        page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)))) {
+      onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), Status.NOT_LEADER));
+    }
+  }
+
+  /** Runs {@code handler} on the shard, and answers for it if the replica stops first. */
+  private void submitPageRequest(
+      long requestId, Consumer<Frame> onAnswer, Consumer<Consumer<Frame>> handler) {
     Consumer<Frame> finish =
         answer -> {
           pendingScanCount.decrementAndGet();
           onAnswer.accept(answer);
         };
     if (pendingScanCount.incrementAndGet() > MAX_PENDING_SCAN_COUNT) {
-      finish.accept(ReplyFrame.createRefusal(scan.requestId(), Status.OVERLOADED));
+      finish.accept(ReplyFrame.createRefusal(requestId, Status.OVERLOADED));
     } else {
-      shard.dispatch(() -> startScan(scan, finish));
+      shard.dispatch(() -> startPageRequest(requestId, finish, handler));
     }
   }
 
-  private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
-    Runnable abort =
-        () -> onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), Status.NOT_LEADER));
+  private void startPageRequest(
+      long requestId, Consumer<Frame> onAnswer, Consumer<Consumer<Frame>> handler) {
+    Runnable abort = () -> onAnswer.accept(ReplyFrame.createRefusal(requestId, Status.NOT_LEADER));
     if (scheduler.isStopped()) {
       abort.run();
       return;
     }
     scanAborts.add(abort);
-    Consumer<ScanPage> onPage =
-        page -> {
-          scanAborts.remove(abort);
-          onAnswer.accept(new ScanPageFrame(scan.requestId(), page));
-        };
     scheduler.runGuarded(
-        () -> {
-          if (!replica.handleScan(
-              scan.from(), Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES), onPage)) {
-            scanAborts.remove(abort);
-            abort.run();
-          }
-        });
+        () ->
+            handler.accept(
+                answer -> {
+                  scanAborts.remove(abort);
+                  onAnswer.accept(answer);
+                }));
   }
 
   /** May be called on any thread. */

@@ -1,9 +1,5 @@
-package io.lineal.core.format;
+package io.lineal.protocol;
 
-import io.lineal.protocol.FieldCursor;
-import io.lineal.protocol.FieldsBuilder;
-import io.lineal.protocol.FieldsWriter;
-import io.lineal.protocol.RecordFormat;
 import java.util.function.Consumer;
 
 /** The result of applying field changes to a record: measured first, and encoded on request. */

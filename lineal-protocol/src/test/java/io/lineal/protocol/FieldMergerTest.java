@@ -1,10 +1,8 @@
-package io.lineal.core.format;
+package io.lineal.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.protocol.FieldsBuilder;
-import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,8 +45,9 @@ class FieldMergerTest {
         expectedAffectedCount += expected.remove(name) == null ? 0 : 1;
       }
     }
-    byte[] record =
-        new ByteSink(0).put(RecordFormat.createHeader(1, 0)).put(encode(fields)).finish();
+    byte[] encodedFields = encode(fields);
+    byte[] record = new byte[RecordFormat.HEADER_BYTES + encodedFields.length];
+    System.arraycopy(encodedFields, 0, record, RecordFormat.HEADER_BYTES, encodedFields.length);
     RecordFormat.setState(record, 1, 0, true);
 
     FieldMerger merger = new FieldMerger(record, encodedChanges.build(), 0);

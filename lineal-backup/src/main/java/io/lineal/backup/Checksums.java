@@ -1,0 +1,58 @@
+package io.lineal.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The SHA-256 of each file of an increment, in the format that {@code sha256sum -c} reads. */
+final class Checksums {
+  static final String FILE_NAME = "SHA256SUMS";
+
+  private final Set<String> lines = new LinkedHashSet<>();
+
+  static Checksums read(Path increment) throws IOException {
+    Checksums checksums = new Checksums();
+    checksums.lines.addAll(Files.readAllLines(increment.resolve(FILE_NAME), ISO_8859_1));
+    return checksums;
+  }
+
+  static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  void addFile(Path file, MessageDigest digest) {
+    lines.add(formatLine(file, digest));
+  }
+
+  byte[] encode() {
+    return (String.join("\n", lines) + "\n").getBytes(ISO_8859_1);
+  }
+
+  void verifyFile(Path file) throws IOException {
+    MessageDigest digest = createDigest();
+    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    }
+    if (!lines.contains(formatLine(file, digest))) {
+      throw new IOException("%s does not match its checksum in %s".formatted(file, FILE_NAME));
+    }
+  }
+
+  private static String formatLine(Path file, MessageDigest digest) {
+    return HexFormat.of().formatHex(digest.digest()) + "  " + file.getFileName();
+  }
+}

@@ -1,0 +1,71 @@
+package io.lineal.backup;
+
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.Key;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A file of feed entries. Each is a u8 kind, an i64 time, a u16 key length, an i32 record length,
+ * the key and the record. The integers are big-endian.
+ */
+final class EventFile {
+  private static final int HEADER_BYTES = 1 + Long.BYTES + Short.BYTES + Integer.BYTES;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final ChangePage.Kind[] KINDS = ChangePage.Kind.values();
+
+  private EventFile() {}
+
+  interface Visitor {
+    void visitEntry(ChangePage.Entry entry) throws IOException;
+  }
+
+  static int computeLength(ChangePage.Entry entry) {
+    return HEADER_BYTES + entry.key().getBytes().length + entry.record().length;
+  }
+
+  /** Reads a file whose checksum has been verified. */
+  static void readEntries(Path file, Visitor visitor) throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+      for (int kind = input.read(); kind >= 0; kind = input.read()) {
+        long timeMillis = input.readLong();
+        byte[] key = new byte[input.readUnsignedShort()];
+        byte[] record = new byte[input.readInt()];
+        input.readFully(key);
+        input.readFully(record);
+        visitor.visitEntry(new ChangePage.Entry(KINDS[kind], Key.wrap(key), timeMillis, record));
+      }
+    }
+  }
+
+  static final class Writer implements Closeable {
+    private final DataOutputStream output;
+
+    Writer(OutputStream target) {
+      output = new DataOutputStream(new BufferedOutputStream(target, BUFFER_BYTES));
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order of Kind is part of the format.
+    void writeEntry(ChangePage.Entry entry) throws IOException {
+      output.writeByte(entry.kind().ordinal());
+      output.writeLong(entry.timeMillis());
+      output.writeShort(entry.key().getBytes().length);
+      output.writeInt(entry.record().length);
+      output.write(entry.key().getBytes());
+      output.write(entry.record());
+    }
+
+    @Override
+    public void close() throws IOException {
+      output.close();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.lineal.backup;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Describes one increment.
+ *
+ * @param generation that of the cluster that was backed up
+ * @param startPosition the feed position at which it starts, which is the previous one's end
+ * @param restorableFromMillis the end of the last snapshot or of the previous increment
+ * @param restorableUntilMillis the feed's watermark. It is below {@code restorableFromMillis} if a
+ *     site was unreachable since before then.
+ * @param skippedPartitionCount the partitions whose logs no longer reached the previous increment
+ */
+public record Manifest(
+    int format,
+    int generation,
+    List<String> siteNames,
+    int partitionCount,
+    String startPosition,
+    String endPosition,
+    long restorableFromMillis,
+    long restorableUntilMillis,
+    long eventCount,
+    long byteCount,
+    int skippedPartitionCount) {
+  /** Covers every file of an increment. */
+  public static final int FORMAT_VERSION = 1;
+
+  static final String FILE_NAME = "manifest.json";
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  static Manifest read(Path file) throws IOException {
+    byte[] json = Files.readAllBytes(file);
+    int format = MAPPER.readTree(json).path("format").asInt();
+    if (format != FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format %d; this release reads format %d".formatted(file, format, FORMAT_VERSION));
+    }
+    return MAPPER.readValue(json, Manifest.class);
+  }
+
+  byte[] encode() throws IOException {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+  }
+
+  boolean coversTime(Instant time) {
+    return !time.isBefore(Instant.ofEpochMilli(restorableFromMillis))
+        && !time.isAfter(Instant.ofEpochMilli(restorableUntilMillis));
+  }
+}

@@ -1,0 +1,135 @@
+package io.lineal.backup;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.RecordPage;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.transfer.WriteWindow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Inserts the records of a {@link RestorePoint} into an empty cluster of a later generation. They
+ * take that generation's versions, so no version of the old cluster means anything in the new one.
+ */
+public final class Restore {
+  private static final byte[] NO_FIELDS = new FieldsBuilder().build();
+  private static final int MAX_PENDING_TOMBSTONE_COUNT = 100_000;
+
+  private final LinealClient client;
+  private final RestorePoint point;
+  private final WriteWindow window;
+  private final List<Key> pendingTombstones = new ArrayList<>();
+  private long recordCount;
+  private long tombstoneCount;
+
+  /** What the cluster holds afterwards. */
+  public record Result(String point, int generation, long recordCount, long tombstoneCount) {}
+
+  /** {@code onProgress} receives the number of records and tombstones inserted so far. */
+  public Restore(LinealClient client, RestorePoint point, LongConsumer onProgress) {
+    this.client = client;
+    this.point = point;
+    this.window = new WriteWindow(client, "record", (position, _) -> onProgress.accept(position));
+  }
+
+  /**
+   * Writes nothing until the cluster and every checksum have been checked.
+   *
+   * @param resume true to continue an interrupted restore of the same point into this cluster
+   */
+  public Result restoreRecords(Path temporaryDirectory, boolean resume) throws IOException {
+    int generation = ClusterGeneration.fetchGeneration(client.getAdmin());
+    String description =
+        "cluster %016x, restored to %s".formatted(client.getClusterId(), point.describePoint());
+    if (resume) {
+      checkResumable(generation, description);
+    } else {
+      checkEmpty();
+      checkGeneration(generation);
+    }
+    point.verifyChecksums();
+    if (!resume) {
+      point.getDirectory().recordRestore(generation, description + "\n");
+    }
+    point.readRecords(temporaryDirectory, this::insertRecord);
+    deleteTombstones();
+    window.awaitAll();
+    return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
+  }
+
+  private void checkGeneration(int generation) throws IOException {
+    int usedGeneration =
+        Math.max(
+            point.getManifest().generation(), point.getDirectory().findLastRestoredGeneration());
+    if (generation <= usedGeneration) {
+      throw new IOException(
+          "the cluster has restore.generation %d, but clients may hold versions up to generation %d; create it with restore.generation=%d"
+              .formatted(generation, usedGeneration, usedGeneration + 1));
+    }
+  }
+
+  private void checkEmpty() throws IOException {
+    ScanPosition position = ScanPosition.atSlot(0);
+    while (position != null) {
+      RecordPage page = client.scan(position, 1);
+      if (!page.records().isEmpty()) {
+        throw new IOException(
+            "the cluster has records; restore into a new one, or --resume an interrupted restore");
+      }
+      position = page.next();
+    }
+  }
+
+  private void checkResumable(int generation, String description) throws IOException {
+    Path file = point.getDirectory().getRestoreFile(generation);
+    String started = Files.exists(file) ? Files.readString(file).strip() : "none";
+    if (!started.equals(description)) {
+      throw new IOException(
+          "cannot resume (%s); the restore into generation %d that was started is: %s"
+              .formatted(description, generation, started));
+    }
+  }
+
+  /** A tombstone is inserted and deleted, so that an import does not revive its key. */
+  private void insertRecord(VersionedRecord record) throws IOException {
+    byte[] fields = NO_FIELDS;
+    if (record.isPresent()) {
+      byte[] encoding = record.getEncoding();
+      fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
+      recordCount++;
+    } else {
+      pendingTombstones.add(record.getKey());
+      tombstoneCount++;
+    }
+    Write write = Write.replace(fields).ifVersion(0).withMasterSite(selectMasterSite(record));
+    window.submit(record.getKey(), write, fields.length, recordCount + tombstoneCount);
+    if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
+      deleteTombstones();
+    }
+  }
+
+  private void deleteTombstones() throws IOException {
+    window.awaitAll();
+    for (Key key : pendingTombstones) {
+      window.submit(key, Write.delete().ifPresent(), 0, recordCount + tombstoneCount);
+    }
+    pendingTombstones.clear();
+  }
+
+  /** A record keeps its master site if the cluster has a site of that name. */
+  private int selectMasterSite(VersionedRecord record) {
+    List<String> siteNames = client.getSiteNames();
+    int site = siteNames.indexOf(point.getManifest().siteNames().get(record.getMasterSite()));
+    return site >= 0 ? site : record.getMasterSite() % siteNames.size();
+  }
+}

@@ -1,0 +1,135 @@
+package io.lineal.backup;
+
+import io.lineal.client.VersionedRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The records that a backup holds at one time, or at its end. It needs no cluster. */
+public final class RestorePoint {
+  /** Partitions that are read together, so that their records load several threads of a cluster. */
+  private static final int GROUP_PARTITION_COUNT = 8;
+
+  private static final long BUCKET_BYTES = 32 << 20;
+
+  private final BackupDirectory directory;
+  private final List<Increment> increments;
+  private final @Nullable Instant time;
+
+  /** Receives each record or tombstone once, with its version in the old cluster. */
+  public interface Visitor {
+    void visitRecord(VersionedRecord record) throws IOException;
+  }
+
+  private RestorePoint(
+      BackupDirectory directory, List<Increment> increments, @Nullable Instant time) {
+    this.directory = directory;
+    this.increments = increments;
+    this.time = time;
+  }
+
+  /**
+   * Selects the increments that {@code time} needs, or all of them if it is null.
+   *
+   * @throws IOException if the chain is broken, or does not cover {@code time}
+   */
+  public static RestorePoint select(Path root, @Nullable Instant time) throws IOException {
+    BackupDirectory directory = new BackupDirectory(root);
+    List<Increment> increments = directory.readIncrements();
+    if (increments.isEmpty()) {
+      throw new IOException(root + " holds no finished backup");
+    }
+    if (time == null) {
+      return new RestorePoint(directory, increments, null);
+    }
+    for (int index = 0; index < increments.size(); index++) {
+      if (increments.get(index).manifest().coversTime(time)) {
+        return new RestorePoint(directory, increments.subList(0, index + 1), time);
+      }
+    }
+    throw new IOException(
+        "%s cannot be restored to %s; it covers %s"
+            .formatted(root, time, formatRanges(increments)));
+  }
+
+  public void verifyChecksums() throws IOException {
+    for (Increment increment : increments) {
+      increment.verifyChecksums();
+    }
+  }
+
+  /**
+   * Visits the records in bounded memory: the events of a few partitions at a time are first split
+   * by key into files in {@code temporaryDirectory}. The checksums must have been verified.
+   */
+  public void readRecords(Path temporaryDirectory, Visitor visitor) throws IOException {
+    readRecords(temporaryDirectory, BUCKET_BYTES, visitor);
+  }
+
+  void readRecords(Path temporaryDirectory, long bucketBytes, Visitor visitor) throws IOException {
+    for (int first = 0; first < getManifest().partitionCount(); first += GROUP_PARTITION_COUNT) {
+      try (Buckets buckets = new Buckets(temporaryDirectory)) {
+        for (Path bucket : buckets.splitFiles(listGroupFiles(first), bucketBytes)) {
+          RecordTable table = new RecordTable(time == null ? Long.MAX_VALUE : time.toEpochMilli());
+          EventFile.readEntries(bucket, table::applyEntry);
+          Files.delete(bucket);
+          for (VersionedRecord record : table.getRecords()) {
+            visitor.visitRecord(record);
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns a text that is equal only for restore points with the same records. */
+  public String describePoint() {
+    return time != null
+        ? time.toString()
+        : "the end of increment " + increments.getLast().directory().getFileName();
+  }
+
+  BackupDirectory getDirectory() {
+    return directory;
+  }
+
+  Manifest getManifest() {
+    return increments.getLast().manifest();
+  }
+
+  private List<Path> listGroupFiles(int firstPartition) {
+    int endPartition =
+        Math.min(firstPartition + GROUP_PARTITION_COUNT, getManifest().partitionCount());
+    List<Path> files = new ArrayList<>();
+    for (Increment increment : increments) {
+      for (int partition = firstPartition; partition < endPartition; partition++) {
+        files.add(Increment.getEventFile(increment.directory(), partition));
+      }
+    }
+    return files;
+  }
+
+  /** Joins the ranges of consecutive increments that have no snapshot between them. */
+  private static String formatRanges(List<Increment> increments) {
+    List<String> ranges = new ArrayList<>();
+    long fromMillis = 0;
+    long untilMillis = -1;
+    for (Increment increment : increments) {
+      Manifest manifest = increment.manifest();
+      if (manifest.restorableUntilMillis() < manifest.restorableFromMillis()) {
+        continue;
+      }
+      if (manifest.restorableFromMillis() == untilMillis) {
+        ranges.removeLast();
+      } else {
+        fromMillis = manifest.restorableFromMillis();
+      }
+      untilMillis = manifest.restorableUntilMillis();
+      ranges.add(Instant.ofEpochMilli(fromMillis) + " to " + Instant.ofEpochMilli(untilMillis));
+    }
+    return ranges.isEmpty() ? "only its end" : String.join(", ", ranges);
+  }
+}

@@ -1,0 +1,165 @@
+package io.lineal.backup;
+
+import static io.lineal.protocol.ChangePage.Kind.DELTA;
+import static io.lineal.protocol.ChangePage.Kind.IMAGE;
+import static io.lineal.protocol.ChangePage.Kind.SNAPSHOT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.protocol.ChangePage.Entry;
+import io.lineal.protocol.ChangePage.Kind;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestorePointTest {
+  private static final int PARTITION_COUNT = 10;
+  private static final long BUCKET_BYTES = 40;
+
+  @TempDir private Path root;
+  @TempDir private Path temporaryDirectory;
+
+  /** Covers the times 100 to 300, and, after a skip, 400 to 500. */
+  @BeforeEach
+  void writeBackup() throws IOException {
+    writeIncrement(
+        1, 100, 200, createEntry(SNAPSHOT, "a", 5, 100, "x"), createEntry(DELTA, "a", 6, 150, "y"));
+    writeIncrement(
+        2,
+        200,
+        300,
+        createEntry(IMAGE, "b", 1, 210, "x"),
+        createEntry(IMAGE, "a", 7, 250, null),
+        createEntry(IMAGE, "a", 8, 240, "z"));
+    writeIncrement(
+        3, 400, 500, createEntry(SNAPSHOT, "b", 9, 400, "z"), createEntry(IMAGE, "c", 1, 600, "x"));
+  }
+
+  @Test
+  void hasEachRecordAsOfTheTime() throws IOException {
+    assertThat(readRecords(149L)).isEqualTo(Map.of("a", "5 [x]"));
+    assertThat(readRecords(150L)).isEqualTo(Map.of("a", "6 [x, y]"));
+    assertThat(readRecords(300L)).isEqualTo(Map.of("a", "8 [z]", "b", "1 [x]"));
+    assertThat(readRecords(400L)).isEqualTo(Map.of("a", "8 [z]", "b", "9 [z]"));
+    assertThat(readRecords(null)).containsOnlyKeys("a", "b", "c");
+    assertThat(temporaryDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void omitsVersionsAfterAnOmittedOneWhateverTheirTime() throws IOException {
+    assertThat(readRecords(245L)).containsEntry("a", "6 [x, y]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {99, 301, 399, 501})
+  void refusesTimeThatItDoesNotCover(long millis) {
+    assertThatThrownBy(() -> readRecords(millis))
+        .hasMessageEndingWith(
+            "it covers %s to %s, %s to %s",
+            Instant.ofEpochMilli(100),
+            Instant.ofEpochMilli(300),
+            Instant.ofEpochMilli(400),
+            Instant.ofEpochMilli(500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"000002/partition-0007.events", "000002/manifest.json", "000002/SHA256SUMS"})
+  void detectsChangedBit(String name) throws IOException {
+    byte[] content = Files.readAllBytes(root.resolve(name));
+    content[content.length / 2] ^= 1;
+    Files.write(root.resolve(name), content);
+
+    assertThatThrownBy(() -> readRecords(null)).hasMessageContaining("does not match its checksum");
+  }
+
+  @Test
+  void detectsMissingOrForeignIncrement() throws IOException {
+    Files.move(root.resolve("000002"), root.resolve("moved"));
+    assertThatThrownBy(() -> readRecords(null)).hasMessageContaining("000002 is missing");
+
+    Files.move(root.resolve("000003"), root.resolve("000002"));
+    assertThatThrownBy(() -> readRecords(null)).hasMessageContaining("000002 does not continue");
+  }
+
+  @Test
+  void ignoresAndReplacesInterruptedIncrement() throws IOException {
+    Path partial = Files.createDirectory(root.resolve(BackupDirectory.PARTIAL_NAME));
+    Files.writeString(partial.resolve("partition-0000.events"), "torn");
+    assertThat(readRecords(null)).hasSize(3);
+
+    writeIncrement(4, 500, 700, createEntry(IMAGE, "c", 2, 650, null));
+
+    assertThat(readRecords(null)).containsEntry("c", "2 []");
+    assertThat(partial).doesNotExist();
+  }
+
+  /** Returns each key's version and field names. */
+  private Map<String, String> readRecords(@Nullable Long millis) throws IOException {
+    RestorePoint point =
+        RestorePoint.select(root, millis == null ? null : Instant.ofEpochMilli(millis));
+    point.verifyChecksums();
+    Map<String, String> records = new HashMap<>();
+    point.readRecords(
+        temporaryDirectory,
+        BUCKET_BYTES,
+        record ->
+            assertThat(
+                    records.put(
+                        record.getKey().toString(),
+                        record.getVersion() + " " + record.toMap().keySet()))
+                .isNull());
+    return records;
+  }
+
+  private void writeIncrement(int number, long fromMillis, long untilMillis, Entry... entries)
+      throws IOException {
+    Path directory = new BackupDirectory(root).getIncrementDirectory(number);
+    try (IncrementWriter writer = new IncrementWriter(directory, PARTITION_COUNT)) {
+      for (Entry entry : entries) {
+        writer.writeEntries(entry.key().getBytes()[0] % PARTITION_COUNT, List.of(entry));
+      }
+      writer.commit(
+          new Manifest(
+              Manifest.FORMAT_VERSION,
+              0,
+              List.of("west"),
+              PARTITION_COUNT,
+              "p".repeat(number - 1),
+              "p".repeat(number),
+              fromMillis,
+              untilMillis,
+              writer.getEventCount(),
+              writer.getByteCount(),
+              0));
+    }
+  }
+
+  /** A null {@code fieldName} makes a tombstone. */
+  private static Entry createEntry(
+      Kind kind, String key, long version, long timeMillis, @Nullable String fieldName) {
+    byte[] fields =
+        fieldName == null
+            ? new byte[0]
+            : new FieldsBuilder().set(fieldName.getBytes(UTF_8), new byte[1]).build();
+    byte[] record = new byte[RecordFormat.HEADER_BYTES + fields.length];
+    ByteBuffer.wrap(record).put(RecordFormat.HEADER_BYTES, fields);
+    RecordFormat.setState(record, version, 0, fieldName != null);
+    return new Entry(kind, Key.of(key), timeMillis, record);
+  }
+}

@@ -1,0 +1,69 @@
+package io.lineal.check.load;
+
+import io.lineal.check.history.Call;
+import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.Request;
+import io.lineal.client.VersionedRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** The calls that the restore scenario adds to the history. */
+public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
+  private static final int RECORD_COUNT = 10_000;
+  private static final int THREAD_COUNT = 250;
+  private static final int MAX_ATTEMPT_COUNT = 30;
+
+  /** Inserts the records that {@link #deleteRecords} deletes, from all sites. */
+  public void insertRecords() throws IOException, InterruptedException {
+    writeRecords(key -> Request.createReplace(key, List.of("email", "password")));
+  }
+
+  public void deleteRecords() throws IOException, InterruptedException {
+    writeRecords(Request::createDelete);
+  }
+
+  /** Records {@code record} as an {@code ANY} read, so that P4 compares it with its timeline. */
+  public void addRead(VersionedRecord record) {
+    long nowNanos = recorder.getElapsedNanos();
+    recorder.addCall(
+        new Call(
+            recorder.createId(),
+            0,
+            Call.Protocol.JAVA,
+            0,
+            "backup",
+            Request.createRead(record.getKey().toString(), Request.Level.ANY, 0),
+            nowNanos,
+            nowNanos,
+            JavaEndpoint.convertRecord(record)));
+  }
+
+  private void writeRecords(Function<String, Request> createRequest)
+      throws IOException, InterruptedException {
+    Concurrently.runSteps(
+        IntStream.range(0, THREAD_COUNT)
+            .<Concurrently.Step>mapToObj(
+                thread ->
+                    () -> {
+                      for (int index = thread; index < RECORD_COUNT; index += THREAD_COUNT) {
+                        sendUntilAnswered(
+                            index % endpoints.getConfig().sites().size(),
+                            createRequest.apply(KeyClass.BACKGROUND.createKey("restore", index)));
+                      }
+                    })
+            .toList());
+  }
+
+  private void sendUntilAnswered(int site, Request request)
+      throws IOException, InterruptedException {
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      if (recorder.sendRequest(endpoints.getJavaEndpoint(site), request).hasVersion()) {
+        return;
+      }
+      Thread.sleep(200);
+    }
+    throw new IOException("%s failed %d times".formatted(request, MAX_ATTEMPT_COUNT));
+  }
+}

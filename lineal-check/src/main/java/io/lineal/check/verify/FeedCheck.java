@@ -1,0 +1,78 @@
+package io.lineal.check.verify;
+
+import io.lineal.client.ChangeBatch;
+import io.lineal.client.ChangeEvent;
+import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** P17: rebuilds the records from a feed that starts with a snapshot, and checks its order. */
+public final class FeedCheck {
+  private static final String PROPERTY = "P17";
+
+  private final Map<Key, VersionedRecord> records = new HashMap<>();
+  private final List<Violation> violations = new ArrayList<>();
+
+  /** The partitions whose first snapshot has ended, and that have not announced another. */
+  private final Set<Integer> streamingPartitions = new HashSet<>();
+
+  private long eventCount;
+  private long skipCount;
+
+  public void applyBatch(ChangeBatch batch) {
+    if (batch.hasSkipped()) {
+      streamingPartitions.remove(batch.partition());
+      skipCount++;
+    }
+    batch.getEvents().forEach(event -> applyEvent(event, batch.partition()));
+    if (batch.page().current()) {
+      streamingPartitions.add(batch.partition());
+    }
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public long getSkipCount() {
+    return skipCount;
+  }
+
+  /** Returns the events that were out of order, and the differences from {@code storedRecords}. */
+  public List<Violation> findViolations(Map<Key, VersionedRecord> storedRecords) {
+    List<Violation> result = new ArrayList<>(violations);
+    result.addAll(
+        RecordComparison.findDifferences(
+            PROPERTY,
+            "the store",
+            storedRecords,
+            "the feed's consumer",
+            records,
+            (stored, rebuilt) ->
+                stored.getVersion() == rebuilt.getVersion()
+                    && stored.getMasterSite() == rebuilt.getMasterSite()));
+    return result;
+  }
+
+  private void applyEvent(ChangeEvent event, int partition) {
+    eventCount++;
+    VersionedRecord previous = records.get(event.getKey());
+    long previousVersion = previous == null ? 0 : previous.getVersion();
+    if (event.isSnapshot() && streamingPartitions.contains(partition)) {
+      violations.add(Violation.of(PROPERTY, "the feed skipped without saying so: " + event));
+    }
+    if (event.isSnapshot()
+        ? event.getVersion() >= previousVersion
+        : event.getVersion() == previousVersion + 1) {
+      records.put(event.getKey(), event.applyTo(previous));
+    } else {
+      violations.add(
+          Violation.of(PROPERTY, "the %s follows version %d".formatted(event, previousVersion)));
+    }
+  }
+}

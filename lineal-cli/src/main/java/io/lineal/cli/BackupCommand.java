@@ -1,0 +1,82 @@
+package io.lineal.cli;
+
+import io.lineal.backup.Backup;
+import io.lineal.backup.Manifest;
+import io.lineal.client.LinealClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description =
+        "Back up a running cluster: in full to a new directory, or incrementally to one that has a backup.")
+final class BackupCommand extends ClientCommand {
+  /** The times are null if the increment can be restored only to its end. */
+  record Report(
+      String increment,
+      boolean full,
+      boolean complete,
+      long eventCount,
+      long byteCount,
+      int skippedPartitionCount,
+      @Nullable String restorableFrom,
+      @Nullable String restorableUntil) {}
+
+  @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
+  private Path backupDirectory;
+
+  @Override
+  int runWith(LinealClient client) throws IOException, InterruptedException {
+    Report report =
+        createReport(
+            new Backup(
+                    client,
+                    backupDirectory,
+                    count -> printProgress(() -> "%,d events written".formatted(count)))
+                .writeIncrement());
+    printResult(report, formatReport(report));
+    if (report.skippedPartitionCount() > 0) {
+      printMessage(
+          "lineal: the logs of %d partitions no longer reached the previous increment, so the time between them cannot be restored"
+              .formatted(report.skippedPartitionCount()));
+    }
+    if (!report.complete()) {
+      printMessage("lineal: a site is unreachable or lagging; the backup lacks its recent writes");
+    }
+    return report.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private static Report createReport(Backup.Result result) {
+    Manifest manifest = result.increment().manifest();
+    boolean hasRange = manifest.restorableFromMillis() <= manifest.restorableUntilMillis();
+    return new Report(
+        result.increment().directory().toString(),
+        result.full(),
+        result.complete(),
+        manifest.eventCount(),
+        manifest.byteCount(),
+        manifest.skippedPartitionCount(),
+        hasRange ? Instant.ofEpochMilli(manifest.restorableFromMillis()).toString() : null,
+        hasRange ? Instant.ofEpochMilli(manifest.restorableUntilMillis()).toString() : null);
+  }
+
+  private static List<String> formatReport(Report report) {
+    return List.of(
+        "%s: %s, %,d events, %,d bytes"
+            .formatted(
+                report.increment(),
+                report.full() ? "full" : "incremental",
+                report.eventCount(),
+                report.byteCount()),
+        report.restorableFrom() == null
+            ? "restorable only to its end"
+            : "restorable from %s to %s"
+                .formatted(report.restorableFrom(), report.restorableUntil()));
+  }
+}

@@ -1,0 +1,60 @@
+package io.lineal.cli;
+
+import io.lineal.backup.Restore;
+import io.lineal.backup.RestorePoint;
+import io.lineal.client.LinealClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description =
+        "Restore a backup into an empty cluster that was created with a higher restore.generation.")
+final class RestoreCommand extends ClientCommand {
+  @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
+  private Path backupDirectory;
+
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description =
+          "Omit the writes after this time, such as 2027-01-08T12:30:00Z. Default: restore all.")
+  private @Nullable Instant time;
+
+  @Option(names = "--resume", description = "Continue an interrupted restore.")
+  private boolean resume;
+
+  @Option(
+      names = "--temp-directory",
+      paramLabel = "D",
+      defaultValue = "${sys:java.io.tmpdir}",
+      description = "Needs room for the backup of eight partitions. Default: ${DEFAULT-VALUE}.")
+  private Path temporaryDirectory;
+
+  @Override
+  int runWith(LinealClient client) throws IOException {
+    Restore.Result result =
+        new Restore(
+                client,
+                RestorePoint.select(backupDirectory, time),
+                count -> printProgress(() -> "%,d restored".formatted(count)))
+            .restoreRecords(temporaryDirectory, resume);
+    printResult(
+        result,
+        List.of(
+            "%,d records and %,d tombstones restored to %s, in generation %d"
+                .formatted(
+                    result.recordCount(),
+                    result.tombstoneCount(),
+                    result.point(),
+                    result.generation())));
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,89 @@
+package io.lineal.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lineal.client.ChangeBatch;
+import io.lineal.client.ChangeFeed;
+import io.lineal.client.FeedPosition;
+import io.lineal.client.LinealClient;
+import io.lineal.config.AtomicFiles;
+import io.lineal.transfer.EventPrinter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "watch",
+    description = "Print the writes of all sites as JSON Lines, in version order per key.")
+final class WatchCommand extends ClientCommand {
+  private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  @Option(
+      names = "--position-file",
+      paramLabel = "FILE",
+      description = "Resume from FILE if it exists, and save the position there every second.")
+  private @Nullable Path positionFile;
+
+  @Option(
+      names = "--snapshot",
+      description = "Unless it resumes: print the existing records too, not only new writes.")
+  private boolean snapshot;
+
+  @Option(
+      names = "--until-current",
+      description = "Exit once every write before the start of the command has been printed.")
+  private boolean untilCurrent;
+
+  private String savedPosition = "";
+  private long savedNanos;
+
+  @Override
+  int runWith(LinealClient client) throws IOException, InterruptedException {
+    ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
+    savePosition(feed);
+    // Unlike System.out, this stream reports a full disk or a closed pipe.
+    EventPrinter printer =
+        new EventPrinter(new FileOutputStream(FileDescriptor.out), client.getSiteNames());
+    long endMillis = Long.MAX_VALUE;
+    while (feed.getWatermark().toEpochMilli() < endMillis) {
+      ChangeBatch batch = feed.nextBatch();
+      printer.printBatch(batch);
+      if (untilCurrent) {
+        endMillis = Math.min(endMillis, batch.page().timeMillis());
+      }
+      if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
+        savePosition(feed);
+      }
+    }
+    savePosition(feed);
+    return ExitCode.OK;
+  }
+
+  private FeedPosition findStartPosition(LinealClient client)
+      throws IOException, InterruptedException {
+    if (positionFile == null || !Files.exists(positionFile)) {
+      return snapshot ? FeedPosition.createEmpty(client) : ChangeFeed.fetchCurrentPosition(client);
+    }
+    try {
+      return FeedPosition.parse(Files.readString(positionFile, ISO_8859_1));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(positionFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void savePosition(ChangeFeed feed) throws IOException {
+    savedNanos = System.nanoTime();
+    String position = feed.getPosition().encode();
+    if (positionFile != null && !position.equals(savedPosition)) {
+      AtomicFiles.writeString(positionFile, position + "\n");
+      savedPosition = position;
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.lineal.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed writes of all sites, in version order per key. It is for one thread, and holds
+ * nothing on the servers, so it needs no closing.
+ *
+ * <pre>{@code
+ * ChangeFeed feed = ChangeFeed.open(client, FeedPosition.createEmpty(client));
+ * while (true) {
+ *   feed.nextBatch().getEvents().forEach(index::apply);
+ *   index.commit(feed.getPosition().encode());
+ * }
+ * }</pre>
+ */
+public final class ChangeFeed {
+  /** Bounds the memory, because a page has up to about 5 MiB. */
+  private static final int MAX_OUTSTANDING_PULLS = 16;
+
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
+
+  private final Function<PullRequest, CompletableFuture<ChangePage>> source;
+  private final long clusterId;
+  private final boolean withSnapshot;
+  private final boolean forBackup;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Queue<Partition> waiting =
+      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
+  private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>(MAX_OUTSTANDING_PULLS);
+
+  private static final class Partition {
+    final int index;
+    byte[] position;
+    long watermarkMillis;
+    long dueNanos = System.nanoTime();
+    @Nullable Long firstFailureNanos;
+
+    Partition(int index, byte[] position) {
+      this.index = index;
+      this.position = position;
+    }
+  }
+
+  private record Answer(Partition partition, CompletableFuture<ChangePage> page) {}
+
+  ChangeFeed(
+      Function<PullRequest, CompletableFuture<ChangePage>> source,
+      FeedPosition position,
+      boolean withSnapshot,
+      boolean forBackup) {
+    this.source = source;
+    this.clusterId = position.getClusterId();
+    this.withSnapshot = withSnapshot;
+    this.forBackup = forBackup;
+    position
+        .getPartitions()
+        .forEach(bytes -> partitions.add(new Partition(partitions.size(), bytes)));
+    waiting.addAll(partitions);
+  }
+
+  /**
+   * Opens a feed that continues from {@code position}.
+   *
+   * @throws IllegalArgumentException if the position was issued by another cluster
+   */
+  public static ChangeFeed open(LinealClient client, FeedPosition position) {
+    return create(client, position, /* forBackup= */ false);
+  }
+
+  /** Like {@link #open}, but the servers refuse an identity that a backup would be partial for. */
+  public static ChangeFeed openForBackup(LinealClient client, FeedPosition position) {
+    return create(client, position, /* forBackup= */ true);
+  }
+
+  /** Returns the position after what the client's site has applied, to watch only later writes. */
+  public static FeedPosition fetchCurrentPosition(LinealClient client) throws InterruptedException {
+    ChangeFeed feed =
+        new ChangeFeed(
+            client.getAdmin()::pullChangesAsync,
+            FeedPosition.createEmpty(client),
+            /* withSnapshot= */ false,
+            /* forBackup= */ false);
+    List<byte[]> positions = new ArrayList<>(feed.getPosition().getPartitions());
+    while (positions.stream().anyMatch(position -> position.length == 0)) {
+      ChangeBatch batch = feed.nextBatch();
+      positions.set(batch.partition(), batch.page().position());
+    }
+    return new FeedPosition(client.getClusterId(), positions);
+  }
+
+  private static ChangeFeed create(LinealClient client, FeedPosition position, boolean forBackup) {
+    if (position.getClusterId() != client.getClusterId()
+        || position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
+      throw new IllegalArgumentException("the feed position was issued by another cluster");
+    }
+    return new ChangeFeed(
+        client.getAdmin()::pullChangesAsync, position, /* withSnapshot= */ true, forBackup);
+  }
+
+  /**
+   * Waits for the next batch of any partition. An idle partition has an empty one every 50 ms.
+   * Failovers and overload only cause a delay.
+   *
+   * @throws RefusedException if the identity lacks a right, or a partition has been unavailable for
+   *     two minutes. The position stays valid, and the call may be repeated.
+   */
+  public ChangeBatch nextBatch() throws InterruptedException {
+    IoThread.checkBlockingAllowed();
+    while (true) {
+      Answer answer = answers.poll(startDuePulls(), NANOSECONDS);
+      if (answer != null) {
+        try {
+          return acceptPage(answer.partition(), answer.page().join());
+        } catch (CompletionException e) {
+          handleFailure(answer.partition(), e);
+        }
+      }
+    }
+  }
+
+  /** Returns the position after the batches that {@link #nextBatch} has returned. */
+  public FeedPosition getPosition() {
+    return new FeedPosition(
+        clusterId, partitions.stream().map(partition -> partition.position).toList());
+  }
+
+  /**
+   * Returns a time up to which the returned batches have every write of every site, by the masters'
+   * clocks. It starts at the epoch, and stands still during a snapshot or while a site is cut off.
+   */
+  public Instant getWatermark() {
+    return Instant.ofEpochMilli(
+        partitions.stream().mapToLong(partition -> partition.watermarkMillis).min().orElseThrow());
+  }
+
+  /** Returns the time until the next pull is due. */
+  private long startDuePulls() {
+    while (!waiting.isEmpty() && partitions.size() - waiting.size() < MAX_OUTSTANDING_PULLS) {
+      long delayNanos = waiting.element().dueNanos - System.nanoTime();
+      if (delayNanos > 0) {
+        return delayNanos;
+      }
+      startPull(waiting.remove());
+    }
+    return Long.MAX_VALUE;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The answer carries the outcome.
+  private void startPull(Partition partition) {
+    CompletableFuture<ChangePage> page =
+        source.apply(new PullRequest(partition.index, partition.position, withSnapshot, forBackup));
+    page.whenComplete((result, failure) -> answers.add(new Answer(partition, page)));
+  }
+
+  private ChangeBatch acceptPage(Partition partition, ChangePage page) {
+    boolean idle = page.current() || Arrays.equals(partition.position, page.position());
+    partition.position = page.position();
+    partition.watermarkMillis = Math.max(partition.watermarkMillis, page.watermarkMillis());
+    partition.firstFailureNanos = null;
+    schedulePull(partition, idle ? POLL_INTERVAL_NANOS : 0);
+    startDuePulls(); // The servers work while the caller does.
+    return new ChangeBatch(partition.index, page);
+  }
+
+  private void handleFailure(Partition partition, CompletionException failure) {
+    schedulePull(partition, POLL_INTERVAL_NANOS);
+    if (!(failure.getCause() instanceof RefusedException refusal)) {
+      throw failure;
+    }
+    Status status = refusal.getStatus();
+    if (status != Status.OVERLOADED && status != Status.DEADLINE_EXCEEDED) {
+      throw refusal;
+    }
+    if (partition.firstFailureNanos == null) {
+      partition.firstFailureNanos = System.nanoTime();
+    } else if (System.nanoTime() - partition.firstFailureNanos > MAX_OUTAGE.toNanos()) {
+      partition.firstFailureNanos = null;
+      throw new RefusedException(
+          status,
+          "partition %d has been unavailable for %d s: %s"
+              .formatted(partition.index, MAX_OUTAGE.toSeconds(), refusal.getMessage()));
+    }
+  }
+
+  private void schedulePull(Partition partition, long delayNanos) {
+    partition.dueNanos = System.nanoTime() + delayNanos;
+    waiting.add(partition);
+  }
+}

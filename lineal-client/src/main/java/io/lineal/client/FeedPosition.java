@@ -1,0 +1,88 @@
+package io.lineal.client;
+
+import io.lineal.protocol.Bytes;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Where a {@link ChangeFeed} resumes, in any process and at any site of one cluster. Immutable. */
+public final class FeedPosition {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  private final long clusterId;
+  private final List<byte[]> partitions;
+
+  FeedPosition(long clusterId, List<byte[]> partitions) {
+    this.clusterId = clusterId;
+    this.partitions = List.copyOf(partitions);
+  }
+
+  /** Returns the position of a consumer that has nothing: its feed starts with a snapshot. */
+  public static FeedPosition createEmpty(LinealClient client) {
+    return new FeedPosition(
+        client.getClusterId(),
+        Collections.nCopies(client.getAdmin().getPartitionCount(), Bytes.EMPTY));
+  }
+
+  /**
+   * Parses the result of {@link #encode}.
+   *
+   * @throws IllegalArgumentException if {@code text} is corrupt or has an unsupported format
+   */
+  public static FeedPosition parse(String text) {
+    try {
+      return decode(Base64.getUrlDecoder().decode(text.strip()));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("invalid feed position: " + e.getMessage(), e);
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("invalid feed position: it is truncated", e);
+    }
+  }
+
+  /** Returns a text of URL-safe characters, about 11 for each partition and site. */
+  public String encode() {
+    int length = FIXED_BYTES + partitions.stream().mapToInt(p -> Short.BYTES + p.length).sum();
+    ByteBuffer output = ByteBuffer.allocate(length).put(FORMAT_VERSION).putLong(clusterId);
+    partitions.forEach(position -> output.putShort((short) position.length).put(position));
+    byte[] bytes = output.array();
+    output.putInt(computeChecksum(bytes));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  public long getClusterId() {
+    return clusterId;
+  }
+
+  List<byte[]> getPartitions() {
+    return partitions;
+  }
+
+  private static FeedPosition decode(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    if (input.get() != FORMAT_VERSION) {
+      throw new IllegalArgumentException("its format version is unsupported");
+    }
+    long clusterId = input.getLong();
+    List<byte[]> partitions = new ArrayList<>();
+    while (input.remaining() > Integer.BYTES) {
+      byte[] position = new byte[Short.toUnsignedInt(input.getShort())];
+      input.get(position);
+      partitions.add(position);
+    }
+    if (input.getInt() != computeChecksum(bytes)) {
+      throw new IllegalArgumentException("its checksum does not match");
+    }
+    return new FeedPosition(clusterId, partitions);
+  }
+
+  private static int computeChecksum(byte[] encoding) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(encoding, 0, encoding.length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

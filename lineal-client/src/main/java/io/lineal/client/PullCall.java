@@ -1,0 +1,31 @@
+package io.lineal.client;
+
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.wire.ChangePageFrame;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.PullFrame;
+
+/** A request for one page of a feed. The leader may have to wait for another site's log. */
+final class PullCall extends Call<ChangePage> {
+  private final PullRequest request;
+
+  PullCall(PullRequest request) {
+    super(request.partition(), ROUTED, Limits.MAX_TIMEOUT.toNanos(), request.position().length);
+    this.request = request;
+  }
+
+  @Override
+  Frame startAttempt(long serverDeadlineNanos) {
+    return new PullFrame(requestId, request);
+  }
+
+  @Override
+  ChangePage createResult(Frame frame) {
+    if (frame instanceof ChangePageFrame reply) {
+      return reply.page();
+    }
+    throw createRefusal(frame);
+  }
+}

@@ -1,0 +1,73 @@
+package io.lineal.core.feed;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * W1: what a consumer has of one partition. It names no node, epoch or log position, so it is valid
+ * at every site.
+ *
+ * @param cursor the consumer has every record as of this vector, except those that {@code snapshot}
+ *     has not reached
+ */
+public record FeedCursor(SequenceVector cursor, @Nullable Snapshot snapshot) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** A snapshot in progress: the consumer has the records after {@code next} as of {@code base}. */
+  public record Snapshot(SequenceVector base, ScanPosition next) {}
+
+  /**
+   * Parses and checks a position from a client.
+   *
+   * @throws IllegalArgumentException if it is malformed, or is that of another partition
+   */
+  public static FeedCursor parse(byte[] bytes, int siteCount, int partition, int partitionCount) {
+    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    try {
+      require(input.get() == FORMAT_VERSION, "its format version is unsupported");
+      SequenceVector cursor = readVector(input, siteCount);
+      if (!input.hasRemaining()) {
+        return new FeedCursor(cursor, null);
+      }
+      SequenceVector base = readVector(input, siteCount);
+      int slot = Short.toUnsignedInt(input.getShort());
+      require(Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
+      require(input.remaining() <= Limits.MAX_KEY_BYTES, "its key is too long");
+      byte[] afterKey = new byte[input.remaining()];
+      input.get(afterKey);
+      return new FeedCursor(cursor, new Snapshot(base, new ScanPosition(slot, afterKey)));
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("the feed position is invalid: it is truncated", e);
+    }
+  }
+
+  public byte[] encode() {
+    ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION);
+    cursor.write(output);
+    if (snapshot != null) {
+      snapshot.base().write(output);
+      output.putShort(snapshot.next().slot()).put(snapshot.next().afterKey());
+    }
+    return output.finish();
+  }
+
+  private static SequenceVector readVector(ByteBuffer input, int siteCount) {
+    require(input.slice().get() == siteCount, "it has another site count");
+    SequenceVector vector = SequenceVector.read(input);
+    require(vector.covers(new SequenceVector(siteCount)), "it has a negative sequence");
+    return vector;
+  }
+
+  private static void require(boolean condition, String cause) {
+    if (!condition) {
+      throw new IllegalArgumentException("the feed position is invalid: " + cause);
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package io.lineal.core.feed;
+
+import io.lineal.core.feed.FeedCursor.Snapshot;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.Appender;
+import io.lineal.core.message.Message.MutationPage;
+import io.lineal.core.message.Message.MutationRequest;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.PartitionState;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one leader's pulls. */
+public final class FeedSource {
+  private static final int MAX_CONCURRENT_PULLS = 8;
+  private static final int SCAN_BYTES = 512 << 10;
+
+  private final Partition partition;
+  private final Host host;
+  private final PartitionState state;
+  private final Appender appender;
+  private final Replication replication;
+  private final MutationFetcher fetcher;
+  private final Set<PendingPull> pendingPulls = new LinkedHashSet<>();
+
+  /**
+   * A pull, exactly one of whose callbacks runs.
+   *
+   * @param position null to start a feed
+   * @param withSnapshot true if a feed that starts delivers the existing records too
+   */
+  public record Pull(
+      @Nullable FeedCursor position,
+      boolean withSnapshot,
+      Consumer<ChangePage> onPage,
+      Consumer<Status> onRefusal) {}
+
+  public FeedSource(
+      Partition partition, PartitionLog.Writer log, Appender appender, Replication replication) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.state = partition.state();
+    this.appender = appender;
+    this.replication = replication;
+    this.fetcher = new MutationFetcher(partition, log, replication);
+  }
+
+  public void handlePull(Pull pull) {
+    FeedCursor position = pull.position();
+    if (position == null) {
+      startFeed(pull);
+    } else if (pendingPulls.size() == MAX_CONCURRENT_PULLS) {
+      pull.onRefusal().accept(Status.OVERLOADED);
+    } else {
+      new PendingPull(pull, position).scanRecords();
+    }
+  }
+
+  public void handleMutationRequest(int node, MutationRequest request) {
+    fetcher.handleRequest(node, request);
+  }
+
+  public void handleMutationPage(MutationPage page) {
+    fetcher.handlePage(page);
+  }
+
+  public void close() {
+    pendingPulls.forEach(pending -> pending.pull.onRefusal().accept(Status.NOT_LEADER));
+    pendingPulls.clear();
+  }
+
+  private void startFeed(Pull pull) {
+    SequenceVector empty = new SequenceVector(host.settings().siteCount());
+    startAtCursor(pull, empty, pull.withSnapshot() ? empty : null, /* skipped= */ false);
+  }
+
+  /**
+   * Moves a consumer to this replica's cursor, with a snapshot of the changes since {@code base}.
+   */
+  private void startAtCursor(
+      Pull pull, SequenceVector reached, @Nullable SequenceVector base, boolean skipped) {
+    if (!state.hasAllPredecessors()) {
+      pull.onRefusal().accept(Status.NOT_LEADER);
+      return;
+    }
+    SequenceVector cursor = reached.copy();
+    cursor.raiseTo(state.getProgress().cursor());
+    int firstSlot =
+        Slots.getFirstSlot(host.settings().partition(), host.settings().partitionCount());
+    Snapshot snapshot = base == null ? null : new Snapshot(base, ScanPosition.atSlot(firstSlot));
+    sendPage(pull, List.of(), new FeedCursor(cursor, snapshot), skipped, getMark());
+  }
+
+  /** The replica's cursor at one moment, and the time up to which that covers every commit. */
+  private record Mark(SequenceVector cursor, long watermarkMillis) {}
+
+  private Mark getMark() {
+    long watermarkMillis =
+        computeWatermarkMillis(
+            host.getSite(), appender.getAppended(), host.scheduler().getWallMillis());
+    for (RemoteSite site : replication.getSites()) {
+      watermarkMillis =
+          Math.min(
+              watermarkMillis,
+              computeWatermarkMillis(site.getSite(), site.getAppended(), site.getWallMillis()));
+    }
+    return new Mark(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
+  }
+
+  /** W4: {@code origin} had ordered nothing beyond {@code appended} at {@code wallMillis}. */
+  private long computeWatermarkMillis(int origin, SequenceVector appended, long wallMillis) {
+    boolean hasAll = state.getProgress().cursor().covers(origin, appended.get(origin));
+    // Another mutation may follow within the same millisecond.
+    return (hasAll ? wallMillis : state.getLastCommitTimeMillis(origin)) - 1;
+  }
+
+  private void sendPage(
+      Pull pull, List<ChangePage.Entry> entries, FeedCursor position, boolean skipped, Mark mark) {
+    boolean current = position.snapshot() == null && position.cursor().covers(mark.cursor());
+    pull.onPage()
+        .accept(
+            new ChangePage(
+                entries,
+                position.encode(),
+                skipped,
+                current,
+                host.scheduler().getWallMillis(),
+                current ? mark.watermarkMillis() : 0));
+  }
+
+  /** S2, S6: a snapshot waits at a copied record until this site has the record's mutations. */
+  private static boolean isFirstRecordAhead(ScanPage page, Mark mark) {
+    return !page.entries().isEmpty()
+        && !mark.cursor().coversRecord(page.entries().getFirst().record());
+  }
+
+  /** Scans first and fetches mutations afterwards, so that they reach the scanned versions. */
+  private final class PendingPull {
+    private final Pull pull;
+    private final FeedCursor from;
+    private final List<ChangeReader> runs = new ArrayList<>();
+    private @Nullable ScanPage records;
+    private int awaitedRunCount;
+    private boolean trimmed;
+
+    private PendingPull(Pull pull, FeedCursor from) {
+      this.pull = pull;
+      this.from = from;
+    }
+
+    private void scanRecords() {
+      pendingPulls.add(this);
+      Snapshot snapshot = from.snapshot();
+      // A consumer that comes from another site may have versions that this one lacks.
+      if (snapshot == null || !state.getProgress().cursor().covers(from.cursor())) {
+        partition.applier().afterSubmitted(this::fetchRuns);
+        return;
+      }
+      partition
+          .store()
+          .scan(
+              snapshot.next(),
+              SCAN_BYTES,
+              (origin, sequence) -> !snapshot.base().covers(origin, sequence),
+              page -> {
+                records = page;
+                partition.applier().afterSubmitted(this::fetchRuns);
+              });
+    }
+
+    /** Runs between two entries, when the cursor and the last commit times agree. */
+    private void fetchRuns() {
+      if (!pendingPulls.contains(this)) {
+        return;
+      }
+      Mark mark = getMark();
+      awaitedRunCount = host.settings().siteCount();
+      for (int origin = 0; origin < host.settings().siteCount(); origin++) {
+        if (from.cursor().covers(origin, mark.cursor().get(origin))) {
+          addRun(Bytes.EMPTY, mark);
+        } else {
+          fetcher.fetchMutations(origin, from.cursor().get(origin) + 1, run -> addRun(run, mark));
+        }
+      }
+    }
+
+    private void addRun(byte @Nullable [] run, Mark mark) {
+      if (run == null) {
+        trimmed = true;
+      } else {
+        runs.add(new ChangeReader(run, 0));
+      }
+      if (--awaitedRunCount == 0 && pendingPulls.remove(this)) {
+        answerPull(mark);
+      }
+    }
+
+    private void answerPull(Mark mark) {
+      Snapshot snapshot = from.snapshot();
+      if (trimmed) {
+        SequenceVector base = snapshot == null ? from.cursor() : snapshot.base();
+        startAtCursor(pull, from.cursor(), base, /* skipped= */ true);
+        return;
+      }
+      if (records != null && isFirstRecordAhead(records, mark)) {
+        pull.onRefusal().accept(Status.NOT_LEADER);
+        return;
+      }
+      PageBuilder builder = new PageBuilder(from);
+      builder.mergeMutations(runs, mark.cursor());
+      if (snapshot != null && records != null) {
+        builder.addRecords(records, snapshot.base(), host.scheduler().getWallMillis());
+      }
+      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, mark);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.lineal.core.feed;
+
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.log.LogReplay;
+import io.lineal.core.message.Message.MutationPage;
+import io.lineal.core.message.Message.MutationRequest;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.Bytes;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * W2: finds an origin's mutations: in this replica's history, or else in the origin's log, which is
+ * the only log that has them in full (B1).
+ *
+ * <p>A callback receives a run that may start before the requested sequence, an empty array if the
+ * caller should ask again later, or null if the mutation is no longer available.
+ */
+final class MutationFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MutationFetcher.class);
+
+  private static final int HISTORY_BYTES = 256 << 10;
+  private static final int MAX_CONCURRENT_LOG_READS = 32;
+  private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+  // Outlasts a failover or a restart at the origin, which should not make a feed skip.
+  private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final PartitionLog.Writer log;
+  private final Replication replication;
+  private final Map<Long, Consumer<byte @Nullable []>> callbacksByRequestId = new HashMap<>();
+  private long nextRequestId;
+  private int logReadCount;
+
+  MutationFetcher(Partition partition, PartitionLog.Writer log, Replication replication) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.log = log;
+    this.replication = replication;
+    this.nextRequestId = log.getEpoch() << Integer.SIZE;
+  }
+
+  void fetchMutations(int origin, long firstSequence, Consumer<byte @Nullable []> callback) {
+    ByteSink mutations = new ByteSink(0);
+    partition.state().getHistory().writeMutations(origin, firstSequence, HISTORY_BYTES, mutations);
+    if (mutations.size() > 0) {
+      callback.accept(mutations.finish());
+    } else if (origin == host.getSite()) {
+      readLog(firstSequence, callback);
+    } else {
+      askOrigin(replication.getSite(origin), firstSequence, callback);
+    }
+  }
+
+  void handleRequest(int node, MutationRequest request) {
+    fetchMutations(
+        host.getSite(),
+        request.firstSequence(),
+        mutations -> host.send(node, new MutationPage(request.requestId(), mutations)));
+  }
+
+  void handlePage(MutationPage page) {
+    Consumer<byte @Nullable []> callback = callbacksByRequestId.remove(page.requestId());
+    if (callback != null) {
+      callback.accept(page.mutations());
+    }
+  }
+
+  private void readLog(long firstSequence, Consumer<byte @Nullable []> callback) {
+    // A leader that has been replaced may lack what another site has already imported.
+    if (logReadCount == MAX_CONCURRENT_LOG_READS
+        || !partition.state().getProgress().cursor().covers(host.getSite(), firstSequence)) {
+      callback.accept(Bytes.EMPTY);
+      return;
+    }
+    logReadCount++;
+    new LogReplay(partition, log)
+        .readRun(
+            firstSequence,
+            run -> {
+              logReadCount--;
+              callback.accept(run == null ? null : run.mutations().finish());
+            },
+            cause -> {
+              LOGGER.debug("Replay for a feed failed at sequence {}", firstSequence, cause);
+              logReadCount--;
+              callback.accept(Bytes.EMPTY);
+            });
+  }
+
+  private void askOrigin(
+      RemoteSite origin, long firstSequence, Consumer<byte @Nullable []> callback) {
+    if (origin.getSilenceNanos() > MAX_SILENCE_NANOS) {
+      callback.accept(null);
+    } else if (origin.getEpoch() == 0 || !origin.isReachable()) {
+      callback.accept(Bytes.EMPTY);
+    } else {
+      long requestId = nextRequestId++;
+      callbacksByRequestId.put(requestId, callback);
+      origin.send(new MutationRequest(requestId, firstSequence));
+      host.scheduler()
+          .schedule(
+              REQUEST_TIMEOUT_NANOS, () -> handlePage(new MutationPage(requestId, Bytes.EMPTY)));
+    }
+  }
+}

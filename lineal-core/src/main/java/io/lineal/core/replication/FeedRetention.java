@@ -1,0 +1,45 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Progress;
+import io.lineal.core.partition.Partition;
+import java.time.Duration;
+
+/**
+ * W2: the end of the log that is kept for feeds and incremental backups, bounded by age and size.
+ * See journal/change-feed.md for the choice of the bounds.
+ *
+ * @param minCreatedMillis the oldest {@link LogEntry#createdMillis} that is kept
+ * @param minOffset the lowest offset that is kept, counting each entry's overhead
+ */
+record FeedRetention(long minCreatedMillis, long minOffset) {
+  /** Checkpoints keep about this much of a busy log anyway, so feeds add nothing to its peak. */
+  private static final int RETENTION_DIVISOR = 3;
+
+  /** Bounds the entry count, on which the memory and the recovery of a queue node depend. */
+  private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+  /** An idle log is searched again only when its bounds change. */
+  private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  static FeedRetention compute(Partition partition) {
+    ReplicaSettings settings = partition.host().settings();
+    Progress progress = partition.state().getProgress();
+    long expiryMillis =
+        partition.host().scheduler().getWallMillis() - settings.feedRetention().toMillis();
+    return new FeedRetention(
+        Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS,
+        computeOffset(progress.position(), progress.loggedBytes())
+            - settings.retentionBytes() / RETENTION_DIVISOR);
+  }
+
+  boolean includes(long position, LogEntry entry) {
+    return entry.createdMillis() >= minCreatedMillis
+        && computeOffset(position, entry.loggedBytes()) >= minOffset;
+  }
+
+  private static long computeOffset(long position, long loggedBytes) {
+    return loggedBytes + position * ENTRY_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,66 @@
+package io.lineal.core.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.ScanPosition;
+import java.util.Arrays;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+
+class FeedCursorTest {
+  private static final int SITE_COUNT = 3;
+  private static final int PARTITION_COUNT = 2;
+
+  @Property(seed = "1", tries = 200)
+  void parsesWhatItEncodes(
+      @ForAll @LongRange long sequence,
+      @ForAll @IntRange(max = 8191) int slot,
+      @ForAll @Size(max = 1024) byte[] afterKey) {
+    FeedCursor position = createPosition(sequence, new ScanPosition(slot, afterKey));
+    FeedCursor streaming = new FeedCursor(position.cursor(), null);
+
+    assertThat(parse(position.encode())).usingRecursiveComparison().isEqualTo(position);
+    assertThat(parse(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
+  }
+
+  @Property(seed = "1", tries = 2000)
+  void damagedPositionIsParsedOrRefused(
+      @ForAll @IntRange(max = 52) int offset,
+      @ForAll byte damage,
+      @ForAll @IntRange(max = 60) int length) {
+    byte[] encoding = createPosition(7, ScanPosition.atSlot(5)).encode();
+    encoding[offset] = damage;
+    byte[] damaged = Arrays.copyOf(encoding, length);
+    try {
+      assertThat(parse(damaged).encode()).isEqualTo(damaged);
+    } catch (IllegalArgumentException e) {
+      assertThat(e).hasMessageStartingWith("the feed position is invalid");
+    }
+  }
+
+  @Test
+  void refusesPositionOfAnotherPartitionOrSiteCount() {
+    byte[] encoding = createPosition(7, ScanPosition.atSlot(5)).encode();
+
+    assertThatThrownBy(() -> FeedCursor.parse(encoding, SITE_COUNT, 1, PARTITION_COUNT))
+        .hasMessageContaining("another partition");
+    assertThatThrownBy(() -> FeedCursor.parse(encoding, SITE_COUNT + 1, 0, PARTITION_COUNT))
+        .hasMessageContaining("another site count");
+  }
+
+  private static FeedCursor parse(byte[] encoding) {
+    return FeedCursor.parse(encoding, SITE_COUNT, 0, PARTITION_COUNT);
+  }
+
+  private static FeedCursor createPosition(long sequence, ScanPosition next) {
+    SequenceVector cursor = new SequenceVector(SITE_COUNT);
+    cursor.set(1, sequence);
+    return new FeedCursor(cursor, new FeedCursor.Snapshot(new SequenceVector(SITE_COUNT), next));
+  }
+}

@@ -1,0 +1,29 @@
+package io.lineal.protocol.wire;
+
+import io.lineal.protocol.PullRequest;
+import io.netty.buffer.ByteBuf;
+
+/** A pull, which a {@link ChangePageFrame} answers, or a {@link ReplyFrame} refuses. */
+public record PullFrame(long requestId, PullRequest request) implements Frame {
+  @Override
+  public FrameType getType() {
+    return FrameType.PULL;
+  }
+
+  @Override
+  public void writeBody(ByteBuf out) {
+    out.writeLongLE(requestId).writeShortLE(request.partition());
+    Encoding.writeShortBytes(out, request.position());
+    out.writeBoolean(request.withSnapshot()).writeBoolean(request.forBackup());
+  }
+
+  static PullFrame read(ByteBuf in) {
+    return new PullFrame(
+        in.readLongLE(),
+        new PullRequest(
+            in.readUnsignedShortLE(),
+            Encoding.readShortBytes(in),
+            in.readBoolean(),
+            in.readBoolean()));
+  }
+}

@@ -1,0 +1,154 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static io.lineal.simulator.Violation.require;
+
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.Membership;
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** W1 to W4: follows the feed with pauses and changes of site, and checks every entry. */
+final class FeedConsumer {
+  private static final long PULL_TIMEOUT = 5 * SECOND;
+  private static final long CATCH_UP_TIMEOUT = 120 * SECOND;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final Map<Key, byte[]> records = new HashMap<>();
+  private @Nullable FeedCursor position;
+  private int site;
+  private long attempt;
+  private long watermarkMillis;
+  private boolean current;
+
+  FeedConsumer(Cluster cluster) {
+    this.cluster = cluster;
+    this.environment = cluster.environment;
+  }
+
+  void schedulePull() {
+    long maxDelay = environment.drawFault(0.1) ? 60 * SECOND : 300 * MILLISECOND;
+    schedulePull(environment.drawDuration(MILLISECOND, maxDelay));
+  }
+
+  /** The replicas must have converged. Site 0 has the earliest clock, and so the watermark. */
+  void checkContents() {
+    Map<Key, Long> expectedVersions = new TreeMap<>();
+    for (Key key : cluster.timelines.getKeys()) {
+      expectedVersions.put(key, cluster.timelines.getLatest(key).number());
+    }
+    current = false;
+    schedulePull(0);
+    long nowMillis =
+        Configuration.getWallOriginMillis(0) + environment.loop.getNanos() / MILLISECOND;
+    require(
+        environment.loop.runUntil(() -> current && watermarkMillis >= nowMillis, CATCH_UP_TIMEOUT),
+        "feed stalled",
+        "its position is %s",
+        String.valueOf(position));
+    expectedVersions.forEach(
+        (key, expected) ->
+            require(
+                getVersion(key) >= expected
+                    && (expected == 0
+                        || !cluster.timelines.getTimeline(key).isLost(getVersion(key))),
+                "feed incomplete",
+                "%s has version %d; expected %d",
+                key,
+                getVersion(key),
+                expected));
+  }
+
+  /** Cancels the previous schedule, and abandons any pull in progress. */
+  private void schedulePull(long delayNanos) {
+    long scheduledAttempt = ++attempt;
+    environment.loop.schedule(
+        delayNanos,
+        () -> {
+          if (attempt == scheduledAttempt) {
+            sendPull();
+          }
+        });
+  }
+
+  private void sendPull() {
+    if (environment.drawBoolean(0.2)) {
+      site = environment.random.nextInt(cluster.getSiteCount());
+    }
+    schedulePull(PULL_TIMEOUT);
+    long sentAttempt = attempt;
+    Node node = cluster.selectLeader(site);
+    FeedSource.Pull pull =
+        new FeedSource.Pull(
+            position,
+            /* withSnapshot= */ true,
+            page -> {
+              if (attempt == sentAttempt) {
+                applyPage(node, page);
+              }
+            },
+            _ -> schedulePull());
+    node.run(replica -> replica.handlePull(pull));
+  }
+
+  private void applyPage(Node node, ChangePage page) {
+    boolean inSnapshot = position != null && position.snapshot() != null;
+    position = FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1);
+    environment.trace("%s moves the feed to %s", node, position);
+    environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
+    current = page.current();
+    watermarkMillis = Math.max(watermarkMillis, page.watermarkMillis());
+    for (ChangePage.Entry entry : page.entries()) {
+      long version = RecordFormat.getVersion(entry.record(), 0);
+      long previous = getVersion(entry.key());
+      boolean isSnapshot = entry.kind() == ChangePage.Kind.SNAPSHOT;
+      require(
+          isSnapshot
+              ? inSnapshot && version >= previous
+              : isSuccessor(entry.key(), version, previous),
+          "feed order",
+          "%s of %s has version %d after %d",
+          entry.kind(),
+          entry.key(),
+          version,
+          previous);
+      environment.count(Coverage.FEED_MUTATION_IN_SNAPSHOT, inSnapshot && !isSnapshot ? 1 : 0);
+      byte[] record = entry.kind() == ChangePage.Kind.DELTA ? applyDelta(entry) : entry.record();
+      cluster.timelines.checkRecord(entry.key(), record);
+      records.put(entry.key(), record);
+    }
+    schedulePull();
+  }
+
+  /** F8: a consumer may have an insert that a rebuild has lost. */
+  private boolean isSuccessor(Key key, long version, long previous) {
+    return version == previous + 1
+        || (version % Membership.VERSION_STEP == 1
+            && (previous == 0 || cluster.timelines.getTimeline(key).isLost(previous)));
+  }
+
+  private byte[] applyDelta(ChangePage.Entry delta) {
+    byte[] record =
+        new FieldMerger(getRecord(delta.key()), delta.record(), RecordFormat.HEADER_BYTES)
+            .createRecord();
+    System.arraycopy(delta.record(), 0, record, 0, RecordFormat.HEADER_BYTES);
+    return record;
+  }
+
+  private long getVersion(Key key) {
+    return RecordFormat.getVersion(getRecord(key), 0);
+  }
+
+  private byte[] getRecord(Key key) {
+    return records.getOrDefault(key, RecordFormat.createHeader(0, 0));
+  }
+}
