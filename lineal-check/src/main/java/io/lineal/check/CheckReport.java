@@ -7,6 +7,7 @@ import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.check.verify.HistoryChecker;
+import io.lineal.check.verify.SiteCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.check.verify.WriteGaps;
 import java.io.PrintWriter;
@@ -56,6 +57,7 @@ public record CheckReport(
     List<String> problems = new ArrayList<>(runProblems);
     problems.addAll(HistoryChecker.findCoverageProblems(history));
     Map<String, Long> counts = countCalls(history);
+    counts.putAll(SiteCheck.countCalls(history));
     counts.putAll(runCounts);
     WriteGaps gaps = new WriteGaps(history);
     List<FaultResult> faults =

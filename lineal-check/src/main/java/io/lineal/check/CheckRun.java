@@ -148,9 +148,13 @@ public final class CheckRun implements AutoCloseable {
   private void auditAndWrite() throws IOException, InterruptedException {
     options.progress().accept("Auditing every replica");
     List<Integer> sites = new ArrayList<>(config.sites().stream().map(SiteConfig::id).toList());
-    recorder.getFaults().stream()
-        .filter(fault -> fault.kind() == Fault.Kind.DESTROY_SITE)
-        .forEach(fault -> sites.removeIf(fault::affectsSite));
+    for (Fault fault : recorder.getFaults()) {
+      if (fault.kind() == Fault.Kind.DESTROY_SITE) {
+        sites.removeIf(fault::affectsSite);
+      } else if (fault.kind() == Fault.Kind.REBUILD_SITE && !sites.contains(fault.site())) {
+        sites.add(fault.site());
+      }
+    }
     digests.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
     // F6: the records that a destroyed site mastered cannot be written.
     if (sites.size() == config.sites().size()) {

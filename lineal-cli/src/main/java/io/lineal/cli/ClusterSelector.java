@@ -91,6 +91,11 @@ final class ClusterSelector {
     return getSeeds(sites.get(siteName == null ? 0 : Sites.findSite(siteNames, siteName)));
   }
 
+  /** Returns false if the options leave the site to the default. */
+  boolean namesSite() {
+    return siteName != null || addresses != null;
+  }
+
   /** Returns all sites of the cluster, or none if it was selected by address. */
   List<SiteConfig> readSites() throws IOException {
     return readConfig().map(ClusterConfig::sites).orElse(List.of());

@@ -40,6 +40,7 @@ import picocli.CommandLine.TypeConversionException;
       RestoreCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      SiteCommand.class,
       CertsCommand.class,
       IdentityCommand.class,
       CommandLine.HelpCommand.class,

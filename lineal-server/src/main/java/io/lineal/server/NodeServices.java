@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.SiteCommand;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.NodeView;
@@ -43,11 +44,21 @@ import io.lineal.store.StoreEngine;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of a storage node: routes connections, messages and events between them. */
 final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
+  private static final Map<List<String>, SiteCommand> SITE_COMMANDS =
+      Map.of(
+          List.of("drain-site"),
+          SiteCommand.DRAIN,
+          List.of("undrain-site"),
+          SiteCommand.UNDRAIN,
+          List.of("rebuild-site"),
+          SiteCommand.REBUILD);
+
   private final ClusterConfig config;
   private final StorageNodeConfig self;
 
@@ -196,6 +207,11 @@ final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
 
   @Override
   public String runAdminCommand(List<String> words) throws IOException {
+    SiteCommand siteCommand = SITE_COMMANDS.get(words);
+    if (siteCommand != null) {
+      replicas.submitCommand(siteCommand);
+      return "{}";
+    }
     return NodeReport.formatJson(commands.runCommand(words));
   }
 

@@ -11,6 +11,8 @@ import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.SiteAdmin;
+import io.lineal.cluster.SiteReport;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +44,9 @@ public final class LinealDriver implements Driver {
   /** One client per site, for status requests and scans. */
   private final List<LinealClient> clients = new ArrayList<>();
 
+  /** M4: by partition, at the start of the run. Only a drain changes them. */
+  private final int[] insertSites;
+
   private record NodeReport(List<ReplicaReport> replicas) {}
 
   private record ReplicaReport(int partition, List<Long> cursor, Map<String, Long> counters) {}
@@ -59,6 +65,31 @@ public final class LinealDriver implements Driver {
             "cannot connect to site %s: %s".formatted(site.name(), e.getMessage()), e);
       }
     }
+    try {
+      this.insertSites = fetchInsertSites();
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** A rebuild makes versions jump, which the benchmark's checks do not follow. */
+  private int[] fetchInsertSites() throws IOException {
+    int[] sites = new int[getPartitionCount()];
+    Arrays.setAll(sites, partition -> Slots.getDefaultInsertSite(partition, getSiteCount()));
+    for (LinealClient client : clients) {
+      SiteReport report = new SiteAdmin(client).fetchReport();
+      for (SiteReport.PartitionReport partition : report.partitions()) {
+        if (!partition.losses().isEmpty()) {
+          throw new IOException(
+              "site %s has been rebuilt; use a new cluster".formatted(report.site()));
+        }
+        if (report.site().equals(partition.insertSite())) {
+          sites[partition.partition()] = client.getSite();
+        }
+      }
+    }
+    return sites;
   }
 
   /** Connects to the local cluster in {@code directory}, whose resource use it can measure. */
@@ -103,7 +134,7 @@ public final class LinealDriver implements Driver {
 
   @Override
   public int getInsertSite(Key key) {
-    return Slots.getDefaultInsertSite(getPartition(key), getSiteCount());
+    return insertSites[getPartition(key)];
   }
 
   @Override

@@ -104,15 +104,16 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
         });
   }
 
-  /** Kills every node of {@code site} and erases its disks. The site does not return. */
-  void destroySite(int site) throws IOException, InterruptedException {
+  /** Kills {@code nodes} of {@code site} and erases their disks. It does not start them again. */
+  void wipeNodes(Kind kind, int site, List<? extends NodeConfig> nodes)
+      throws IOException, InterruptedException {
     log.recordFault(
-        Kind.DESTROY_SITE,
+        kind,
         getSiteName(site),
         site,
         () -> {
-          sendKill(listNodes(site));
-          for (NodeConfig node : listNodes(site)) {
+          sendKill(nodes);
+          for (NodeConfig node : nodes) {
             cluster.wipeNode(node.name());
           }
         });
@@ -154,7 +155,7 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
     }
   }
 
-  private List<NodeConfig> listNodes(int site) {
+  List<NodeConfig> listNodes(int site) {
     return cluster.getConfig().getNodes().stream().filter(node -> node.site() == site).toList();
   }
 

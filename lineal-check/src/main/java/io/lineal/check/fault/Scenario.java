@@ -39,6 +39,14 @@ public enum Scenario {
   SITE_DESTROYED(
       "Destroys a site and its disks; SITES 2 writes must survive (one round)",
       WanScenarios::destroySite),
+  SITE_DRAIN(
+      "Drains a site and switches it off; no write elsewhere may fail", SiteScenarios::drainSite),
+  SITE_REBUILD(
+      "Destroys a site and rebuilds it; SITES 2 writes must survive (one round)",
+      SiteScenarios::rebuildSite),
+  STORAGE_REBUILD(
+      "Wipes all storage nodes of a site and rebuilds it; no write may be lost (one round)",
+      SiteScenarios::rebuildStorage),
   FAILOVER_SCALING(
       "Compares failovers with 200,000 and 2 million records (one round)",
       NodeScenarios::sampleFailovers),
@@ -111,7 +119,7 @@ public enum Scenario {
       context.waitUntilReady();
       return;
     }
-    if (this == SITE_DESTROYED) {
+    if (this == SITE_DESTROYED || this == SITE_REBUILD || this == STORAGE_REBUILD) {
       Thread.sleep(duration);
       round.runRound(context);
       return;

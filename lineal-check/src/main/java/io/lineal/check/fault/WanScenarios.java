@@ -1,5 +1,6 @@
 package io.lineal.check.fault;
 
+import io.lineal.check.history.Fault;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
@@ -71,9 +72,12 @@ final class WanScenarios {
                 copy.receiver().site(), () -> Thread.sleep(downtime.plusSeconds(3))));
   }
 
-  /** T5: the last writes of the destroyed site reach only one other site, and then none. */
   static void destroySite(FaultContext context) throws IOException, InterruptedException {
-    int site = context.drawSite();
+    destroySite(context, context.drawSite());
+  }
+
+  /** T5: the last writes of the destroyed site reach only one other site, and then none. */
+  static void destroySite(FaultContext context, int site) throws IOException, InterruptedException {
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));
     unreachedSites.remove(/* element */ context.drawElement(unreachedSites));
     context.wan.cutOneWay(
@@ -86,7 +90,8 @@ final class WanScenarios {
               context.wan.listOtherSites(site),
               () -> {
                 Thread.sleep(context.drawDuration(300, 600));
-                context.nodes.destroySite(site);
+                context.nodes.wipeNodes(
+                    Fault.Kind.DESTROY_SITE, site, context.nodes.listNodes(site));
                 context.nodes.restartProxy();
               });
         });

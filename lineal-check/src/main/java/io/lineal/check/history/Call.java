@@ -62,6 +62,11 @@ public record Call(
     return hasVersion() && request.level() == Request.Level.LATEST && !isAcknowledgedWrite();
   }
 
+  public Call withResult(Request newRequest, Response newResponse) {
+    return new Call(
+        id, sessionId, protocol, site, node, newRequest, startNanos, endNanos, newResponse);
+  }
+
   @Override
   public String toString() {
     return "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s"

@@ -73,6 +73,11 @@ public record Request(
         operation, key, level, minVersion, value, setFields, removedFields, siteCount, targetSite);
   }
 
+  public Request withMinVersion(long value) {
+    return new Request(
+        operation, key, level, value, condition, setFields, removedFields, siteCount, targetSite);
+  }
+
   public Request withSiteCount(int value) {
     return new Request(
         operation, key, level, minVersion, condition, setFields, removedFields, value, targetSite);

@@ -39,6 +39,10 @@ public record Response(
     return new Response(outcome, -1, -1, Map.of(), detail);
   }
 
+  public Response withVersion(long value) {
+    return new Response(outcome, value, masterSite, fields, detail);
+  }
+
   @Override
   public String toString() {
     return version < 0

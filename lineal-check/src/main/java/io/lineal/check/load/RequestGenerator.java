@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 record RequestGenerator(RandomGenerator random, int siteCount) {
   private static final List<String> FIELDS = List.of("password", "privacy", "email");
   private static final List<Level> LEVELS = List.of(Level.ANY, Level.MONOTONIC, Level.LATEST);
-  private static final long UNREACHED_VERSION = 1_000_000_000;
+  private static final long UNREACHED_VERSION = 1_000_000_000_000_000L;
 
   /** {@code newestVersion} is the highest version of {@code key} that any site has returned. */
   Request createRequest(Protocol protocol, String key, long newestVersion) {

@@ -17,9 +17,10 @@ public final class HistoryChecker {
   public static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
     AuditCheck audit = new AuditCheck(history, violations::add);
+    SiteCheck sites = new SiteCheck(history, violations::add);
     for (List<Call> calls :
         history.calls().stream().collect(Collectors.groupingBy(Call::getKey)).values()) {
-      Timeline timeline = new Timeline(calls);
+      Timeline timeline = new Timeline(sites.normalizeCalls(calls));
       new VersionCheck(timeline, violations::add).checkKey();
       new ContentCheck(timeline, violations::add).checkKey();
       new OrderCheck(timeline, violations::add).checkKey();
@@ -27,6 +28,7 @@ public final class HistoryChecker {
       audit.checkKey(timeline);
     }
     audit.checkDigests();
+    sites.checkAvailability();
     new IsolationCheck(history, violations::add).checkCuts();
     MastershipCheck mastership = new MastershipCheck(history, violations::add);
     mastership.checkMoves();

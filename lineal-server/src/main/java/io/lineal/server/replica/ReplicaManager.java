@@ -1,5 +1,6 @@
 package io.lineal.server.replica;
 
+import io.lineal.core.SiteCommand;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,10 +73,18 @@ public final class ReplicaManager {
   }
 
   public void handleProcessExit(int node) {
-    listSupervisors().stream()
+    listRunners().forEach(runner -> runner.submitDisconnect(node));
+  }
+
+  public void submitCommand(SiteCommand command) {
+    listRunners().forEach(runner -> runner.submitCommand(command));
+  }
+
+  private List<ReplicaRunner> listRunners() {
+    return listSupervisors().stream()
         .map(ReplicaSupervisor::getRunner)
         .filter(Objects::nonNull)
-        .forEach(runner -> runner.submitDisconnect(node));
+        .toList();
   }
 
   public CompletableFuture<List<ReplicaReport>> collectReports() {

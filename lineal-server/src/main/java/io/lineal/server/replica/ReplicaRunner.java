@@ -3,6 +3,7 @@ package io.lineal.server.replica;
 import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.spi.Responder;
@@ -192,6 +193,11 @@ public final class ReplicaRunner {
   /** May be called on any thread. */
   void submitDisconnect(int node) {
     scheduler.execute(() -> replica.handleDisconnect(node));
+  }
+
+  /** May be called on any thread. */
+  void submitCommand(SiteCommand command) {
+    scheduler.execute(() -> replica.handleCommand(command));
   }
 
   /** May be called on any thread. */

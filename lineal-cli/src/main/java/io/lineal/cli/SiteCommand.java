@@ -1,0 +1,110 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.cluster.SiteAdmin;
+import io.lineal.cluster.SiteReport;
+import io.lineal.cluster.SiteReport.Loss;
+import io.lineal.cluster.SiteReport.PartitionReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "site",
+    description = "Drains a site for maintenance, or rebuilds one that has lost its disks.",
+    subcommands = {
+      SiteCommand.Status.class,
+      SiteCommand.Drain.class,
+      SiteCommand.Undrain.class,
+      SiteCommand.Rebuild.class
+    })
+final class SiteCommand {
+  private SiteCommand() {}
+
+  @Command(name = "status", description = "Shows the state of each partition of a site.")
+  static final class Status extends ClientCommand {
+    @Override
+    int runWith(LinealClient client) throws IOException {
+      SiteReport report = new SiteAdmin(client).fetchReport();
+      printResult(report, formatReport(report));
+      return ExitCode.OK;
+    }
+  }
+
+  /** A command that changes a site. It has no default site, because the wrong one would be hit. */
+  abstract static class Order extends ClientCommand {
+    @Option(
+        names = "--wait",
+        paramLabel = "DURATION",
+        defaultValue = "1h",
+        description =
+            "How long to wait for the end. The order stays in effect. Default: ${DEFAULT-VALUE}.")
+    private Duration waitTimeout;
+
+    abstract SiteReport runOrder(SiteAdmin admin) throws IOException;
+
+    @Override
+    final int runWith(LinealClient client) throws IOException {
+      if (!cluster.namesSite()) {
+        throw new IllegalArgumentException("Specify the site with --site or --address");
+      }
+      SiteReport report = runOrder(new SiteAdmin(client, waitTimeout, this::printMessage));
+      printResult(report, formatReport(report));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves all mastership off a site, so that it can be switched off.")
+  static final class Drain extends Order {
+    @Override
+    SiteReport runOrder(SiteAdmin admin) throws IOException {
+      return admin.drainSite();
+    }
+  }
+
+  @Command(name = "undrain", description = "Lets a drained site master records again.")
+  static final class Undrain extends Order {
+    @Override
+    SiteReport runOrder(SiteAdmin admin) throws IOException {
+      return admin.undrainSite();
+    }
+  }
+
+  @Command(
+      name = "rebuild",
+      description =
+          "Refills a site that has lost its data from the other sites, and gives up the writes"
+              + " that only it had.")
+  static final class Rebuild extends Order {
+    @Override
+    SiteReport runOrder(SiteAdmin admin) throws IOException {
+      return admin.rebuildSite();
+    }
+  }
+
+  private static List<String> formatReport(SiteReport report) {
+    List<String> lines = new ArrayList<>(List.of(report.summarize()));
+    for (PartitionReport partition : report.partitions()) {
+      lines.add(
+          "  partition %d  %s%s"
+              .formatted(
+                  partition.partition(),
+                  partition.state(),
+                  partition.insertSite() == null ? "" : "  inserts at " + partition.insertSite()));
+      partition.losses().forEach(loss -> lines.add(formatLoss(loss)));
+    }
+    return lines;
+  }
+
+  private static String formatLoss(Loss loss) {
+    return "    rebuilt; its writes after sequence %d%s may be lost"
+        .formatted(
+            loss.afterSequence(), loss.afterTime() == null ? "" : " (" + loss.afterTime() + ")");
+  }
+}

@@ -1,0 +1,180 @@
+package io.lineal.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.client.Admin;
+import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
+import io.lineal.cluster.SiteReport.Loss;
+import io.lineal.cluster.SiteReport.PartitionReport;
+import io.lineal.cluster.SiteReport.State;
+import io.lineal.protocol.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drains and rebuilds the site of a client. An order is repeated until every partition has logged
+ * it, and the site then carries it out by itself.
+ */
+public final class SiteAdmin {
+  private final LinealClient client;
+  private final Admin admin;
+  private final Duration timeout;
+  private final Consumer<String> onProgress;
+  private @Nullable SiteReport lastReport;
+
+  private record NodeStatus(List<ReplicaStatus> replicas) {}
+
+  private record ReplicaStatus(
+      int partition, boolean leader, long epoch, Condition siteCondition) {}
+
+  private record Condition(
+      State state,
+      int insertSite,
+      double progress,
+      List<Integer> awaitedSites,
+      List<LostRange> lostRanges) {}
+
+  private record LostRange(long lastSequence, long lastCommitMillis) {}
+
+  /** Creates an instance that is only for {@link #fetchReport}. */
+  public SiteAdmin(LinealClient client) {
+    this(client, Duration.ZERO, _ -> {});
+  }
+
+  /** {@code onProgress} gets a summary of the site whenever it changes during a wait. */
+  public SiteAdmin(LinealClient client, Duration timeout, Consumer<String> onProgress) {
+    this.client = client;
+    this.admin = client.getAdmin();
+    this.timeout = timeout;
+    this.onProgress = onProgress;
+  }
+
+  /** Returns once the site masters nothing, and every other site knows the new masters. */
+  public SiteReport drainSite() throws IOException {
+    requireOtherSite();
+    return runOrder("drain-site", State.SERVING::equals, State.DRAINED::equals);
+  }
+
+  public SiteReport undrainSite() throws IOException {
+    return runOrder(
+        "undrain-site",
+        state -> state == State.DRAINING || state == State.DRAINED,
+        State.SERVING::equals);
+  }
+
+  /** Rebuilds the partitions that are {@code LOST}, and returns once all partitions serve. */
+  public SiteReport rebuildSite() throws IOException {
+    requireOtherSite();
+    return runOrder("rebuild-site", State.LOST::equals, State::isServing);
+  }
+
+  public SiteReport fetchReport() throws IOException {
+    List<ReplicaStatus> replicas = new ArrayList<>();
+    for (String json : callAllNodes(admin::getNodeStatusAsync)) {
+      replicas.addAll(Json.parse(json.getBytes(UTF_8), NodeStatus.class).replicas());
+    }
+    return new SiteReport(
+        getSiteName(client.getSite()),
+        IntStream.range(0, admin.getPartitionCount())
+            .mapToObj(partition -> describePartition(partition, replicas))
+            .toList());
+  }
+
+  private void requireOtherSite() throws IOException {
+    if (client.getSiteNames().size() == 1) {
+      throw new IOException("the cluster has no other site");
+    }
+  }
+
+  private SiteReport runOrder(String command, Predicate<State> needsOrder, Predicate<State> isDone)
+      throws IOException {
+    boolean finished = Polling.waitUntil(timeout, () -> advance(command, needsOrder, isDone));
+    SiteReport report = Optional.ofNullable(lastReport).orElseThrow();
+    if (!finished) {
+      throw new IOException(
+          "not finished after %d s, and the order stays in effect; %s"
+              .formatted(timeout.toSeconds(), report.summarize()));
+    }
+    return report;
+  }
+
+  private boolean advance(String command, Predicate<State> needsOrder, Predicate<State> isDone)
+      throws IOException {
+    SiteReport report = fetchReport();
+    if (lastReport == null || !lastReport.summarize().equals(report.summarize())) {
+      onProgress.accept(report.summarize());
+    }
+    lastReport = report;
+    List<State> states = report.partitions().stream().map(PartitionReport::state).toList();
+    if (states.contains(State.RETIRED)) {
+      throw new IOException(
+          "the disks of %s are from before its last rebuild".formatted(report.site()));
+    }
+    if (states.stream().anyMatch(needsOrder)) {
+      var _ = callAllNodes(node -> admin.runCommandAsync(node, List.of(command)));
+    }
+    return states.stream().allMatch(isDone);
+  }
+
+  /** Returns the answers of the nodes that are up. A refusal that a retry cannot end is thrown. */
+  private List<String> callAllNodes(IntFunction<CompletableFuture<String>> call) {
+    List<String> answers = new ArrayList<>();
+    for (CompletableFuture<String> answer : admin.getNodeIds().stream().map(call::apply).toList()) {
+      try {
+        answers.add(answer.join());
+      } catch (CompletionException e) {
+        if (LinealException.unwrap(e) instanceof RefusedException refusal
+            && (refusal.getStatus() == Status.FORBIDDEN || refusal.getStatus() == Status.INVALID)) {
+          throw refusal;
+        }
+      }
+    }
+    return answers;
+  }
+
+  /** A replica that cannot replay the log reports the loss, which matters if nobody leads. */
+  private PartitionReport describePartition(int partition, List<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.partition == partition)
+        .filter(replica -> replica.leader || replica.siteCondition.state == State.LOST)
+        .max(Comparator.comparing(ReplicaStatus::leader).thenComparingLong(ReplicaStatus::epoch))
+        .map(replica -> describeCondition(partition, replica.siteCondition))
+        .orElse(new PartitionReport(partition, State.LEADERLESS, null, 0, List.of(), List.of()));
+  }
+
+  private PartitionReport describeCondition(int partition, Condition condition) {
+    return new PartitionReport(
+        partition,
+        condition.state,
+        condition.state.isServing() ? getSiteName(condition.insertSite) : null,
+        condition.progress,
+        condition.awaitedSites.stream().map(this::getSiteName).toList(),
+        condition.lostRanges.stream().map(SiteAdmin::describeLoss).toList());
+  }
+
+  private static Loss describeLoss(LostRange range) {
+    return new Loss(
+        range.lastSequence,
+        range.lastCommitMillis == 0
+            ? null
+            : Instant.ofEpochMilli(range.lastCommitMillis).toString());
+  }
+
+  private String getSiteName(int site) {
+    return client.getSiteNames().get(site);
+  }
+}

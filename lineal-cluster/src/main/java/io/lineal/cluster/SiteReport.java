@@ -1,0 +1,83 @@
+package io.lineal.cluster;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a site's partitions. Its JSON form is the output of the {@code site} commands. */
+public record SiteReport(String site, List<PartitionReport> partitions) {
+
+  /** The states of a replica's {@code site_condition}, and one for a partition with no leader. */
+  public enum State {
+    JOINING,
+    SERVING,
+    DRAINING,
+    DRAINED,
+    LOST,
+    EXPORTING,
+    REBUILDING,
+    RETIRED,
+    LEADERLESS;
+
+    boolean isServing() {
+      return this == SERVING || this == DRAINING || this == DRAINED;
+    }
+  }
+
+  /**
+   * One partition, as its leader describes it.
+   *
+   * @param insertSite the site that masters the keys that never existed; null if not known
+   * @param progress the completed fraction of a drain or a rebuild
+   * @param awaitedSites the other sites without which the state does not advance
+   * @param losses one for each rebuild, oldest first
+   */
+  public record PartitionReport(
+      int partition,
+      State state,
+      @Nullable String insertSite,
+      double progress,
+      List<String> awaitedSites,
+      List<Loss> losses) {}
+
+  /**
+   * The writes that a rebuild may have lost: those that the site committed after both bounds.
+   *
+   * @param afterTime on the lost site's clock; null if no such time is known
+   */
+  public record Loss(long afterSequence, @Nullable String afterTime) {}
+
+  public boolean hasPartitionIn(State state) {
+    return partitions.stream().anyMatch(partition -> partition.state == state);
+  }
+
+  /** Returns one line, such as {@code us-west: 1 SERVING, 3 REBUILDING (40%)}. */
+  public String summarize() {
+    Map<State, List<PartitionReport>> groups =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(PartitionReport::state, TreeMap::new, Collectors.toList()));
+    List<String> awaitedSites =
+        partitions.stream()
+            .flatMap(partition -> partition.awaitedSites.stream())
+            .distinct()
+            .sorted(Comparator.naturalOrder())
+            .toList();
+    return site
+        + ": "
+        + groups.values().stream().map(SiteReport::summarizeGroup).collect(Collectors.joining(", "))
+        + (awaitedSites.isEmpty() ? "" : "; waiting for " + String.join(", ", awaitedSites));
+  }
+
+  private static String summarizeGroup(List<PartitionReport> group) {
+    State state = group.getFirst().state;
+    double progress = group.stream().mapToDouble(PartitionReport::progress).average().orElseThrow();
+    return "%d %s".formatted(group.size(), state)
+        + (state == State.DRAINING || state == State.REBUILDING
+            ? " (%d%%)".formatted((int) (100 * progress))
+            : "");
+  }
+}
