@@ -62,10 +62,24 @@ final class Router {
     return readers.isEmpty() ? 0 : readers.get(0).getBacklogNanos();
   }
 
+  /**
+   * Every node pushes its view after a change, and a route depends on all views. Computing every
+   * route each time would cost partitions times nodes squared (journal/scale-out.md).
+   */
   void updateView(Connection source, Topology view) {
-    views.put(source, view);
+    Topology previous = views.put(source, view);
     topology = view;
-    updateRoutes();
+    if (previous == null || !previous.nodes().equals(view.nodes())) {
+      updateRoutes();
+      return;
+    }
+    List<Route> newRoutes = new ArrayList<>(routes);
+    for (int partition = 0; partition < view.getPartitionCount(); partition++) {
+      if (!view.partitions().get(partition).equals(previous.partitions().get(partition))) {
+        newRoutes.set(partition, computeRoute(partition));
+      }
+    }
+    routes = newRoutes;
   }
 
   void removeView(Connection source) {
