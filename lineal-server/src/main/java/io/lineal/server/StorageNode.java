@@ -43,6 +43,10 @@ import org.slf4j.LoggerFactory;
 /** A running storage node: its replicas, its native port, and its HTTP and Redis front ends. */
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+
+  /** A node that is starved of CPU as it starts must be late, not exit. */
+  private static final Duration SELF_CONNECT_TIMEOUT = Duration.ofMinutes(2);
+
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOIN_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -138,7 +142,9 @@ public final class StorageNode implements AutoCloseable {
             Sockets.createIoHandlerFactory());
     resources.add(() -> group.shutdownGracefully(0, STOP_TIMEOUT.toMillis(), MILLISECONDS).await());
     ClientBuilder builder =
-        LinealClient.builder().seeds(List.of(self.getNativeAddress().toString()));
+        LinealClient.builder()
+            .seeds(List.of(self.getNativeAddress().toString()))
+            .connectTimeout(SELF_CONNECT_TIMEOUT);
     if (security != null) {
       // This client has a node's rights. The front ends apply each caller's policy before they use
       // it.
