@@ -22,12 +22,13 @@ public final class SiteMonitor {
   private final StorageNodeConfig self;
   private final Shard controlShard;
   private final PeerLinks links;
-  private final Runnable onTopologyChange;
+  private final PushPacer pushPacer;
   private final Announcements announcements;
   private Placement placement;
   private volatile SiteView view;
   private boolean announcementRequested;
   private boolean refreshRequested;
+  private boolean localStatesChanged;
 
   /** Starts with the placement of the configuration, until {@link #setPlacement}. */
   public SiteMonitor(
@@ -40,7 +41,7 @@ public final class SiteMonitor {
     this.self = self;
     this.controlShard = controlShard;
     this.links = links;
-    this.onTopologyChange = onTopologyChange;
+    this.pushPacer = new PushPacer(controlShard, onTopologyChange);
     this.announcements = new Announcements(config.settings().rebuildDelay());
     this.placement = Placement.createInitial(config);
     this.view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
@@ -102,7 +103,8 @@ public final class SiteMonitor {
   private void announceToSite() {
     announcementRequested = false;
     List<ReplicaState> states = List.copyOf(localStates.values());
-    handleAnnouncement(self.id(), states);
+    localStatesChanged |= announcements.put(self.id(), states);
+    refreshViewIf(localStatesChanged);
     PeerFrame frame = new NodeMessage.Announcement(states).toFrame();
     for (StorageNodeConfig node : placement.getSite(self.site()).nodes()) {
       if (node.id() != self.id()) {
@@ -122,8 +124,11 @@ public final class SiteMonitor {
     refreshRequested = false;
     Topology previous = view.topology();
     view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
-    if (!view.topology().equals(previous)) {
-      onTopologyChange.run();
+    if (localStatesChanged) {
+      localStatesChanged = false;
+      pushPacer.pushNow();
+    } else if (!view.topology().equals(previous)) {
+      pushPacer.pushAfterInterval(view.topology().nodes().size());
     }
   }
 }
