@@ -17,6 +17,7 @@ import io.lineal.server.QueueAddresses;
 import io.lineal.server.StorageNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,14 @@ final class ServerCommand implements Callable<Integer> {
       description = "Pins each shard thread of a storage node to one CPU (Linux).")
   private List<Integer> shardCpus = new ArrayList<>();
 
+  @Option(
+      names = "--drain-delay",
+      paramLabel = "DURATION",
+      defaultValue = "2s",
+      description =
+          "How long a storage node serves after SIGTERM and its handover, while it reports that it is not ready. Default: ${DEFAULT-VALUE}.")
+  private Duration drainDelay;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = readConfig();
@@ -81,7 +90,7 @@ final class ServerCommand implements Callable<Integer> {
       ShardPinner.start(shardCpus, config.settings().storageThreads());
     }
     StorageNode node = StorageNode.start(config, name);
-    closeAtExit(node::close);
+    closeAtExit(() -> node.drainAndClose(drainDelay));
     node.awaitTermination();
   }
 

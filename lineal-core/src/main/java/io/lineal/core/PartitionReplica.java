@@ -112,27 +112,19 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handleMessage(int node, byte[] bytes) {
+    Message message = MessageCodec.decode(bytes);
+    if (message instanceof Message.Forward forward && (stopped || !(role instanceof Leader))) {
+      refuseForward(node, forward);
+    }
     if (stopped) {
       return;
     }
-    Message message = MessageCodec.decode(bytes);
     if (message instanceof Message.CopyPage page) {
       copyReceiver.handlePage(page);
     } else if (message instanceof Message.CopyProgress progress) {
       copyReceiver.setCommittedProgress(progress);
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
       context.statusInbox().add(node, status);
-    } else if (message instanceof Message.Forward forward && !(role instanceof Leader)) {
-      // Tells the sender that this attempt is over, so that its retry can still fail definitely.
-      host.send(
-          node,
-          new Message.ForwardReply(
-              forward.senderEpoch(),
-              forward.request().requestId(),
-              Status.NOT_LEADER,
-              0,
-              Bytes.EMPTY,
-              Bytes.EMPTY));
     }
     role.handleMessage(node, message);
   }
@@ -192,6 +184,19 @@ public final class PartitionReplica implements Replica {
     if (!(role instanceof Leader leader && leader.startHandover())) {
       transitionTo(Standby.createInitial(context));
     }
+  }
+
+  /** Tells the sender that this attempt is over, so that its retry can still fail definitely. */
+  private void refuseForward(int node, Message.Forward forward) {
+    host.send(
+        node,
+        new Message.ForwardReply(
+            forward.senderEpoch(),
+            forward.request().requestId(),
+            Status.NOT_LEADER,
+            0,
+            Bytes.EMPTY,
+            Bytes.EMPTY));
   }
 
   private boolean isReadable() {

@@ -10,18 +10,20 @@ import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.redis.RedisProtocol;
 import io.lineal.frontend.service.RecordService;
-import io.lineal.security.NodeTls;
+import io.lineal.protocol.Limits;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.time.Duration;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
   private final Listener http;
   private final Listener redis;
+  private final HttpProtocol httpProtocol;
 
-  private Frontend(ConnectionLimits limits, @Nullable NodeTls tls) {
-    this.http = new Listener(limits, tls);
-    this.redis = new Listener(limits, tls);
+  private Frontend(Listener http, Listener redis, HttpProtocol httpProtocol) {
+    this.http = http;
+    this.redis = redis;
+    this.httpProtocol = httpProtocol;
   }
 
   /**
@@ -29,12 +31,13 @@ public final class Frontend implements AutoCloseable {
    */
   public static Frontend start(NodeContext node, EventLoops loops, ConnectionLimits limits)
       throws IOException {
-    Frontend frontend = new Frontend(limits, node.getTls());
+    Listener http = new Listener(limits, node.getTls());
+    Listener redis = new Listener(limits, node.getTls());
     ClusterConfig config = node.config();
     StorageNodeConfig self = node.self();
     NodeMetrics metrics = new NodeMetrics(node);
-    metrics.registerListener("http", frontend.http);
-    metrics.registerListener("redis", frontend.redis);
+    metrics.registerListener("http", http);
+    metrics.registerListener("redis", redis);
     HttpProtocol httpProtocol =
         new HttpProtocol(
             node,
@@ -48,14 +51,15 @@ public final class Frontend implements AutoCloseable {
         new RedisProtocol(
             node,
             new RecordService(node, metrics.createRequestTimers("redis")),
-            frontend.redis::getConnectionCount);
+            redis::getConnectionCount);
+    Frontend frontend = new Frontend(http, redis, httpProtocol);
     try {
-      frontend.http.bind(
+      http.bind(
           self.getHttpAddress().toSocketAddress(),
           loops.http(),
           loops.serverChannelClass(),
           httpProtocol);
-      frontend.redis.bind(
+      redis.bind(
           self.getRespAddress().toSocketAddress(),
           loops.redis(),
           loops.serverChannelClass(),
@@ -65,6 +69,17 @@ public final class Frontend implements AutoCloseable {
       throw exception;
     }
     return frontend;
+  }
+
+  /**
+   * Serves for {@code delay} more, so that load balancers and Redis clients can turn to other
+   * nodes, and then lets the requests in progress end. Must not be called on an event loop.
+   */
+  public void drain(Duration delay) throws InterruptedException {
+    httpProtocol.startDraining();
+    Thread.sleep(delay);
+    http.closeIdleConnections(Limits.MAX_TIMEOUT);
+    redis.closeIdleConnections(Limits.MAX_TIMEOUT);
   }
 
   /** Closes both ports and their connections. Must not be called on an event loop. */

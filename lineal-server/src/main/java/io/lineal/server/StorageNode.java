@@ -54,6 +54,7 @@ public final class StorageNode implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final ClusterConfig config;
   private final StorageNodeConfig self;
+  private volatile Duration drainDelay = Duration.ZERO;
 
   private StorageNode(ClusterConfig config, StorageNodeConfig self) {
     this.config = config;
@@ -94,7 +95,16 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  /** Hands leadership over to standbys, within a time limit, and stops. */
+  /**
+   * Like {@link #close}, but after the handover the node reports that it is not ready and passes
+   * requests to the other nodes for {@code drainDelay}.
+   */
+  public void drainAndClose(Duration drainDelay) {
+    this.drainDelay = drainDelay;
+    close();
+  }
+
+  /** Hands leadership over to standbys, lets the requests in progress end, and stops. */
   @Override
   public void close() {
     resources.close();
@@ -157,11 +167,13 @@ public final class StorageNode implements AutoCloseable {
             new ShardGroup(shards),
             Sockets.getChannelClass(),
             Sockets.getServerChannelClass());
-    resources.add(
-        Frontend.start(
-            new NodeContext(config, self, client, view, security),
-            loops,
-            ConnectionLimits.DEFAULT));
+    Frontend frontend =
+        resources.add(
+            Frontend.start(
+                new NodeContext(config, self, client, view, security),
+                loops,
+                ConnectionLimits.DEFAULT));
+    resources.add(() -> frontend.drain(drainDelay));
   }
 
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {

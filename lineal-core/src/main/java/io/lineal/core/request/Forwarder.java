@@ -31,6 +31,7 @@ final class Forwarder {
   private final Lease lease;
   private final Replication replication;
   private final PendingCalls calls;
+  private boolean holdsWrites;
 
   Forwarder(
       Host host,
@@ -53,6 +54,16 @@ final class Forwarder {
   boolean isAwaitingReply(Call call) {
     Call.Forwarding last = call.forwarding;
     return last != null && last.inFlight && !isRetryDue(last);
+  }
+
+  /** Forwards no more writes. They wait for the end of the epoch, and are then retried. */
+  void holdWrites() {
+    holdsWrites = true;
+  }
+
+  boolean isAnyWriteAwaitingReply() {
+    return calls.getForwarded().stream()
+        .anyMatch(call -> call.request instanceof WriteRequest && isAwaitingReply(call));
   }
 
   private boolean isRetryDue(Call.Forwarding last) {
@@ -90,6 +101,9 @@ final class Forwarder {
     }
     if (master.getEpoch() == 0) {
       return; // The site's first status routes the call again.
+    }
+    if (holdsWrites && call.request instanceof WriteRequest) {
+      return;
     }
     attempt.site = site;
     attempt.epoch = master.getEpoch();

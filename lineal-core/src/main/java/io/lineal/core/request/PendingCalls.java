@@ -8,6 +8,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -131,6 +132,10 @@ final class PendingCalls {
       callsByForwardId.put(call.forwarding.requestId, call);
     }
     return call.forwarding;
+  }
+
+  Collection<Call> getForwarded() {
+    return callsByForwardId.values();
   }
 
   @Nullable Call findForwarded(long requestId) {

@@ -118,6 +118,15 @@ public final class Router {
     return drainer.addProgress(replication.getCondition());
   }
 
+  /**
+   * Stops forwarding writes, and returns true once none awaits its master's reply. If the epoch
+   * ended sooner, the outcome of a write whose condition fails would stay unknown (T3).
+   */
+  public boolean tryFinishForwarding() {
+    forwarder.holdWrites();
+    return !forwarder.isAnyWriteAwaitingReply();
+  }
+
   /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
   public void close() {
     calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));

@@ -103,6 +103,7 @@ public final class Leader implements Role, Appender.Listener {
       successor = host.settings().node();
       startHandover();
     }
+    finishHandoverIfIdle();
   }
 
   @Override
@@ -174,7 +175,6 @@ public final class Leader implements Role, Appender.Listener {
     if (successor == null) {
       return false;
     }
-    lease.setActive(false);
     finishHandoverIfIdle();
     return true;
   }
@@ -208,7 +208,11 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void finishHandoverIfIdle() {
-    if (!closed && successor != null && appender.isIdle()) {
+    if (closed || successor == null || !router.tryFinishForwarding()) {
+      return;
+    }
+    lease.setActive(false);
+    if (appender.isIdle()) {
       LOGGER.info(
           "Partition {} hands epoch {} over to node {}",
           host.settings().partition(),

@@ -17,16 +17,20 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
 final class HttpHandler extends PipeliningHandler<Message, Response> {
   private final Router router;
   private final HttpConnection connection;
+  private final BooleanSupplier draining;
 
-  HttpHandler(ConnectionGuard guard, Router router, HttpConnection connection) {
+  HttpHandler(
+      ConnectionGuard guard, Router router, HttpConnection connection, BooleanSupplier draining) {
     super(guard, /* windowSize= */ 1);
     this.router = router;
     this.connection = connection;
+    this.draining = draining;
   }
 
   @Override
@@ -42,7 +46,8 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
     if (!response.status().equals(NOT_MODIFIED)) {
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
     }
-    HttpUtil.setKeepAlive(headers, message.head().protocolVersion(), !message.isLast());
+    HttpUtil.setKeepAlive(
+        headers, message.head().protocolVersion(), !message.isLast() && !draining.getAsBoolean());
     byte[] body = message.head().method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body();
     return new Encoded(
         new DefaultFullHttpResponse(

@@ -20,6 +20,7 @@ public final class HttpProtocol implements Listener.Protocol {
 
   private final Router router;
   private final @Nullable NodeSecurity security;
+  private volatile boolean draining;
 
   public HttpProtocol(
       NodeContext node, RecordService records, NodeMetrics metrics, ClusterMonitor monitor) {
@@ -40,6 +41,12 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpRequestDecoder(decoding),
         new HttpResponseEncoder(),
         new RequestAssembler(),
-        new HttpHandler(guard, router, new HttpConnection(pipeline.channel(), security)));
+        new HttpHandler(
+            guard, router, new HttpConnection(pipeline.channel(), security), () -> draining));
+  }
+
+  /** Makes every later response tell its client to close the connection. */
+  public void startDraining() {
+    draining = true;
   }
 }

@@ -53,7 +53,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
       input.release();
       return;
     }
-    if (heldBytes.get() == 0) {
+    if (isIdle()) {
       recordProgress();
     }
     unclaimedBytes += input.readableBytes();
@@ -101,6 +101,11 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     charge(-bytes);
   }
 
+  /** Returns true if no request is being received or run, and no reply is being sent. */
+  boolean isIdle() {
+    return heldBytes.get() == 0;
+  }
+
   void recordProgress() {
     progressNanos = System.nanoTime();
   }
@@ -110,7 +115,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   }
 
   private void closeIfExpired(ChannelHandlerContext context) {
-    boolean idle = heldBytes.get() == 0 && !discarding;
+    boolean idle = isIdle() && !discarding;
     long timeout = (idle ? limits.idleTimeout() : limits.stallTimeout()).toNanos();
     if (System.nanoTime() - progressNanos > timeout) {
       var _ = context.close();

@@ -14,6 +14,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class Listener implements AutoCloseable {
 
   /** Connections above the limit get an error reply, and those above this margin get none. */
   private static final int REFUSAL_MARGIN = 64;
+
+  private static final long IDLE_POLL_MILLIS = 20;
 
   private final ConnectionLimits limits;
   private final @Nullable NodeTls tls;
@@ -84,6 +87,23 @@ public final class Listener implements AutoCloseable {
     if (excessCount > 0) {
       String cause = "connection count exceeds the limit of " + limits.maxConnections();
       channel.pipeline().fireUserEventTriggered(new ConnectionGuard.Overload(cause));
+    }
+  }
+
+  /** Stops accepting, and closes each connection once it has no request in progress. */
+  public void closeIdleConnections(Duration timeout) {
+    serverChannels.close().awaitUninterruptibly();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      connections.forEach(channel -> channel.eventLoop().execute(() -> closeIfIdle(channel)));
+    } while (!connections.newCloseFuture().awaitUninterruptibly(IDLE_POLL_MILLIS)
+        && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  private static void closeIfIdle(Channel channel) {
+    ConnectionGuard guard = channel.pipeline().get(ConnectionGuard.class);
+    if (guard == null || guard.isIdle()) {
+      var _ = channel.close();
     }
   }
 

@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRunner.class);
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A stopped replica refuses the requests that other sites forward until they hear of that. */
+  private static final Duration STOP_DELAY = Duration.ofMillis(500);
+
   private static final Duration LINK_CHECK_PERIOD = Duration.ofSeconds(1);
   private static final int MAX_SCAN_PAGE_BYTES = 1 << 20;
   private static final int MAX_PENDING_SCAN_COUNT = 64;
@@ -95,7 +99,7 @@ public final class ReplicaRunner {
     scheduler.execute(
         () -> {
           scheduler.schedule(HANDOVER_TIMEOUT.toNanos(), () -> terminate(null));
-          replica.stop(() -> scheduler.execute(() -> terminate(null)));
+          replica.stop(() -> scheduler.schedule(STOP_DELAY.toNanos(), () -> terminate(null)));
         });
   }
 
