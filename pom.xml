@@ -20,6 +20,7 @@
     <module>lineal-client</module>
     <module>lineal-transfer</module>
     <module>lineal-backup</module>
+    <module>lineal-verify</module>
     <module>lineal-config</module>
     <module>lineal-security</module>
     <module>lineal-core</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-transfer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-verify</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,5 +17,9 @@
       <groupId>io.lineal</groupId>
       <artifactId>lineal-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-verify</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -30,6 +30,28 @@ tests:
             exp_annotations:
               summary: Site eu has 1 partitions without a leader, which refuse writes.
 
+  - name: a differing key fires at once, and a stopped verifier after two days
+    interval: 1m
+    input_series:
+      - {series: 'lineal_verify_differing_keys{partition="0"}', values: 0 2 2}
+      - {series: 'lineal_verify_differing_keys{partition="1"}', values: 0 1 1}
+      - {series: 'lineal_verify_timestamp_seconds{partition="0"}', values: 0x3000}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: LinealReplicasDiffer}
+      - eval_time: 1m
+        alertname: LinealReplicasDiffer
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The replicas of 3 keys differ.
+      - {eval_time: 47h, alertname: LinealVerificationIncomplete}
+      - eval_time: 49h
+        alertname: LinealVerificationIncomplete
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: 1 partitions have not been compared at all their replicas for over a day.
+
   - name: the partition with the highest lag decides
     interval: 1m
     input_series:

@@ -60,6 +60,20 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} is {{ $value }} s behind {{ $labels.origin }}."
 
+      # These two need `lineal verify --interval --metrics-file` and the node exporter.
+      - alert: LinealReplicasDiffer
+        expr: sum(lineal_verify_differing_keys) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas of {{ $value }} keys differ."
+
+      - alert: LinealVerificationIncomplete
+        expr: count(lineal_verify_complete == 0 or time() - lineal_verify_timestamp_seconds > 86400)
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions have not been compared at all their replicas for over a day."
+
       - alert: LinealFrequentFailovers
         expr: max by (site) (sum by (site, partition) (increase(lineal_failovers_total[10m]))) > 3
         labels: {severity: warning}

@@ -3,7 +3,6 @@ package io.lineal.check;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.check.verify.HistoryChecker;
@@ -135,7 +134,10 @@ public record CheckReport(
     counts.put("failed_conditions", countOutcome(calls, Response.Outcome.CONDITION_FAILED));
     counts.put("refusals", countOutcome(calls, Response.Outcome.REFUSED));
     counts.put(
-        "audited_records", history.digests().stream().mapToLong(ReplicaDigest::recordCount).sum());
+        "audited_records",
+        history.audits().stream()
+            .mapToLong(audit -> audit.keyCount() * audit.replicaCount())
+            .sum());
     counts.put("faults", (long) history.faults().size());
     return counts;
   }

@@ -6,7 +6,6 @@ import io.lineal.check.fault.Scenario;
 import io.lineal.check.fault.StatusMonitor;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.load.Auditor;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
@@ -21,6 +20,7 @@ import io.lineal.cluster.Machine;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.verify.PartitionReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ public final class CheckRun implements AutoCloseable {
   private final String runId = "check-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final Recorder recorder = new Recorder();
   private final List<String> problems = new ArrayList<>();
-  private final List<ReplicaDigest> digests = new ArrayList<>();
+  private final List<PartitionReport> audits = new ArrayList<>();
   private final Endpoints endpoints;
   private final StatusMonitor monitor;
   private final FaultLog log;
@@ -117,7 +117,7 @@ public final class CheckRun implements AutoCloseable {
             .map(SiteConfig::id)
             .filter(site -> monitor.sumCounter("completed_copies", site) > 0)
             .collect(Collectors.toSet());
-    History history = recorder.createHistory(copiedSites, digests);
+    History history = recorder.createHistory(copiedSites, audits);
     options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
     CheckReport report =
         CheckReport.create(history, findings.violations(), problems, collectCounts());
@@ -155,7 +155,7 @@ public final class CheckRun implements AutoCloseable {
         sites.add(fault.site());
       }
     }
-    digests.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
+    audits.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
     // F6: the records that a destroyed site mastered cannot be written.
     if (sites.size() == config.sites().size()) {
       RequiredWrites writes = new RequiredWrites(endpoints, recorder, runId);

@@ -85,6 +85,12 @@ final class CheckCommand implements Callable<Integer> {
   private int rate;
 
   @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "The sites of the temporary cluster. Default: 5.")
+  private @Nullable Integer siteCount;
+
+  @Option(
       names = "--base-port",
       paramLabel = "PORT",
       description = "The first of the cluster's 500 ports. Default: a free range.")
@@ -162,7 +168,8 @@ final class CheckCommand implements Callable<Integer> {
   private ClusterOptions createClusterOptions(Scenario scenario) {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
-    return new ClusterOptions(null, true, null, null, null, null, basePort, allSettings, false);
+    return new ClusterOptions(
+        null, true, siteCount, null, null, null, basePort, allSettings, false);
   }
 
   private void checkRange(String option, int value, int max) {

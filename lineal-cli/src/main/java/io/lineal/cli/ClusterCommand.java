@@ -2,7 +2,9 @@ package io.lineal.cli;
 
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +43,26 @@ final class ClusterCommand {
       cluster.waitUntilNodeReady(name, LocalCluster.START_TIMEOUT);
     }
     printProgress("Started " + name);
+  }
+
+  @Command(
+      name = "restart",
+      description =
+          "Restarts nodes one at a time without failing requests, on the build of this command.")
+  void restartNodes(
+      @Mixin ClusterDirectoryOption directory,
+      @Parameters(paramLabel = "NODE", arity = "0..*", description = "Default: every node.")
+          @Nullable List<String> names)
+      throws IOException {
+    LocalCluster cluster = directory.attachCluster();
+    ClusterConfig config = cluster.getConfig();
+    for (NodeConfig node :
+        names == null ? config.getNodes() : names.stream().map(config::getNode).toList()) {
+      cluster.waitUntilRestartable(node.name(), LocalCluster.START_TIMEOUT);
+      cluster.restartNode(node.name());
+      cluster.waitUntilRestartable(node.name(), LocalCluster.START_TIMEOUT);
+      printProgress("Restarted " + node.name());
+    }
   }
 
   @Command(name = "stop", description = "Stops every process and keeps the data.")

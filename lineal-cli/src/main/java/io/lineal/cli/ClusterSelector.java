@@ -101,6 +101,16 @@ final class ClusterSelector {
     return readConfig().map(ClusterConfig::sites).orElse(List.of());
   }
 
+  /** Returns all sites, for a command that cannot be limited to one. */
+  List<SiteConfig> readAllSites() throws IOException {
+    if (siteName != null || addresses != null || (directory == null) == (configFile == null)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "Specify either --directory or --config, and neither --site nor --address");
+    }
+    return readSites();
+  }
+
   Optional<LocalCluster> attachLocalCluster() throws IOException {
     return directory == null ? Optional.empty() : Optional.of(LocalCluster.attach(directory));
   }

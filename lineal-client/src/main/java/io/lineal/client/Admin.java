@@ -3,6 +3,7 @@ package io.lineal.client;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.wire.Topology;
 import java.util.List;
@@ -43,4 +44,16 @@ public interface Admin {
    * The scan ends at the end of that partition.
    */
   CompletableFuture<RecordPage> scanNodeAsync(int nodeId, ScanPosition position, int limit);
+
+  /**
+   * Like {@link #scanNodeAsync}, but each entry holds the encoded {@link
+   * io.lineal.protocol.RecordDigest} of its record.
+   */
+  CompletableFuture<ScanPage> scanDigestsAsync(int nodeId, ScanPosition position);
+
+  /**
+   * Deletes one node's replica of {@code partition}, which the node then copies from the site's
+   * leader. The node refuses unless another one can lead. It needs the admin right.
+   */
+  CompletableFuture<?> rebuildReplicaAsync(int nodeId, int partition);
 }

@@ -4,6 +4,7 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.wire.AdminFrame;
@@ -166,9 +167,33 @@ final class NativeClient implements LinealClient, Admin {
     return transport.dispatcher.submit(new PullCall(request));
   }
 
-  private CompletableFuture<RecordPage> submitScan(int node, ScanPosition position, int limit) {
+  @Override
+  public CompletableFuture<ScanPage> scanDigestsAsync(int nodeId, ScanPosition position) {
+    checkPosition(position);
+    int partition = Slots.getPartition(position.slot(), partitionCount);
+    return transport.dispatcher.submit(
+        new DigestScanCall(partition, findNode(nodeId).id(), defaultTimeoutNanos, position));
+  }
+
+  @Override
+  public CompletableFuture<?> rebuildReplicaAsync(int nodeId, int partition) {
+    Arguments.checkRange("partition", partition, 0, partitionCount - 1);
+    List<String> words = List.of("rebuild-replica", Integer.toString(partition));
+    // The command includes a handover, which may outlast the default timeout.
+    return transport.dispatcher.submit(
+        new StatusCall(
+            findNode(nodeId).id(),
+            Limits.MAX_TIMEOUT.toNanos(),
+            requestId -> new AdminFrame(requestId, words)));
+  }
+
+  private static void checkPosition(ScanPosition position) {
     Arguments.checkRange("slot", position.slot(), 0, Slots.COUNT - 1);
     Arguments.checkRange("afterKey length", position.afterKey().length, 0, Limits.MAX_KEY_BYTES);
+  }
+
+  private CompletableFuture<RecordPage> submitScan(int node, ScanPosition position, int limit) {
+    checkPosition(position);
     Arguments.checkRange("limit", limit, 1, Long.MAX_VALUE);
     return transport.dispatcher.submit(
         new ScanCall(partitionCount, node, defaultTimeoutNanos, position, limit));

@@ -33,7 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Long enough for 25 JVMs on two cores, and for replaying a full log. */
   public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
-  private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(15);
+  private static final Duration STOP_GRACE_PERIOD = Duration.ofSeconds(30);
 
   private final ClusterDirectory directory;
   private final ProcessTable processes;
@@ -229,6 +229,27 @@ public final class LocalCluster implements AutoCloseable {
   /** Sends SIGTERM, which lets a storage node hand over its partitions, and waits for the exit. */
   public void stopNode(String name) throws IOException {
     processes.terminateProcesses(findProcess(name).stream().toList(), STOP_GRACE_PERIOD);
+  }
+
+  /**
+   * Waits until a restart of the node would fail no request. It fails at once if a node of its site
+   * is down, or has other formats than this build.
+   */
+  public void waitUntilRestartable(String name, Duration timeout) throws IOException {
+    NodeConfig node = config.getNode(name);
+    List<ProcessSpec> siteSpecs =
+        config.getNodes().stream()
+            .filter(other -> other.site() == node.site())
+            .map(other -> getSpec(other.name()))
+            .toList();
+    launcher.waitForNoProblems(siteSpecs, timeout, _ -> new Preflight(config, node).findProblems());
+  }
+
+  /** Stops a node with SIGTERM, starts it on this build, and waits until it is ready. */
+  public void restartNode(String name) throws IOException {
+    stopNode(name);
+    startNode(name);
+    waitUntilNodeReady(name, START_TIMEOUT);
   }
 
   public void freezeNode(String name) throws IOException {

@@ -2,6 +2,8 @@ package io.lineal.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
@@ -19,6 +21,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,11 @@ final class NodeProbe {
 
   /** The parts of {@code GET /v1/status} that a cluster's status needs. */
   record StorageReport(
-      String node, boolean ready, List<Integer> preferredPartitions, List<Replica> replicas) {}
+      String node,
+      boolean ready,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> formats,
+      List<Integer> preferredPartitions,
+      List<Replica> replicas) {}
 
   record Replica(
       int partition,
@@ -56,8 +63,14 @@ final class NodeProbe {
   private NodeProbe() {}
 
   static Optional<StorageReport> fetchReport(ClusterConfig config, StorageNodeConfig node) {
+    return fetchReport(config, node, node);
+  }
+
+  /** Presents the certificate of {@code identity}. */
+  static Optional<StorageReport> fetchReport(
+      ClusterConfig config, StorageNodeConfig node, NodeConfig identity) {
     try {
-      NodeTls tls = loadTls(config, node);
+      NodeTls tls = loadTls(config, identity);
       URI uri =
           URI.create((tls == null ? "http://" : "https://") + node.getHttpAddress() + "/v1/status");
       URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
@@ -77,11 +90,16 @@ final class NodeProbe {
   }
 
   static boolean isReady(ClusterConfig config, QueueNodeConfig node) {
+    return isReady(config, node, node);
+  }
+
+  /** Presents the certificate of {@code identity}. */
+  static boolean isReady(ClusterConfig config, QueueNodeConfig node, NodeConfig identity) {
     SiteConfig site = config.sites().get(node.site());
     try {
       return QueueNode.isReady(
           QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)),
-          loadTls(config, node));
+          loadTls(config, identity));
     } catch (IOException invalidCertificate) {
       return false;
     }

@@ -12,4 +12,13 @@ import org.jspecify.annotations.Nullable;
 public record ScanPage(List<Entry> entries, @Nullable ScanPosition next) {
   /** A key and its {@link RecordFormat} encoding. */
   public record Entry(Key key, byte[] record) {}
+
+  /** Returns this page with the encoded {@link RecordDigest} of each record in its place. */
+  public ScanPage toDigests() {
+    return new ScanPage(
+        entries.stream()
+            .map(entry -> new Entry(entry.key(), RecordDigest.of(entry.record()).encode()))
+            .toList(),
+        next);
+  }
 }

@@ -15,6 +15,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 final class EntryCodec {
   private static final byte FORMAT_PLAIN = 1;
   private static final byte FORMAT_LZ4 = 2;
+  static final int HIGHEST_FORMAT = FORMAT_LZ4;
   private static final int HEADER_BYTES = 5;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =

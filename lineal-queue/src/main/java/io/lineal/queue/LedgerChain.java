@@ -21,7 +21,7 @@ import java.util.List;
 record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ensemble ensemble) {
   static final LedgerChain EMPTY = new LedgerChain(0, 1, List.of(), Ensemble.NONE);
 
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
 
   /** Entry 0 of the ledger of {@code epoch} has the position {@code startPosition}. */
   record Ledger(long epoch, long startPosition) {}

@@ -10,7 +10,7 @@ import java.util.UUID;
 record SiteRecord(ClusterIdentity identity, UUID incarnation) {
   static final String PATH = "/site";
 
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
 
   /**
    * Returns the parent of the ledger chains. Like the ledger password it names the incarnation, so

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The status document of a storage node. docs/wire-protocol.md lists its members. */
@@ -20,6 +21,7 @@ record NodeReport(
     String site,
     int generation,
     boolean ready,
+    Map<String, Integer> formats,
     long pid,
     double cpuSeconds,
     long rssBytes,
@@ -49,6 +51,7 @@ record NodeReport(
         site,
         generation,
         ready,
+        FormatVersions.getVersions(),
         process.pid(),
         cpuSeconds,
         readResidentBytes(),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.config.Units;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
@@ -210,6 +211,10 @@ final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
     SiteCommand siteCommand = SITE_COMMANDS.get(words);
     if (siteCommand != null) {
       replicas.submitCommand(siteCommand);
+      return "{}";
+    }
+    if (words.size() == 2 && words.getFirst().equals("rebuild-replica")) {
+      replicas.rebuildReplica(Units.parseInteger(words.getLast()));
       return "{}";
     }
     return NodeReport.formatJson(commands.runCommand(words));

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 record StateFile(SlotRanges ranges, RangeDatabase.Progress progress, byte @Nullable [] metadata) {
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 33;
 
   static StateFile read(Path file) throws IOException {

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
  * <p>Its methods block. They may run concurrently for different partitions.
  */
 public final class StoreEngine implements AutoCloseable {
+  public static final int FORMAT_VERSION = StateFile.FORMAT_VERSION;
+
   /** Where a rewrite becomes cheaper than an incremental write; see journal/checkpoints.md. */
   static final double REWRITE_DIRTY_FRACTION = 0.25;
 

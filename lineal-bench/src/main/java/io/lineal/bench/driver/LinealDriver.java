@@ -18,7 +18,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
-import io.lineal.protocol.wire.Topology;
+import io.lineal.verify.NodeReplica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -158,7 +158,7 @@ public final class LinealDriver implements Driver {
 
   @Override
   public List<ReplicaScanner> getReplicas(int partition) {
-    return List.copyOf(listReplicas(partition));
+    return listReplicas(partition).stream().<ReplicaScanner>map(LinealReplica::new).toList();
   }
 
   /** The replicas of a partition have applied the same mutations if their cursors are equal. */
@@ -168,9 +168,9 @@ public final class LinealDriver implements Driver {
     for (int partition : listOwnPartitions()) {
       Set<Optional<List<Long>>> cursors = new HashSet<>();
       Set<Admin> sites = new HashSet<>();
-      for (LinealReplica replica : listReplicas(partition)) {
+      for (NodeReplica replica : listReplicas(partition)) {
         cursors.add(findCursor(reports.get(replica.node()), partition));
-        sites.add(replica.site());
+        sites.add(replica.admin());
       }
       if (sites.size() < getSiteCount()
           || cursors.size() > 1
@@ -208,14 +208,10 @@ public final class LinealDriver implements Driver {
                 .toList());
   }
 
-  private List<LinealReplica> listReplicas(int partition) {
-    return clients.stream()
-        .map(LinealClient::getAdmin)
-        .flatMap(
-            site ->
-                site.getTopology().partitions().get(partition).replicas().stream()
-                    .filter(Topology.Replica::readable)
-                    .map(replica -> new LinealReplica(site, replica.node(), partition)))
+  private List<NodeReplica> listReplicas(int partition) {
+    List<Admin> sites = clients.stream().map(LinealClient::getAdmin).toList();
+    return NodeReplica.listReplicas(sites, partition).stream()
+        .filter(NodeReplica::isReadable)
         .toList();
   }
 
@@ -229,7 +225,7 @@ public final class LinealDriver implements Driver {
             replica ->
                 requests.computeIfAbsent(
                     replica.node(),
-                    node -> replica.site().getNodeStatusAsync(node).exceptionally(failure -> "")));
+                    node -> replica.admin().getNodeStatusAsync(node).exceptionally(failure -> "")));
     Map<Integer, NodeReport> reports = new HashMap<>();
     requests.forEach(
         (node, request) -> {

@@ -1,6 +1,8 @@
 package io.lineal.check.fault;
 
 import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
@@ -9,11 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/**
- * Inserts small records that one partition's leader masters. Only the replica digests cover them.
- */
+/** Inserts small records that one partition's leader masters. Only the audit covers them. */
 final class BulkLoader {
   private static final int BATCH_SIZE = 10_000;
   private static final int MAX_FAILED_BATCH_COUNT = 20;
@@ -36,11 +37,8 @@ final class BulkLoader {
     int failedBatchCount = 0;
     while (loadedCount < recordCount) {
       List<CompletableFuture<Boolean>> results =
-          Stream.generate(() -> Key.of("bulk:" + nextIndex++))
-              .filter(
-                  key ->
-                      Slots.getPartition(key.getSlot(), client.getAdmin().getPartitionCount())
-                          == partition)
+          Stream.generate(() -> createKey(nextIndex++))
+              .filter(this::isInPartition)
               .limit(Math.min(BATCH_SIZE, recordCount - loadedCount))
               .map(key -> client.writeAsync(key, write).handle((_, failure) -> failure == null))
               .toList();
@@ -50,5 +48,24 @@ final class BulkLoader {
         throw new IOException("loaded only %d of %d records".formatted(loadedCount, recordCount));
       }
     }
+  }
+
+  VersionedRecord drawRecord(RandomGenerator random) {
+    return random
+        .longs(0, nextIndex)
+        .mapToObj(BulkLoader::createKey)
+        .filter(this::isInPartition)
+        .map(key -> client.getAsync(key, ReadOptions.MONOTONIC).join())
+        .filter(VersionedRecord::isPresent)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Key createKey(long index) {
+    return Key.of("bulk:" + index);
+  }
+
+  private boolean isInPartition(Key key) {
+    return Slots.getPartition(key.getSlot(), client.getAdmin().getPartitionCount()) == partition;
   }
 }

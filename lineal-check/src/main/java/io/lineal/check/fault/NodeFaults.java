@@ -68,8 +68,7 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
         node.site(),
         () -> {
           checkRunning(node);
-          cluster.stopNode(node.name());
-          startNodes(List.of(node));
+          cluster.restartNode(node.name());
         });
   }
 

@@ -78,7 +78,13 @@ final class NodeScenarios {
 
   static void restartAllNodes(FaultContext context) throws IOException, InterruptedException {
     for (NodeConfig node : context.config.getNodes()) {
-      context.nodes.restartNode(node);
+      context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
+      context.log.recordFault(
+          Fault.Kind.ROLLING_RESTART,
+          node.name(),
+          node.site(),
+          () -> context.cluster.restartNode(node.name()));
+      context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
     }
   }
 

@@ -29,7 +29,12 @@ public enum Scenario {
   INTERRUPTED_COPY(
       "Kills the source of a checkpoint copy, kills its receiver, and cuts its link",
       WanScenarios::interruptCopies),
-  ROLLING_RESTART("Restarts every node in turn with SIGTERM", NodeScenarios::restartAllNodes),
+  ROLLING_RESTART(
+      "Restarts every node in turn with SIGTERM; no request may fail",
+      NodeScenarios::restartAllNodes),
+  ALTERED_RECORD(
+      "Alters one of a million records on disk; verify must find and repair it (one round)",
+      AlteredRecordScenario::runRound),
   RESIZE(
       "Adds three storage nodes, removes them, and replaces a queue node",
       MembershipScenarios::resizeSite),
@@ -99,7 +104,7 @@ public enum Scenario {
       // The logs must outlast the run, and the increment must need them.
       return Map.of("replication.history_size", "4MiB", "storage.cache_size", "256MiB");
     }
-    return this == FAILOVER_SCALING
+    return loadsRecords()
         ? Map.of()
         : Map.of(
             "queue.retention_size",
@@ -128,6 +133,10 @@ public enum Scenario {
       Thread.sleep(PAUSE);
       round.runRound(context);
       context.waitUntilReady();
-    } while (this != FAILOVER_SCALING && System.nanoTime() - deadlineNanos < 0);
+    } while (!loadsRecords() && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  private boolean loadsRecords() {
+    return this == FAILOVER_SCALING || this == ALTERED_RECORD;
   }
 }

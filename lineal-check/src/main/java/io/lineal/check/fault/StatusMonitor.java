@@ -26,11 +26,11 @@ public final class StatusMonitor implements AutoCloseable {
   /** A checkpoint copy that {@code receiver} takes from the leader at {@code sourceSite}. */
   record Copy(StorageNodeConfig receiver, int partition, int sourceSite) {}
 
-  private record NodeProcess(StorageNodeConfig node, long pid) {}
+  private record Counter(StorageNodeConfig node, long pid, int partition, String name) {}
 
   private final HttpClient client;
   private final ScheduledExecutorService executor;
-  private final Map<NodeProcess, JsonNode> lastStatuses = new ConcurrentHashMap<>();
+  private final Map<Counter, Long> counters = new ConcurrentHashMap<>();
   private final Map<StorageNodeConfig, JsonNode> currentStatuses = new ConcurrentHashMap<>();
 
   public StatusMonitor(ClusterConfig config, HttpClient client) {
@@ -47,10 +47,10 @@ public final class StatusMonitor implements AutoCloseable {
 
   /** Returns the sum of the counter {@code name} over all replicas that {@code site} has had. */
   public long sumCounter(String name, int site) {
-    return lastStatuses.entrySet().stream()
+    return counters.entrySet().stream()
+        .filter(entry -> entry.getKey().name().equals(name))
         .filter(entry -> site == Fault.ALL_SITES || entry.getKey().node().site() == site)
-        .flatMap(entry -> entry.getValue().path("replicas").valueStream())
-        .mapToLong(replica -> replica.required("counters").required(name).asLong())
+        .mapToLong(Map.Entry::getValue)
         .sum();
   }
 
@@ -86,12 +86,26 @@ public final class StatusMonitor implements AutoCloseable {
     try {
       JsonNode status =
           Json.parse(client.send(request, BodyHandlers.ofByteArray()).body(), JsonNode.class);
-      lastStatuses.put(new NodeProcess(node, status.path("pid").asLong()), status);
+      recordCounters(node, status);
       currentStatuses.put(node, status);
     } catch (IOException unavailable) {
       currentStatuses.remove(node);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Keeps the highest values, because a replica that has stopped reports zeros. */
+  private void recordCounters(StorageNodeConfig node, JsonNode status) {
+    long pid = status.path("pid").asLong();
+    for (JsonNode replica : status.path("replicas")) {
+      int partition = replica.required("partition").asInt();
+      replica
+          .required("counters")
+          .forEachEntry(
+              (name, value) ->
+                  counters.merge(
+                      new Counter(node, pid, partition, name), value.asLong(), Math::max));
     }
   }
 }

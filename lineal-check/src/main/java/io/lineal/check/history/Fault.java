@@ -14,6 +14,10 @@ public record Fault(
     KILL,
     FREEZE,
     RESTART,
+    /** A restart that follows the runbook, so that no request may fail. */
+    ROLLING_RESTART,
+    ALTER_RECORD,
+    REBUILD_REPLICA,
     WIPE,
     ROLL_BACK,
     KILL_DURING_RECOVERY,

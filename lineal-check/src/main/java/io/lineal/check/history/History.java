@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.lineal.verify.PartitionReport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,12 +20,13 @@ import java.util.zip.GZIPOutputStream;
  * Everything that a run recorded. Its file is gzipped JSON.
  *
  * @param copiedSites the sites that received a checkpoint copy
+ * @param audits the comparison of each partition's replicas after the traffic
  */
 public record History(
     int format,
     List<Fault> faults,
     Set<Integer> copiedSites,
-    List<ReplicaDigest> digests,
+    List<PartitionReport> audits,
     List<Call> calls) {
   public static final int FORMAT_VERSION = 1;
 

@@ -26,6 +26,9 @@ public record Request(
   public static final long IF_ABSENT = -2;
   public static final long IF_PRESENT = -3;
 
+  /** A minimum version that no record reaches, so that the read must be refused. */
+  public static final long UNREACHED_VERSION = 1_000_000_000_000_000L;
+
   /** Every update and replace sets this field, so it names the last write and implies presence. */
   public static final String WRITER_FIELD = "writer";
 

@@ -3,9 +3,9 @@ package io.lineal.check.load;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.verify.PartitionReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +39,9 @@ public final class Recorder {
     return List.copyOf(calls);
   }
 
-  public History createHistory(Set<Integer> copiedSites, List<ReplicaDigest> digests) {
+  public History createHistory(Set<Integer> copiedSites, List<PartitionReport> audits) {
     return new History(
-        History.FORMAT_VERSION, getFaults(), copiedSites, digests, List.copyOf(calls));
+        History.FORMAT_VERSION, getFaults(), copiedSites, audits, List.copyOf(calls));
   }
 
   long createId() {

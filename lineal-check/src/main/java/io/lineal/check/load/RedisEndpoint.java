@@ -6,6 +6,7 @@ import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,9 +16,13 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code RECORD.GET} and {@code RECORD.SET} at one node. A redirect counts as a refusal. */
 final class RedisEndpoint implements Endpoint, AutoCloseable {
+  /** Shorter than any restart, so that no connection to an earlier process is used. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMillis(500);
+
   private final StorageNodeConfig node;
   private final Queue<RespConnection> idleConnections = new ConcurrentLinkedQueue<>();
 
@@ -27,7 +32,7 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
 
   @Override
   public Response sendRequest(long callId, Request request, Cookie cookie) {
-    RespConnection connection = idleConnections.poll();
+    RespConnection connection = takeIdleConnection();
     try {
       connection =
           connection != null
@@ -70,6 +75,15 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
     Stream.generate(idleConnections::poll)
         .takeWhile(Objects::nonNull)
         .forEach(RespConnection::close);
+  }
+
+  private @Nullable RespConnection takeIdleConnection() {
+    RespConnection connection = idleConnections.poll();
+    while (connection != null && connection.getIdleTime().compareTo(MAX_IDLE_TIME) > 0) {
+      connection.close();
+      connection = idleConnections.poll();
+    }
+    return connection;
   }
 
   private static List<String> createRead(Request request) {

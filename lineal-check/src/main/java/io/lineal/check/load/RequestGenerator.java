@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 record RequestGenerator(RandomGenerator random, int siteCount) {
   private static final List<String> FIELDS = List.of("password", "privacy", "email");
   private static final List<Level> LEVELS = List.of(Level.ANY, Level.MONOTONIC, Level.LATEST);
-  private static final long UNREACHED_VERSION = 1_000_000_000_000_000L;
 
   /** {@code newestVersion} is the highest version of {@code key} that any site has returned. */
   Request createRequest(Protocol protocol, String key, long newestVersion) {
@@ -28,7 +27,7 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
     int percentile = random.nextInt(100);
     if (percentile < 25) {
       return Request.createRead(
-          key, Level.ANY, percentile == 0 ? UNREACHED_VERSION : newestVersion);
+          key, Level.ANY, percentile == 0 ? Request.UNREACHED_VERSION : newestVersion);
     }
     return Request.createRead(key, LEVELS.get(random.nextInt(LEVELS.size())), 0);
   }

@@ -21,6 +21,7 @@ final class RespConnection implements Closeable {
 
   private final Socket socket = new Socket(Proxy.NO_PROXY);
   private final InputStream input;
+  private long lastReplyNanos;
 
   RespConnection(Address address, Duration timeout) throws IOException {
     socket.connect(address.toSocketAddress(), (int) timeout.toMillis());
@@ -36,7 +37,13 @@ final class RespConnection implements Closeable {
         word ->
             command.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
     socket.getOutputStream().write(command.toString().getBytes(UTF_8));
-    return readReply();
+    Object reply = readReply();
+    lastReplyNanos = System.nanoTime();
+    return reply;
+  }
+
+  Duration getIdleTime() {
+    return Duration.ofNanos(System.nanoTime() - lastReplyNanos);
   }
 
   @Override

@@ -3,11 +3,9 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
-import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request.Level;
-import java.util.HashMap;
+import io.lineal.verify.PartitionReport;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Compares the final state of every replica with the others and with what clients were told. */
@@ -22,13 +20,10 @@ final class AuditCheck {
     destructions = history.findFaults(Fault.Kind.DESTROY_SITE);
   }
 
-  void checkDigests() {
-    Map<Integer, ReplicaDigest> firstDigests = new HashMap<>();
-    for (ReplicaDigest digest : history.digests()) {
-      ReplicaDigest first = firstDigests.computeIfAbsent(digest.partition(), _ -> digest);
-      if (!digest.hasSameRecords(first)) {
-        violations.accept(
-            Violation.of("P2", "replicas differ: %s and %s".formatted(first, digest)));
+  void checkReplicas() {
+    for (PartitionReport audit : history.audits()) {
+      if (audit.differingKeyCount() > 0 || audit.laggingKeyCount() > 0) {
+        violations.accept(Violation.of("P2", "replicas differ: " + audit));
       }
     }
   }

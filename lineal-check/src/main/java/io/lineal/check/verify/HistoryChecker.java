@@ -27,9 +27,10 @@ public final class HistoryChecker {
       new ConditionCheck(timeline, violations::add).checkKey();
       audit.checkKey(timeline);
     }
-    audit.checkDigests();
+    audit.checkReplicas();
     sites.checkAvailability();
     new IsolationCheck(history, violations::add).checkCuts();
+    new RestartCheck(history, violations::add).checkCalls();
     MastershipCheck mastership = new MastershipCheck(history, violations::add);
     mastership.checkMoves();
     mastership.checkFailoverScaling();
@@ -57,7 +58,7 @@ public final class HistoryChecker {
     if (history.faults().isEmpty()) {
       problems.add("no fault was injected");
     }
-    if (history.digests().isEmpty()) {
+    if (history.audits().isEmpty()) {
       problems.add("no replica was audited");
     }
     return problems;

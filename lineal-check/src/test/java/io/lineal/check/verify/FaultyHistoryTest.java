@@ -43,8 +43,14 @@ final class FaultyHistoryTest {
   }
 
   @Test
-  void detectsDifferentDigests() {
-    history.addDigest(1).useSite(1).addDigest(2);
+  void detectsDifferentReplicas() {
+    history.addAudit(0, 1);
+    assertViolated("P2");
+  }
+
+  @Test
+  void detectsLagAfterTheTraffic() {
+    history.addAudit(1, 0);
     assertViolated("P2");
   }
 
@@ -283,7 +289,7 @@ final class FaultyHistoryTest {
     History original =
         history
             .addFault(Fault.Kind.KILL, 1, 0)
-            .addDigest(1)
+            .addAudit(0, 0)
             .addCopy()
             .addRead(LATEST, 1, 1)
             .build();

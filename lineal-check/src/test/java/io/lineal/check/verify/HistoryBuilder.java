@@ -5,11 +5,11 @@ import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
-import io.lineal.check.history.ReplicaDigest;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Request.Level;
 import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.verify.PartitionReport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +24,7 @@ final class HistoryBuilder {
 
   private final List<Call> calls = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
-  private final List<ReplicaDigest> digests = new ArrayList<>();
+  private final List<PartitionReport> audits = new ArrayList<>();
   private final Set<Integer> copiedSites = new HashSet<>();
   private int site;
   private long sessionId;
@@ -87,7 +87,7 @@ final class HistoryBuilder {
     faults.add(
         new Fault(
             kind,
-            "",
+            "node-" + site,
             site,
             nowNanos,
             nowNanos + TimeUnit.MILLISECONDS.toNanos(durationMillis),
@@ -95,8 +95,10 @@ final class HistoryBuilder {
     return this;
   }
 
-  HistoryBuilder addDigest(long checksum) {
-    digests.add(new ReplicaDigest("node-" + site, site, 0, 1, checksum));
+  HistoryBuilder addAudit(long laggingKeyCount, long differingKeyCount) {
+    audits.add(
+        new PartitionReport(
+            0, 2, 1, laggingKeyCount, differingKeyCount, 0, List.of(), Set.of(), Map.of()));
     return this;
   }
 
@@ -106,7 +108,7 @@ final class HistoryBuilder {
   }
 
   History build() {
-    return new History(History.FORMAT_VERSION, faults, copiedSites, digests, calls);
+    return new History(History.FORMAT_VERSION, faults, copiedSites, audits, calls);
   }
 
   List<String> findViolatedProperties() {

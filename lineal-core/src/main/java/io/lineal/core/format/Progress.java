@@ -15,7 +15,7 @@ public record Progress(
     SequenceVector cursor,
     SequenceVector required,
     Membership membership) {
-  private static final int CHECKPOINT_FORMAT_VERSION = 1;
+  public static final int CHECKPOINT_FORMAT_VERSION = 1;
 
   public static Progress createEmpty(int partition, int siteCount) {
     return new Progress(

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 1;
 
   private static final int PUSH = 1;
   private static final int HEARTBEAT = 2;

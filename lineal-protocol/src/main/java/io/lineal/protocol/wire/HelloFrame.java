@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBuf;
  */
 public record HelloFrame(int shard, int node, String clusterIdentity, String token)
     implements Frame {
+  public static final int VERSION = 1;
   public static final int CLIENT = -1;
 
   /** The shard for messages between nodes that concern no partition. */
@@ -23,7 +24,6 @@ public record HelloFrame(int shard, int node, String clusterIdentity, String tok
   public static final int MAX_LENGTH = 4096;
 
   private static final int MAGIC = 0x4c4e494c; // "LINL"
-  private static final int VERSION = 1;
 
   /** Creates a frame without a token. */
   public HelloFrame(int shard, int node, String clusterIdentity) {

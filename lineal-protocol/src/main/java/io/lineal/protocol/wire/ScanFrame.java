@@ -9,8 +9,15 @@ import io.netty.buffer.ByteBuf;
  * readable replica.
  *
  * @param maxBytes the approximate size of the page, which the server limits to 1 MiB
+ * @param digestsOnly true if each record of the page is to be replaced by its {@link
+ *     io.lineal.protocol.RecordDigest}
  */
-public record ScanFrame(long requestId, ScanPosition from, int maxBytes) implements Frame {
+public record ScanFrame(long requestId, ScanPosition from, int maxBytes, boolean digestsOnly)
+    implements Frame {
+  public ScanFrame(long requestId, ScanPosition from, int maxBytes) {
+    this(requestId, from, maxBytes, false);
+  }
+
   @Override
   public FrameType getType() {
     return FrameType.SCAN;
@@ -20,10 +27,11 @@ public record ScanFrame(long requestId, ScanPosition from, int maxBytes) impleme
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId);
     Encoding.writePosition(out, from);
-    out.writeIntLE(maxBytes);
+    out.writeIntLE(maxBytes).writeBoolean(digestsOnly);
   }
 
   static ScanFrame read(ByteBuf in) {
-    return new ScanFrame(in.readLongLE(), Encoding.readPosition(in), in.readIntLE());
+    return new ScanFrame(
+        in.readLongLE(), Encoding.readPosition(in), in.readIntLE(), in.readBoolean());
   }
 }

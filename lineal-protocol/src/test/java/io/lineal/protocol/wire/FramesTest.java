@@ -62,7 +62,7 @@ class FramesTest {
                   2,
                   WriteRequest.AUTOMATIC_MASTER)),
           new ReplyFrame(1, Status.UNKNOWN, 2048, RecordFormat.createHeader(4, 1)),
-          new ScanFrame(1, ScanPosition.after(KEY), 100),
+          new ScanFrame(1, ScanPosition.after(KEY), 100, true),
           new ScanPageFrame(
               1,
               new ScanPage(List.of(new ScanPage.Entry(KEY, FIELDS)), ScanPosition.atSlot(16383))),

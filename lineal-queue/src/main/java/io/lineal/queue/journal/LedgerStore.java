@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** One queue node's entries and fences. Thread-safe. Only durable entries are readable. */
 public final class LedgerStore implements Closeable {
+  public static final int FORMAT_VERSION = SegmentFormat.VERSION;
+
   /** The largest log entry, with space for the headers of the client and of BookKeeper. */
   public static final int MAX_PAYLOAD_BYTES = PartitionLog.MAX_ENTRY_BYTES + 4096;
 

@@ -25,7 +25,7 @@ final class SegmentFormat {
   static final int RECORD_ALIGNMENT = 8;
   static final int BATCH_HEADER_BYTES = 8;
 
-  private static final int VERSION = 1;
+  static final int VERSION = 1;
   private static final int HEADER_BYTES = 24;
   private static final int RECORD_HEADER_BYTES = 24;
 

@@ -22,6 +22,7 @@ import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
@@ -212,7 +213,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   private void handleScan(ScanFrame scan) {
-    Consumer<Frame> sender = this::sendFromAnyThread;
+    Consumer<Frame> sender = scan.digestsOnly() ? this::sendDigests : this::sendFromAnyThread;
     try {
       RequestValidator.validateScan(scan);
       if (authorizer != null) {
@@ -250,6 +251,13 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     } else {
       replica.submitPull(pull, position, sender);
     }
+  }
+
+  private void sendDigests(Frame answer) {
+    sendFromAnyThread(
+        answer instanceof ScanPageFrame reply
+            ? new ScanPageFrame(reply.requestId(), reply.page().toDigests())
+            : answer);
   }
 
   private void handleStatusRequest(long requestId) {

@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.util.Set;
 
 /** The stored form of a {@link Placement}, and the form in which a site sends its own part. */
-final class PlacementFormat {
-  private static final int VERSION = 1;
+public final class PlacementFormat {
+  public static final int VERSION = 1;
 
   static final SharedValue.Format<SitePlacement> SITE =
       new SharedValue.Format<>(VERSION, PlacementFormat::writeSite, PlacementFormat::readSite);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * never served as that of another cluster, site or node, or against another queue (F8).
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final String FORMAT_VERSION = "1";
+  public static final int FORMAT_VERSION = 1;
   private static final String QUEUE_INCARNATION = "queue_incarnation";
 
   private final Path root;
@@ -107,7 +107,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private static Map<String, String> describeNode(ClusterConfig config, StorageNodeConfig node) {
     Map<String, String> values = new LinkedHashMap<>();
-    values.put("format", FORMAT_VERSION);
+    values.put("format", Integer.toString(FORMAT_VERSION));
     values.put("cluster", config.name());
     values.put(
         "sites", config.sites().stream().map(SiteConfig::name).collect(Collectors.joining(",")));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,23 @@ public final class ReplicaManager {
     ReplicaSupervisor supervisor = supervisors.get(partition);
     if (supervisor != null && partitionsToRemove.add(partition)) {
       supervisor.requestStop();
+    }
+  }
+
+  /**
+   * Deletes the replica of {@code partition}, which then copies from its leader. Blocks.
+   *
+   * @throws IllegalArgumentException with the cause, if the replica is kept
+   */
+  public void rebuildReplica(int partition) {
+    ReplicaSupervisor supervisor =
+        partition >= 0 && partition < supervisors.length() ? supervisors.get(partition) : null;
+    Optional<String> refusal =
+        supervisor == null
+            ? Optional.of("the node has no replica of partition " + partition)
+            : supervisor.requestRebuild().join();
+    if (refusal.isPresent()) {
+      throw new IllegalArgumentException(refusal.get());
     }
   }
 

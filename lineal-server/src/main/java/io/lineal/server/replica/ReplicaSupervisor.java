@@ -3,26 +3,36 @@ package io.lineal.server.replica;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.server.placement.ReplicaState;
+import io.lineal.server.placement.SiteView;
 import io.lineal.store.CorruptStoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one partition's replica running: restarts it from its checkpoint after a failure, and from
- * an empty store after corruption. {@link #run} has a thread of its own, because opening a store
- * blocks.
+ * an empty store after corruption or on request. {@link #run} has a thread of its own, because
+ * opening a store blocks.
  */
 final class ReplicaSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(30);
 
+  /** Long enough for a stale announcement of a leader to expire. */
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_REBUILD_DELAY_COUNT = 5;
+
+  private final AtomicReference<@Nullable CompletableFuture<Optional<String>>> rebuildRequest =
+      new AtomicReference<>();
   private final CompletableFuture<@Nullable Void> stopRequest = new CompletableFuture<>();
   private final ReplicaEnvironment environment;
   private final int partition;
@@ -41,8 +51,13 @@ final class ReplicaSupervisor {
     while (!stopRequest.isDone()) {
       long startNanos = System.nanoTime();
       Throwable failure = runOnce();
+      CompletableFuture<Optional<String>> rebuild = rebuildRequest.getAndSet(null);
+      if (rebuild != null) {
+        rebuild.complete(discardStoreOnRequest());
+      }
       if (failure == null) {
-        return;
+        problem = "stopped";
+        continue;
       }
       LOG.error("The replica of partition {} has stopped", partition, failure);
       problem = "stopped by " + failure;
@@ -63,6 +78,20 @@ final class ReplicaSupervisor {
     if (current != null) {
       current.stop();
     }
+  }
+
+  /** Returns, once the store is deleted or kept, the cause of a refusal if there is one. */
+  CompletableFuture<Optional<String>> requestRebuild() {
+    ReplicaRunner current = runner;
+    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    if (!hasOtherReadableReplica()) {
+      result.complete(Optional.of("the site has no other readable replica to copy from"));
+    } else if (current == null || !rebuildRequest.compareAndSet(null, result)) {
+      result.complete(Optional.of("the replica is restarting"));
+    } else {
+      current.stop();
+    }
+    return result;
   }
 
   @Nullable ReplicaRunner getRunner() {
@@ -95,22 +124,51 @@ final class ReplicaSupervisor {
   /** Damaged files may still be the site's only copy, so they are kept until there is another. */
   private void discardStore(CorruptStoreException cause) {
     problem = "waiting for a readable replica at this site to rebuild from: " + cause.getMessage();
-    while (!environment
-        .monitor()
-        .getView()
-        .hasOtherReadableReplica(partition, environment.self().id())) {
+    while (!hasOtherReadableReplica()) {
       if (stopRequest.isDone()) {
         return;
       }
       waitUnlessStopped(MIN_RESTART_DELAY);
     }
+    var _ = deleteStore();
+  }
+
+  /**
+   * Requires that another node leads after this replica has stopped, so that concurrent requests
+   * cannot delete all replicas of the site.
+   */
+  private Optional<String> discardStoreOnRequest() {
+    problem = "rebuilding on request";
+    for (int count = 0; count < MAX_REBUILD_DELAY_COUNT; count++) {
+      waitUnlessStopped(REBUILD_DELAY);
+      int leader = environment.monitor().getView().leaders().get(partition);
+      if (!stopRequest.isDone()
+          && leader != SiteView.NO_LEADER
+          && leader != environment.self().id()
+          && hasOtherReadableReplica()) {
+        return deleteStore();
+      }
+    }
+    return Optional.of("no other replica of the site took over as the leader");
+  }
+
+  /** Returns the cause of a failure, if any. */
+  private Optional<String> deleteStore() {
     try {
       environment.stores().destroy(partition);
-      LOG.warn(
-          "Deleted the corrupt replica of partition {}; it will be copied from a peer", partition);
+      LOG.warn("Deleted the replica of partition {}; it will be copied from a peer", partition);
+      return Optional.empty();
     } catch (IOException e) {
-      LOG.error("Cannot delete the corrupt replica of partition {}", partition, e);
+      LOG.error("Cannot delete the replica of partition {}", partition, e);
+      return Optional.of("cannot delete the replica: " + e);
     }
+  }
+
+  private boolean hasOtherReadableReplica() {
+    return environment
+        .monitor()
+        .getView()
+        .hasOtherReadableReplica(partition, environment.self().id());
   }
 
   private void waitUnlessStopped(Duration duration) {

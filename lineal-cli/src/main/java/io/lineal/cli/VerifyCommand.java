@@ -1,0 +1,154 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.cluster.Json;
+import io.lineal.config.SiteConfig;
+import io.lineal.verify.PartitionReport;
+import io.lineal.verify.Repairer;
+import io.lineal.verify.Throttle;
+import io.lineal.verify.Verifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "verify",
+    description = {
+      "Compares the replicas of all sites while they serve, and names the keys that differ.",
+      "The exit code is 1 if a key differs by more than lag, or a replica cannot be compared."
+    })
+final class VerifyCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterSelector cluster;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "R",
+      defaultValue = "20000",
+      description = "Keys per second, over all partitions. Default: ${DEFAULT-VALUE}.")
+  private int rate;
+
+  @Option(
+      names = "--repair",
+      description = "Rebuilds each replica that differs from the majority, and compares again.")
+  private boolean repair;
+
+  @Option(
+      names = "--interval",
+      paramLabel = "DURATION",
+      description = "Repeats until it is stopped, with this pause between passes.")
+  private @Nullable Duration interval;
+
+  @Option(
+      names = "--metrics-file",
+      paramLabel = "FILE",
+      description = "Keeps each partition's latest result there, in Prometheus text format.")
+  private @Nullable Path metricsFile;
+
+  @Option(names = "--json", description = "Prints each pass's report as JSON.")
+  private boolean json;
+
+  private @Nullable VerifyMetrics metrics;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (rate < 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--rate is %d; expected at least 1".formatted(rate));
+    }
+    List<SiteConfig> sites = cluster.readAllSites();
+    metrics = metricsFile == null ? null : new VerifyMetrics(metricsFile);
+    while (true) {
+      VerifyReport report = runPass(sites);
+      printReport(report);
+      if (interval == null) {
+        return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
+      }
+      Thread.sleep(interval);
+    }
+  }
+
+  /** Connects anew, so that a site that was unreachable takes part again. */
+  private VerifyReport runPass(List<SiteConfig> sites) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<LinealClient> clients = new ArrayList<>();
+    Map<String, String> unreachableSites = new LinkedHashMap<>();
+    try {
+      for (SiteConfig site : sites) {
+        try {
+          clients.add(cluster.connect(ClusterSelector.getSeeds(site)));
+        } catch (RefusedException e) {
+          unreachableSites.put(site.name(), String.valueOf(e.getMessage()));
+        }
+      }
+      List<PartitionReport> reports =
+          clients.isEmpty()
+              ? List.of()
+              : verifySites(clients, report -> recordReport(report, unreachableSites.size()));
+      return VerifyReport.create(reports, unreachableSites, (System.nanoTime() - startNanos) / 1e9);
+    } finally {
+      clients.forEach(LinealClient::close);
+    }
+  }
+
+  private List<PartitionReport> verifySites(
+      List<LinealClient> clients, Consumer<PartitionReport> listener) throws InterruptedException {
+    Verifier verifier =
+        new Verifier(clients.stream().map(LinealClient::getAdmin).toList(), new Throttle(rate));
+    List<PartitionReport> reports = new ArrayList<>(verifier.verifyAll(listener));
+    Repairer repairer = new Repairer(verifier, this::printProgress);
+    for (PartitionReport report : List.copyOf(reports)) {
+      if (repair && report.differingKeyCount() > 0) {
+        VerifyReport.formatDifferences(report).forEach(this::printProgress);
+        PartitionReport repaired = repairer.repairPartition(report);
+        listener.accept(repaired);
+        reports.set(report.partition(), repaired);
+      }
+    }
+    return reports;
+  }
+
+  private void recordReport(PartitionReport report, int unreachableSiteCount) {
+    printProgress(
+        "Partition %d: %,d of %,d keys differ among %d replicas"
+            .formatted(
+                report.partition(),
+                report.differingKeyCount(),
+                report.keyCount(),
+                report.replicaCount()));
+    if (metrics != null) {
+      metrics.addReport(report, unreachableSiteCount);
+    }
+  }
+
+  private void printReport(VerifyReport report) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    if (json) {
+      Json.print(output, report);
+    } else {
+      report.formatLines().forEach(output::println);
+      output.flush();
+    }
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
+  }
+}

@@ -1,0 +1,74 @@
+package io.lineal.cli;
+
+import io.lineal.verify.Difference;
+import io.lineal.verify.PartitionReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The result of one pass of {@code verify}.
+ *
+ * @param unreachableSites by site, why none of its replicas was compared
+ */
+record VerifyReport(
+    boolean passed,
+    long keyCount,
+    long differingKeyCount,
+    double seconds,
+    Map<String, String> unreachableSites,
+    List<PartitionReport> partitions) {
+  static VerifyReport create(
+      List<PartitionReport> partitions, Map<String, String> unreachableSites, double seconds) {
+    return new VerifyReport(
+        unreachableSites.isEmpty() && partitions.stream().allMatch(PartitionReport::hasPassed),
+        partitions.stream().mapToLong(PartitionReport::keyCount).sum(),
+        partitions.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
+        seconds,
+        unreachableSites,
+        partitions);
+  }
+
+  List<String> formatLines() {
+    List<String> lines = new ArrayList<>();
+    unreachableSites.forEach(
+        (site, cause) -> lines.add("Not compared: site %s: %s".formatted(site, cause)));
+    for (PartitionReport report : partitions) {
+      lines.addAll(formatDifferences(report));
+      report
+          .unavailable()
+          .forEach(
+              (node, cause) ->
+                  lines.add(
+                      "Not compared: partition %d on %s: %s"
+                          .formatted(report.partition(), node, cause)));
+    }
+    lines.add(
+        "%s: %,d of %,d keys differ; %.1f s"
+            .formatted(
+                passed ? "PASSED" : differingKeyCount > 0 ? "FAILED" : "INCOMPLETE",
+                differingKeyCount,
+                keyCount,
+                seconds));
+    return lines;
+  }
+
+  static List<String> formatDifferences(PartitionReport report) {
+    List<String> lines = new ArrayList<>();
+    report.differences().forEach(difference -> addDifference(lines, difference));
+    return lines;
+  }
+
+  private static void addDifference(List<String> lines, Difference difference) {
+    lines.add("Differs: " + ClientCommand.escapeText(difference.key()));
+    for (Difference.Version replica : difference.replicas()) {
+      lines.add(
+          "  %-24s version %d  hash %s%s"
+              .formatted(
+                  replica.node(),
+                  replica.version(),
+                  replica.hash(),
+                  difference.suspects().contains(replica.node()) ? "  suspect" : ""));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.lineal.cluster;
+
+import io.lineal.cluster.NodeProbe.Replica;
+import io.lineal.cluster.NodeProbe.StorageReport;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.server.FormatVersions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether {@code node} can be restarted on this build without failing a request. It asks
+ * the nodes of that site, with the certificate of {@code node} if the cluster is secured.
+ */
+public record Preflight(ClusterConfig config, NodeConfig node) {
+  /**
+   * Returns what must end before the restart.
+   *
+   * @throws IllegalStateException if a running node has other formats than this build
+   */
+  public List<String> findProblems() {
+    SiteConfig site = config.sites().get(node.site());
+    List<String> problems = new ArrayList<>();
+    List<StorageReport> reports = new ArrayList<>();
+    for (QueueNodeConfig queueNode : site.queueNodes()) {
+      if (!NodeProbe.isReady(config, queueNode, node)) {
+        problems.add(queueNode.name() + " is not ready");
+      }
+    }
+    for (StorageNodeConfig storageNode : site.storageNodes()) {
+      Optional<StorageReport> report = NodeProbe.fetchReport(config, storageNode, node);
+      report.ifPresent(reports::add);
+      if (!report.map(StorageReport::ready).orElse(false)) {
+        problems.add(storageNode.name() + " is not ready");
+      }
+    }
+    reports.forEach(report -> FormatVersions.checkCompatible(report.node(), report.formats()));
+    IntStream.range(0, config.partitionCount())
+        .forEach(partition -> findProblem(partition, reports).ifPresent(problems::add));
+    return problems;
+  }
+
+  /** A pending handover would need the queue, and the node that it goes to, during the restart. */
+  private Optional<String> findProblem(int partition, List<StorageReport> reports) {
+    Optional<Replica> leader =
+        reports.stream()
+            .filter(report -> report.preferredPartitions().contains(partition))
+            .flatMap(report -> report.replicas().stream())
+            .filter(replica -> replica.partition() == partition && replica.leader())
+            .findFirst();
+    if (leader.isEmpty()) {
+      return Optional.of("the preferred node does not lead partition " + partition);
+    }
+    return leader.get().synchronizedStandbyCount() < config.replicaCount() - 1
+        ? Optional.of("partition %d has a standby that is not current".formatted(partition))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,19 @@
+package io.lineal.queue;
+
+import io.lineal.queue.journal.LedgerStore;
+import java.util.Map;
+
+/** The formats that queue nodes store and send. */
+public final class QueueFormats {
+  private QueueFormats() {}
+
+  public static Map<String, Integer> getVersions() {
+    return Map.of(
+        "queue_segment", LedgerStore.FORMAT_VERSION,
+        "queue_entry", EntryCodec.HIGHEST_FORMAT,
+        "queue_ledger_chain", LedgerChain.VERSION,
+        "queue_membership", QueueMembership.FORMAT.version(),
+        "queue_site_record", SiteRecord.VERSION,
+        "queue_repair_protocol", RepairServer.VERSION);
+  }
+}

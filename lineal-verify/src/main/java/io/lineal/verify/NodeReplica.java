@@ -1,0 +1,111 @@
+package io.lineal.verify;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.client.Admin;
+import io.lineal.client.RecordPage;
+import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordDigest;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One storage node's replica of one partition, reached through a client of its site. */
+public record NodeReplica(Admin admin, int node, int partition) implements Replica {
+  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final long RETRY_DELAY_MILLIS = 500;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Returns the replicas of {@code partition} at {@code sites}, readable or not. */
+  public static List<NodeReplica> listReplicas(List<Admin> sites, int partition) {
+    return sites.stream()
+        .flatMap(
+            site ->
+                site.getReplicas(partition).stream()
+                    .map(node -> new NodeReplica(site, node, partition)))
+        .toList();
+  }
+
+  @Override
+  public String getName() {
+    return admin.getNodeName(node);
+  }
+
+  @Override
+  public int getSite() {
+    return admin.getTopology().site();
+  }
+
+  /** Returns what the site last announced. */
+  public boolean isReadable() {
+    return admin.getTopology().partitions().get(partition).replicas().stream()
+        .anyMatch(replica -> replica.node() == node && replica.readable());
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchCursor() {
+    return sendWithRetries(() -> admin.getNodeStatusAsync(node).thenApplyAsync(this::parseCursor));
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanDigests(ScanPosition position) {
+    return sendWithRetries(() -> admin.scanDigestsAsync(node, position));
+  }
+
+  @Override
+  public CompletableFuture<RecordDigest> fetchDigest(Key key) {
+    return sendWithRetries(() -> admin.getFromNodeAsync(node, key))
+        .thenApply(record -> RecordDigest.of(record.getEncoding()));
+  }
+
+  /** Passes every record, tombstones included, to {@code consumer} on the calling thread. */
+  public void scanRecords(Consumer<VersionedRecord> consumer) {
+    int firstSlot = Slots.getFirstSlot(partition, admin.getPartitionCount());
+    CompletableFuture<RecordPage> nextPage = fetchPage(ScanPosition.atSlot(firstSlot));
+    while (nextPage != null) {
+      RecordPage page = nextPage.join();
+      ScanPosition position = page.next();
+      nextPage = position == null ? null : fetchPage(position);
+      page.records().forEach(consumer);
+    }
+  }
+
+  /** The server limits a page's bytes. A limit on its records would only discard some of them. */
+  private CompletableFuture<RecordPage> fetchPage(ScanPosition position) {
+    return sendWithRetries(() -> admin.scanNodeAsync(node, position, Integer.MAX_VALUE));
+  }
+
+  private List<Long> parseCursor(String status) {
+    try {
+      for (JsonNode replica : MAPPER.readTree(status).path("replicas")) {
+        if (replica.path("partition").asInt() == partition
+            && replica.path("readable").asBoolean()) {
+          return replica.path("cursor").valueStream().map(JsonNode::asLong).toList();
+        }
+      }
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+    throw new IllegalStateException("the replica is not readable");
+  }
+
+  private <T> CompletableFuture<T> sendWithRetries(Supplier<CompletableFuture<T>> request) {
+    CompletableFuture<T> result = request.get();
+    for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      result =
+          result.exceptionallyComposeAsync(
+              failure -> isReadable() ? request.get() : CompletableFuture.failedFuture(failure),
+              CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, MILLISECONDS));
+    }
+    return result;
+  }
+}

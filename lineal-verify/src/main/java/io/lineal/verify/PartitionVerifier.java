@@ -1,0 +1,140 @@
+package io.lineal.verify;
+
+import io.lineal.protocol.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+
+/**
+ * Compares the replicas of one partition while they are written, by merging their scans. It needs
+ * no snapshot and no bound on lag: see {@link Copy#conflictsWith}.
+ */
+final class PartitionVerifier {
+  private static final int KEYS_PER_THROTTLE_WAIT = 256;
+  private static final int RECHECK_BATCH_SIZE = 1000;
+  private static final int MAX_RECHECK_COUNT = 3;
+  private static final Duration RECHECK_DELAY = Duration.ofMillis(100);
+
+  private final int partition;
+  private final List<ReplicaReader> readers;
+  private final Throttle throttle;
+  private final List<Difference> differences = new ArrayList<>();
+  private final Set<String> suspects = new TreeSet<>();
+  private List<Comparison> inconclusive = new ArrayList<>();
+  private long keyCount;
+  private long laggingKeyCount;
+  private long differingKeyCount;
+  private long unattributedKeyCount;
+
+  PartitionVerifier(
+      int partition, int firstSlot, List<? extends Replica> replicas, Throttle throttle) {
+    this.partition = partition;
+    this.readers = replicas.stream().map(replica -> new ReplicaReader(replica, firstSlot)).toList();
+    this.throttle = throttle;
+  }
+
+  PartitionReport compareReplicas() throws InterruptedException {
+    for (Optional<Key> key = findNextKey(); key.isPresent(); key = findNextKey()) {
+      if (keyCount++ % KEYS_PER_THROTTLE_WAIT == 0) {
+        throttle.waitForKeys(KEYS_PER_THROTTLE_WAIT);
+      }
+      addComparison(takeCopies(key.get()));
+      if (inconclusive.size() == RECHECK_BATCH_SIZE) {
+        recheckKeys();
+      }
+    }
+    recheckKeys();
+    return createReport();
+  }
+
+  private Optional<Key> findNextKey() {
+    return readers.stream()
+        .map(ReplicaReader::peekKey)
+        .filter(Objects::nonNull)
+        .min(Comparator.naturalOrder());
+  }
+
+  private Comparison takeCopies(Key key) {
+    List<Copy> copies = new ArrayList<>();
+    readers.forEach(reader -> reader.takeCopy(key).ifPresent(copies::add));
+    return new Comparison(key, copies);
+  }
+
+  private void addComparison(Comparison comparison) {
+    if (comparison.isEqual()) {
+      return;
+    }
+    if (comparison.isInconclusive()) {
+      inconclusive.add(comparison);
+    } else {
+      recordInequality(comparison);
+    }
+  }
+
+  /** Reads at one moment are more likely to find equal versions than the pages of a scan. */
+  private void recheckKeys() throws InterruptedException {
+    for (int count = 0; count < MAX_RECHECK_COUNT && !inconclusive.isEmpty(); count++) {
+      Thread.sleep(RECHECK_DELAY);
+      throttle.waitForKeys(inconclusive.size());
+      List<Supplier<Comparison>> results = inconclusive.stream().map(this::fetchCopies).toList();
+      inconclusive = new ArrayList<>();
+      results.forEach(result -> addComparison(result.get()));
+    }
+    inconclusive.forEach(this::recordInequality);
+    inconclusive.clear();
+  }
+
+  /** A conflict stays one, even if a later write hides it or a replica stops answering. */
+  private Supplier<Comparison> fetchCopies(Comparison previous) {
+    List<Supplier<Optional<Copy>>> requests =
+        readers.stream().map(reader -> reader.fetchCopy(previous.key())).toList();
+    return () -> {
+      Comparison current =
+          new Comparison(
+              previous.key(), requests.stream().flatMap(copy -> copy.get().stream()).toList());
+      return previous.hasConflict() && !current.hasConflict() ? previous : current;
+    };
+  }
+
+  private void recordInequality(Comparison comparison) {
+    if (!comparison.hasConflict()) {
+      laggingKeyCount++;
+      return;
+    }
+    Difference difference = Difference.of(comparison);
+    differingKeyCount++;
+    unattributedKeyCount += difference.suspects().isEmpty() ? 1 : 0;
+    suspects.addAll(difference.suspects());
+    if (differences.size() < PartitionReport.MAX_LISTED_DIFFERENCES) {
+      differences.add(difference);
+    }
+  }
+
+  private PartitionReport createReport() {
+    Map<String, String> unavailable = new TreeMap<>();
+    for (ReplicaReader reader : readers) {
+      String failure = reader.getFailure();
+      if (failure != null) {
+        unavailable.put(reader.getReplica().getName(), failure);
+      }
+    }
+    return new PartitionReport(
+        partition,
+        readers.size() - unavailable.size(),
+        keyCount,
+        laggingKeyCount,
+        differingKeyCount,
+        unattributedKeyCount,
+        differences,
+        suspects,
+        unavailable);
+  }
+}

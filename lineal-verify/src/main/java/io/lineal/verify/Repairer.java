@@ -1,0 +1,67 @@
+package io.lineal.verify;
+
+import io.lineal.client.LinealException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Rebuilds suspect replicas, each from another replica of its site. */
+public record Repairer(Verifier verifier, Consumer<String> progress) {
+  private static final Duration REBUILD_TIMEOUT = Duration.ofHours(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** Rebuilds what it safely can, and returns a new report if it changed anything. */
+  public PartitionReport repairPartition(PartitionReport report) throws InterruptedException {
+    List<NodeReplica> replicas = NodeReplica.listReplicas(verifier.sites(), report.partition());
+    boolean changed = false;
+    for (NodeReplica replica : replicas) {
+      if (report.suspects().contains(replica.getName())) {
+        Optional<String> obstacle = findObstacle(replica, replicas, report);
+        obstacle.ifPresent(cause -> printProgress(replica, "is not rebuilt: " + cause));
+        changed |= obstacle.isEmpty() && rebuildReplica(replica);
+      }
+    }
+    return changed ? verifier.verifyPartition(report.partition()) : report;
+  }
+
+  /** Any other replica of the site may become the source, so all must be known to be right. */
+  static Optional<String> findObstacle(
+      Replica suspect, List<? extends Replica> replicas, PartitionReport report) {
+    if (report.unattributedKeyCount() > 0) {
+      return Optional.of(report.unattributedKeyCount() + " differing keys have no majority");
+    }
+    for (Replica source : replicas) {
+      if (source.getSite() == suspect.getSite() && !source.equals(suspect)) {
+        if (report.suspects().contains(source.getName())) {
+          return Optional.of("its source %s differs too".formatted(source.getName()));
+        }
+        if (report.unavailable().containsKey(source.getName())) {
+          return Optional.of("its source %s was not compared".formatted(source.getName()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean rebuildReplica(NodeReplica replica) throws InterruptedException {
+    try {
+      replica.admin().rebuildReplicaAsync(replica.node(), replica.partition()).join();
+    } catch (CompletionException e) {
+      printProgress(replica, "is not rebuilt: " + LinealException.unwrap(e).getMessage());
+      return false;
+    }
+    printProgress(replica, "is deleted, and copies from its leader");
+    long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();
+    while (!replica.isReadable() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  private void printProgress(NodeReplica replica, String event) {
+    progress.accept(
+        "Partition %d on %s %s".formatted(replica.partition(), replica.getName(), event));
+  }
+}

@@ -1,0 +1,28 @@
+package io.lineal.verify;
+
+import java.util.concurrent.TimeUnit;
+
+/** Limits the keys that all threads together compare per second. Idle time earns no credit. */
+public final class Throttle {
+  private final double nanosPerKey;
+  private long nextNanos = System.nanoTime();
+
+  public Throttle(double keysPerSecond) {
+    nanosPerKey = TimeUnit.SECONDS.toNanos(1) / keysPerSecond;
+  }
+
+  public static Throttle createUnlimited() {
+    return new Throttle(Double.POSITIVE_INFINITY);
+  }
+
+  void waitForKeys(int keyCount) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(reserveKeys(keyCount, System.nanoTime()));
+  }
+
+  /** Returns how long the caller must wait. */
+  synchronized long reserveKeys(int keyCount, long nowNanos) {
+    long delayNanos = Math.max(nextNanos - nowNanos, 0);
+    nextNanos = nowNanos + delayNanos + (long) (keyCount * nanosPerKey);
+    return delayNanos;
+  }
+}

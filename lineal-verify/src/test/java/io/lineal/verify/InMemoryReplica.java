@@ -1,0 +1,87 @@
+package io.lineal.verify;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordDigest;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A replica of one origin's mutations. It applies some of them after each request. */
+final class InMemoryReplica implements Replica {
+  private static final int PAGE_SIZE = 3;
+
+  record Mutation(Key key, RecordDigest digest) {}
+
+  final NavigableMap<Key, RecordDigest> records = new TreeMap<>();
+  private final Queue<Mutation> backlog;
+  private final String name;
+  private final int site;
+  private long cursor;
+  int mutationsPerRequest;
+  int remainingRequestCount = Integer.MAX_VALUE;
+
+  InMemoryReplica(String name, int site, List<Mutation> log) {
+    this.name = name;
+    this.site = site;
+    this.backlog = new ArrayDeque<>(log);
+  }
+
+  void applyMutations(int count) {
+    for (int index = 0; index < count && !backlog.isEmpty(); index++) {
+      Mutation mutation = backlog.remove();
+      records.put(mutation.key(), mutation.digest());
+      cursor = mutation.digest().sequence();
+    }
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public int getSite() {
+    return site;
+  }
+
+  @Override
+  public CompletableFuture<List<Long>> fetchCursor() {
+    return answerRequest(List.of(cursor));
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scanDigests(ScanPosition position) {
+    NavigableMap<Key, RecordDigest> remaining =
+        position.afterKey().length == 0
+            ? records
+            : records.tailMap(Key.wrap(position.afterKey()), false);
+    List<ScanPage.Entry> entries =
+        remaining.entrySet().stream()
+            .limit(PAGE_SIZE)
+            .map(entry -> new ScanPage.Entry(entry.getKey(), entry.getValue().encode()))
+            .toList();
+    return answerRequest(
+        new ScanPage(
+            entries, entries.isEmpty() ? null : ScanPosition.after(entries.getLast().key())));
+  }
+
+  @Override
+  public CompletableFuture<RecordDigest> fetchDigest(Key key) {
+    return answerRequest(records.getOrDefault(key, RecordDigest.ABSENT));
+  }
+
+  private <T> CompletableFuture<T> answerRequest(T result) {
+    applyMutations(mutationsPerRequest);
+    return remainingRequestCount-- > 0
+        ? completedFuture(result)
+        : failedFuture(new IllegalStateException("the node is down"));
+  }
+}
