@@ -82,7 +82,9 @@ public final class CopySource {
         && progress.position() >= request.minPosition()
         && progress.cursor().covers(request.target())) {
       activePageCount++;
-      new PageScan(node, request).scanFrom(request.from());
+      PageScan page = new PageScan(node, request);
+      waitingScans.addLast(() -> page.startScan(request.from()));
+      startWaitingScans();
     }
   }
 
@@ -110,10 +112,7 @@ public final class CopySource {
       this.request = request;
     }
 
-    private void scanFrom(ScanPosition from) {
-      waitingScans.add(() -> startScan(from));
-      startWaitingScans();
-    }
+    
 
     private void startScan(ScanPosition from) {
       partition
@@ -155,7 +154,8 @@ public final class CopySource {
       } else if (copies.size() + SCAN_BYTES > PAGE_BYTES || host.hasReached(deadlineNanos)) {
         sendPage(next);
       } else {
-        scanFrom(next);
+        // First in line: pages that all ended together would leave the link idle until then.
+        waitingScans.addFirst(() -> startScan(next));
       }
     }
 
