@@ -125,6 +125,30 @@ class ScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void logIsKeptBeyondItsRetentionForReachableSiteThatIsBehind() {
+    stallStreamsTo(2, 60 * SECOND);
+    for (int index = 0; index < 100; index++) {
+      awaitVersion(update(0, KEY, "counter"));
+      environment.loop.runFor(500 * MILLISECOND);
+    }
+
+    liveness.checkConvergence();
+
+    assertThat(environment.getCoverage()).doesNotContainKey(Coverage.CHECKPOINT_COPY);
+  }
+
+  @Test
+  void backloggedSiteGetsRecordCopyWithItsFirstForward() {
+    stallStreamsTo(2, 10 * SECOND);
+    awaitVersion(update(0, KEY, "backlog"));
+    environment.loop.runFor(300 * MILLISECOND);
+
+    assertThat(awaitVersion(update(2, KEY, "forwarded"))).isEqualTo(3);
+
+    assertThat(cluster.selectLeader(2).getStatus().counters().forwards()).isEqualTo(1);
+  }
+
+  @Test
   void thirdSiteRelaysMutationsAroundCutLink() {
     cluster.network.cutLinks(
         (source, target) -> source.site != 1 && target.site != 1 && source.site != target.site,
@@ -174,6 +198,15 @@ class ScenarioTest extends ScriptedScenario {
     healOrigin.run();
     liveness.checkConvergence();
     assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(2);
+  }
+
+  private void stallStreamsTo(int site, long nanos) {
+    for (Node target : cluster.getNodes(site)) {
+      cluster.nodes.stream()
+          .filter(source -> source.site != site)
+          .forEach(
+              source -> cluster.network.stallLane(source, target, Transport.Lane.STREAM, nanos));
+    }
   }
 
   private static void restartWithAllRecords(Node node) {

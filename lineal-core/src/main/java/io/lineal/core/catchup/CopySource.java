@@ -112,8 +112,6 @@ public final class CopySource {
       this.request = request;
     }
 
-    
-
     private void startScan(ScanPosition from) {
       partition
           .store()

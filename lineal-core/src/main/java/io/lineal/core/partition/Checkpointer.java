@@ -80,14 +80,16 @@ public final class Checkpointer {
    * A log spans up to two checkpoint intervals, and must fit in the retention. Other sites keep
    * their logs for this replica too (S5), hence the limit on imports, which assumes that the
    * busiest site has 1.5 times the mean share of the writes. A copy may use the extended retention,
-   * so that checkpoints do not slow it down.
+   * so that checkpoints do not slow it down, but it pauses once that much awaits a checkpoint.
    */
   private boolean isSizeReached() {
     long retentionBytes = host.settings().retentionBytes();
     long copiedBytes = state.getCopiedBytes() - startedCopiedBytes;
     long loggedBytes = state.getProgress().loggedBytes() - started.loggedBytes();
     long appliedBytes = state.getAppliedBytes() - startedAppliedBytes;
-    return loggedBytes >= host.settings().getExtendedRetentionBytes() / 2
+    long extendedBytes = host.settings().getExtendedRetentionBytes();
+    return loggedBytes >= extendedBytes / 2
+        || state.getProgress().loggedBytes() - checkpoint.loggedBytes() >= extendedBytes * 3 / 4
         || loggedBytes - copiedBytes >= retentionBytes / 2
         || appliedBytes - copiedBytes
             >= retentionBytes * Math.max(host.settings().siteCount(), 2) / 3;
