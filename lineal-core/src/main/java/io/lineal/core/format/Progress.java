@@ -8,12 +8,15 @@ import java.nio.ByteBuffer;
  * @param loggedBytes {@link LogEntry#loggedBytes} at {@code position}
  * @param cursor for each origin, the highest sequence that the records cover
  * @param required for each origin, the highest sequence that the log refers to
+ * @param predecessors W1: for each origin, the highest sequence that one of this site's mutations
+ *     followed before the cursor covered it
  */
 public record Progress(
     long position,
     long loggedBytes,
     SequenceVector cursor,
     SequenceVector required,
+    SequenceVector predecessors,
     Membership membership) {
   public static final int CHECKPOINT_FORMAT_VERSION = 1;
 
@@ -21,6 +24,7 @@ public record Progress(
     return new Progress(
         0,
         0,
+        new SequenceVector(siteCount),
         new SequenceVector(siteCount),
         new SequenceVector(siteCount),
         Membership.createInitial(partition, siteCount));
@@ -36,6 +40,7 @@ public record Progress(
         input.getLong(),
         SequenceVector.read(input),
         SequenceVector.read(input),
+        SequenceVector.read(input),
         Membership.read(input));
   }
 
@@ -49,6 +54,7 @@ public record Progress(
     output.putLong(position).putLong(loggedBytes);
     cursor.write(output);
     required.write(output);
+    predecessors.write(output);
     membership.write(output);
   }
 

@@ -19,7 +19,7 @@ public final class PartitionState {
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
-  private final SequenceVector predecessors;
+  private SequenceVector predecessors;
   private final long[] lastCommitTimeMillis;
   private Progress progress;
   private boolean complete;
@@ -38,7 +38,7 @@ public final class PartitionState {
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
-    this.predecessors = new SequenceVector(siteCount);
+    this.predecessors = checkpoint.predecessors();
     this.lastCommitTimeMillis = new long[siteCount];
     this.progress = checkpoint;
     deriveFromProgress();
@@ -124,6 +124,7 @@ public final class PartitionState {
       // B3: an incomplete replica has the base of its own mutations, though not their `after`.
       checkOwnSequence(change);
       if (!inSequence && !predecessors.covers(change.getAfterOrigin(), change.getAfterSequence())) {
+        predecessors = predecessors.copy(); // Earlier progress shares it.
         predecessors.set(change.getAfterOrigin(), change.getAfterSequence());
       }
       inSequence = true;
@@ -241,6 +242,8 @@ public final class PartitionState {
   /** B7: adopts the progress of the local replica whose records have been copied. */
   void finishLocalCopy(Progress source) {
     cursor.raiseTo(source.cursor());
+    predecessors = predecessors.copy();
+    predecessors.raiseTo(source.predecessors());
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
   }
@@ -249,7 +252,8 @@ public final class PartitionState {
       long position, long loggedBytes, SequenceVector newlyRequired, Membership membership) {
     SequenceVector required = progress.required().copy();
     required.raiseTo(newlyRequired);
-    progress = new Progress(position, loggedBytes, cursor.copy(), required, membership);
+    progress =
+        new Progress(position, loggedBytes, cursor.copy(), required, predecessors, membership);
     deriveFromProgress();
   }
 

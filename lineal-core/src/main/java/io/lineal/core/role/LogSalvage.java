@@ -60,6 +60,7 @@ final class LogSalvage implements Role, PartitionLog.Listener {
             last.loggedBytes(),
             partition.state().getProgress().cursor(),
             last.required(),
+            partition.state().getProgress().predecessors(),
             membership);
     onCommitted = () -> skipTo(end);
     writer.append(

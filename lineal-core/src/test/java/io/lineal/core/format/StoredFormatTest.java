@@ -47,7 +47,7 @@ class StoredFormatTest {
           + MEMBERSHIP
           + MUTATION;
   private static final String CHECKPOINT =
-      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + MEMBERSHIP;
+      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
 
   @Test
   void writesLogEntryVersion1() {

@@ -45,7 +45,8 @@ class MessageCodecTest {
         new Message.Push(drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Heartbeat(
             drawLong(),
-            new Progress(drawLong(), drawLong(), drawVector(), drawVector(), drawMembership()),
+            new Progress(
+                drawLong(), drawLong(), drawVector(), drawVector(), drawVector(), drawMembership()),
             drawLong(),
             drawLong(),
             drawLong(),
