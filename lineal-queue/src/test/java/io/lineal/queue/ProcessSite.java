@@ -1,10 +1,14 @@
 package io.lineal.queue;
 
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,8 +84,26 @@ final class ProcessSite extends TestSite {
     return Objects.requireNonNull(processes.get(index)).toHandle();
   }
 
+  /** A signal is asynchronous: on a busy machine, threads run on after {@code kill} returns. */
   void freezeNode(int index) throws IOException {
     sendSignal("STOP", index);
+    Path threads = Path.of("/proc", Long.toString(getProcess(index).pid()), "task");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(5))
+        .ignoreExceptionsInstanceOf(IOException.class) // A thread may exit meanwhile.
+        .until(() -> areThreadsStopped(threads));
+  }
+
+  private static boolean areThreadsStopped(Path threadsDirectory) throws IOException {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(threadsDirectory)) {
+      for (Path thread : threads) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   void resumeNode(int index) throws IOException {
