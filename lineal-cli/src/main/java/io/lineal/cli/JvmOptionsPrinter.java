@@ -25,7 +25,11 @@ public final class JvmOptionsPrinter {
       if (runs && parser.getCommand() instanceof ServerCommand server) {
         return server.getJvmOptions();
       }
-      if (runs && parser.getCommand() instanceof TransferCommand) {
+      if (runs
+          && (parser.getCommand() instanceof TransferCommand
+              || parser.getCommand() instanceof WatchCommand
+              || parser.getCommand() instanceof BackupCommand
+              || parser.getCommand() instanceof RestoreCommand)) {
         return JvmOptions.forTransfer();
       }
       if (runs

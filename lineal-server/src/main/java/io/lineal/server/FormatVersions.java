@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
 import io.lineal.core.message.MessageCodec;
@@ -30,6 +31,7 @@ public final class FormatVersions {
     versions.put("placement", PlacementFormat.VERSION);
     versions.put("log_entry", LogEntry.FORMAT_VERSION);
     versions.put("checkpoint", Progress.CHECKPOINT_FORMAT_VERSION);
+    versions.put("feed_position", FeedCursor.FORMAT_VERSION);
     versions.put("store", StoreEngine.FORMAT_VERSION);
     versions.put("data_directory", DataDirectory.FORMAT_VERSION);
     return versions;

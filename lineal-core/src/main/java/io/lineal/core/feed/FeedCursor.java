@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     has not reached
  */
 public record FeedCursor(SequenceVector cursor, @Nullable Snapshot snapshot) {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 1;
 
   /** A snapshot in progress: the consumer has the records after {@code next} as of {@code base}. */
   public record Snapshot(SequenceVector base, ScanPosition next) {}
