@@ -1,0 +1,52 @@
+# Import speed
+
+## Problem
+
+`import` should load 50,000 records/s of 2 KB, and did not, although `bench` loads that many into the
+same cluster. So the limit was in the importer. A flight recording of 400,000 JSON rows had 855 of 1,004
+samples on the thread that parses, and the process spent 15.8 s in the kernel against 19.5 s in Java.
+
+**All figures are from a shared machine with a load average of 60 to 150 on 32 cores.** CPU times are
+comparable with each other; rates are lower bounds.
+
+## What was tried
+
+CPU time of reading and encoding one row of 16 fields, without a cluster; three runs each.
+
+| Change | us per row | Bytes allocated |
+| --- | --- | --- |
+| Before, with ZGC and a 12 GB heap | 15.3, 16.0, 17.4 | 26,000 |
+| Only the serial collector, with a young generation of 384 MB | 10.0, 10.1, 10.7 | 23,800 |
+| Only the cheaper validation | 10.2, 12.2, 10.1 | 14,100 |
+| Both | 8.9, 10.0, 8.4 | 12,600 |
+
+- **The collector.** ZGC let the heap grow by 1.2 GB between collections, and each new page is a page
+  fault. A small young generation is reused. A pause costs an import nothing but time.
+- **Validation.** A line went through a `CharsetDecoder` to reject malformed UTF-8, and every value was
+  encoded, decoded and compared to reject unpaired surrogates. Now the full checks run only for a line
+  with U+FFFD or a value with a surrogate.
+
+CSV takes 12.3 us per row (one run). The whole command, alternately, into one warm storage node:
+
+| 400,000 rows | Wall time with start-up, s | User, s | Kernel, s |
+| --- | --- | --- | --- |
+| Before | 14.4, 13.8, 14.2 | 15.2, 14.2, 15.7 | 7.4, 6.7, 9.2 |
+| After | 10.8, 10.8, 13.7 | 12.4, 12.9, 12.5 | 3.0, 3.6, 3.2 |
+
+Once compiled, after about five seconds, those three imports ran at 67,000, 66,000 and 53,000 rows/s.
+
+## Not done
+
+- **Parsing on several threads.** One thread now parses over 100,000 rows/s. More would need ordered
+  hand-offs for line numbers and resumption.
+- **Connecting to every site**, as `bench` does, to send each insert to the site that orders it (M4).
+  In a local cluster that skips the WAN proxy, but a real import crosses the WAN either way.
+- **A larger window.** 16,384 rows cover 100,000 rows/s at 150 ms. On the overloaded machine, replies
+  took over 700 ms, after which a site forwards a write again: up to 22% more forwards than rows. A larger
+  window would add to that.
+
+## Delimiters
+
+A CSV file with semicolons or tabs was refused, with a hint to `--delimiter`. Spreadsheets save those
+routinely, so the reader now takes the delimiter with which the header has the key column. A space after
+each delimiter is still refused, because the spaces could be data.
