@@ -5,6 +5,7 @@ import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.WriteResult;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The first part of the demo: one user's record, from site to site and through a node kill. */
@@ -57,7 +60,7 @@ final class TravelScenario implements AutoCloseable {
     }
 
     int partition = Slots.getPartition(Key.of(KEY).getSlot(), config.partitionCount());
-    String leader = cluster.findLeader(masterSite, partition).orElseThrow();
+    String leader = waitForLeader(masterSite, partition);
     printHeading(
         "SIGKILL ends %s, which masters her record; its standby takes over".formatted(leader));
     cluster.killNode(leader);
@@ -72,6 +75,17 @@ final class TravelScenario implements AutoCloseable {
   @Override
   public void close() {
     clients.values().forEach(LinealClient::close);
+  }
+
+  /** On a small machine, a node can miss the timeout of one probe. */
+  private String waitForLeader(int site, int partition) throws IOException {
+    AtomicReference<Optional<String>> leader = new AtomicReference<>(Optional.empty());
+    Polling.waitUntil(
+        LocalCluster.START_TIMEOUT,
+        () -> leader.updateAndGet(_ -> cluster.findLeader(site, partition)).isPresent());
+    return leader
+        .get()
+        .orElseThrow(() -> new IOException("partition " + partition + " has no leader"));
   }
 
   private WriteResult writeField(String site, String name, String value) {
