@@ -81,12 +81,16 @@ public final class SiteCheck {
     rebuilds.forEach(this::checkWritableAgain);
   }
 
-  /** The relay fails calls on purpose, and a move to a drained site must be refused. */
+  /**
+   * The relay fails calls on purpose, a Redis redirect is no refusal, and a move to a drained site
+   * must be refused.
+   */
   private List<Call> listWritesElsewhere(Fault outage) {
     return history.calls().stream()
         .filter(call -> !call.request().isRead() && call.site() != outage.site())
         .filter(call -> outage.overlapsInterval(call.startNanos(), call.endNanos()))
         .filter(call -> call.protocol() != Call.Protocol.RELAYED)
+        .filter(call -> !call.response().detail().equals("MOVED"))
         .filter(
             call ->
                 call.request().operation() != Request.Operation.MOVE
