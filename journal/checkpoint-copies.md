@@ -54,4 +54,4 @@ same point: every path by which a record can reach its next master must bring it
 The design gave each partition a movable record that names the master of keys that never existed.
 It needs special cases in copies (S3, S6), routing (M3) and recovery (B6), and only draining a site
 moves it. The insert site is therefore fixed at `partition % siteCount`. Draining a site will need
-the record; its initial value can be that same site, so stored data stays valid.
+the record; its initial value can be that same site, so stored data stays valid. It was added later, in another form: see `site-drain.md`.

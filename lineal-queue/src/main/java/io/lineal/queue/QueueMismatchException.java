@@ -13,6 +13,7 @@ public final class QueueMismatchException extends Exception {
         "this site's queue has lost its data ("
             + evidence
             + "); the site commits nothing, because it could reuse acknowledged versions."
-            + " Restore the queue nodes' data directories");
+            + " Restore the queue nodes' data directories, or empty this node's too"
+            + " and run `lineal site rebuild`");
   }
 }

@@ -5,6 +5,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCondition.State;
+import io.lineal.core.spi.Transport.Lane;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -64,12 +65,22 @@ class RebuildScenarioTest extends ScriptedScenario {
     liveness.checkKeysWritable();
   }
 
-  /** The standby has a move to site 2 and an insert, and leads once the merge has missed them. */
   @Test
   void writesThatOnlyStandbyHasStayLost() {
     Runnable heal = cluster.network.isolateSite(2);
     awaitVersion(update(0, NEW_KEY, "lost"));
     awaitVersion(move(KEY, 2));
+
+    rebuildWithoutStandbyOfSiteOne(heal);
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
+    assertThat(environment.getCoverage()).containsKey(Coverage.HIDDEN_INSERT);
+    assertThat(awaitVersion(update(1, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
+    liveness.checkConvergence();
+  }
+
+  /** The standby keeps the last imports, leads once the merge has missed them, and is asked. */
+  private void rebuildWithoutStandbyOfSiteOne(Runnable healSiteTwo) {
     environment.loop.runFor(SECOND / 2);
     Node leader = cluster.getNodes(1).getFirst();
     SimulatedProcess standby = cluster.getNodes(1).getLast().getProcess();
@@ -77,7 +88,7 @@ class RebuildScenarioTest extends ScriptedScenario {
     destroySiteZero();
     restartWithEmptyDisks(List.of(leader));
     environment.loop.runFor(12 * SECOND); // B8: the leader serves no copy before.
-    heal.run();
+    healSiteTwo.run();
 
     cluster.operator.rebuild(0);
     environment.loop.runFor(4 * SECOND);
@@ -91,11 +102,51 @@ class RebuildScenarioTest extends ScriptedScenario {
     healOrigin.run();
     liveness.checkSitesServing();
     liveness.checkConvergence();
+  }
 
-    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
-    assertThat(environment.getCoverage()).containsKey(Coverage.HIDDEN_INSERT);
-    assertThat(awaitVersion(update(1, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
+  /** S6: site 2 still forwards to site 1, whose redirect has a copy of a lost move to site 2. */
+  @Test
+  void recordCopyOfLostMoveIsIgnored() {
+    awaitVersion(move(KEY, 1));
     liveness.checkConvergence();
+    Runnable healLink =
+        cluster.network.cutLinks(
+            (source, target) -> source.site == 0 && target.site == 2, /* buffersMessages= */ false);
+    for (Node source : cluster.getNodes(1)) {
+      cluster
+          .getNodes(2)
+          .forEach(target -> cluster.network.stallLane(source, target, Lane.STREAM, 60 * SECOND));
+    }
+    awaitVersion(write(1, KEY, Operation.MOVE, Bytes.EMPTY, 0));
+    awaitVersion(move(KEY, 2));
+
+    rebuildWithoutStandbyOfSiteOne(healLink);
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 5);
+  }
+
+  @Test
+  void delayedMoveOfInsertRecordByLostSiteIsIgnored() {
+    SimulatedLog lostLog = cluster.getLog(0);
+    Runnable deliver =
+        cluster.network.cutLinks(
+            (source, target) ->
+                source.site == 0 && target.site != 0 && cluster.getLog(0) == lostLog,
+            /* buffersMessages= */ true);
+    Runnable undrain = cluster.operator.drain(0);
+    waitUntil(() -> cluster.timelines.getInsertRecord().masterSite() != 0);
+    environment.loop.runFor(SECOND / 5);
+    cluster.getNodes(0).forEach(Node::crash);
+    environment.loop.runFor(SECOND / 5); // The cut holds what was in flight.
+    undrain.run();
+    destroySiteZero();
+    rebuildSiteZero();
+
+    deliver.run();
+    liveness.checkConvergence();
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getInsertRecord().version()).isZero();
   }
 
   @Test
@@ -149,6 +200,30 @@ class RebuildScenarioTest extends ScriptedScenario {
 
     assertThat(awaitVersion(readAny(2, KEY))).isEqualTo(VERSION_STEP + 4);
     assertThat(environment.getCoverage()).containsKey(Coverage.REBUILD_WITH_LOG);
+  }
+
+  /** The replica with the complete disk ends the rebuild, and the emptied one replays it. */
+  @Test
+  void replicaThatSkippedTheLogGetsEveryRecordFromIt() {
+    awaitVersion(write(0, OTHER_KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
+    environment.loop.runFor(300 * SECOND);
+    Node complete = cluster.getNodes(0).getFirst();
+    Node emptied = cluster.getNodes(0).getLast();
+    Runnable heal = cluster.network.isolateSite(0);
+    complete.crash();
+    restartWithEmptyDisks(List.of(emptied));
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(20 * SECOND);
+    emptied.crash();
+    complete.start();
+    heal.run();
+    liveness.checkSitesServing();
+
+    complete.crash();
+    emptied.start();
+    waitUntil(() -> emptied.getStatus().readable());
+
+    assertThat(awaitVersion(readAny(0, OTHER_KEY))).isEqualTo(1);
   }
 
   private Client.Call move(Key key, int site) {

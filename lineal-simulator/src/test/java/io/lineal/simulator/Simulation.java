@@ -40,6 +40,10 @@ final class Simulation {
     if (losesSites) {
       scheduleSiteLosses(durationNanos);
     }
+    if (environment.drawBoolean(0.1)) {
+      environment.loop.schedule(
+          environment.random.nextLong(durationNanos - 2 * SECOND), this::raceInsertsWithDrain);
+    }
     runFaultPhase(durationNanos);
     if (!losesSites
         && haveSitesJoined()
@@ -84,6 +88,14 @@ final class Simulation {
   private boolean haveSitesJoined() {
     return IntStream.range(0, cluster.getSiteCount())
         .allMatch(site -> cluster.timelines.getMembership(site).getMember(site).isServing());
+  }
+
+  /** M4: moves the insert record away from its default site and back, during inserts. */
+  private void raceInsertsWithDrain() {
+    environment.loop.schedule(
+        environment.drawDuration(100 * MILLISECOND, SECOND), cluster.operator.drain(0));
+    workload.scheduleInserts(12, 400 * MILLISECOND);
+    workload.scheduleInserts(12, 1500 * MILLISECOND);
   }
 
   /** Each loss follows a burst of operations, so that it has writes to lose. */

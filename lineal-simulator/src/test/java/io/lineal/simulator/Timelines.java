@@ -222,7 +222,6 @@ final class Timelines {
     environment.count(Coverage.MOVE, version.masterSite() == mutation.getOrigin() ? 0 : 1);
   }
 
-  /** Any site may insert, as far as this check goes: two that both did would break it. */
   private void checkOrder(Change mutation, Version previous) {
     int site = mutation.getOrigin();
     require(
@@ -235,7 +234,22 @@ final class Timelines {
         mutation.getVersion(),
         mutation.getKey(),
         previous);
-    environment.count(Coverage.INSERT_AT_OTHER_SITE, previous.number() == 0 && site != 0 ? 1 : 0);
+    if (previous.number() == 0) {
+      checkInsert(site, mutation.getSequence());
+    }
+  }
+
+  /** M4: the entry that has the insert may also move the insert record away, after it. */
+  private void checkInsert(int site, long sequence) {
+    InsertRecord record = getMembership(site).insertRecord();
+    require(
+        record.masterSite() == site || record.after().covers(site, sequence),
+        "insert without the insert record",
+        "site %d committed sequence %d under %s",
+        site,
+        sequence,
+        record);
+    environment.count(Coverage.INSERT_AT_OTHER_SITE, site != 0 ? 1 : 0);
   }
 
   private void checkDrainMove(Change mutation, Version previous) {

@@ -46,6 +46,7 @@ final class Workload {
   private final double multiSiteProbability;
   private final double localProbability;
   private int keyCount = 1;
+  private int insertedKeyCount;
 
   Workload(Cluster cluster, Client client) {
     this.cluster = cluster;
@@ -64,12 +65,28 @@ final class Workload {
     }
   }
 
+  /** M4: schedules operations on new keys in the next {@code nanos}, several at once on each. */
+  void scheduleInserts(int newKeyCount, long nanos) {
+    for (int index = 0; index < newKeyCount; index++) {
+      Key key = Key.of("inserted" + insertedKeyCount++);
+      long startNanos = environment.random.nextLong(nanos);
+      for (int count = 0; count < 6; count++) {
+        environment.loop.schedule(
+            startNanos + environment.random.nextLong(50 * MILLISECOND),
+            () -> issueOperationOn(key));
+      }
+    }
+  }
+
   private void issueOperation() {
     // Keys appear throughout the run, so that inserts race with faults too.
     if (keyCount < maxKeyCount && environment.drawBoolean(0.03)) {
       keyCount++;
     }
-    Key key = KEYS.get(environment.random.nextInt(keyCount));
+    issueOperationOn(KEYS.get(environment.random.nextInt(keyCount)));
+  }
+
+  private void issueOperationOn(Key key) {
     Version latest = cluster.timelines.getLatest(key);
     int site = environment.drawBoolean(localProbability) ? latest.masterSite() : drawSite();
     long maxTimeout = Limits.MAX_TIMEOUT.toNanos();
