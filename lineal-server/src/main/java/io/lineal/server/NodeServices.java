@@ -110,8 +110,11 @@ final class NodeServices implements Listener.Acceptor, ClientService, NodeView {
     this.replicas = new ReplicaManager(environment, directory);
     this.placement = new PlacementService(environment, replicas);
     this.commands = placement.createCommands(security == null ? null : security.tls());
+    long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
     this.clientsByShard =
-        shards.stream().map(shard -> new ClientConnections(shard, identity, this)).toList();
+        shards.stream()
+            .map(shard -> new ClientConnections(shard, identity, this, bufferBytes))
+            .toList();
   }
 
   SiteMonitor getMonitor() {

@@ -12,7 +12,6 @@ import io.lineal.frontend.EventLoops;
 import io.lineal.frontend.Frontend;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeView;
-import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.queue.ClusterIdentity;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMismatchException;
@@ -126,7 +125,10 @@ public final class StorageNode implements AutoCloseable {
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     NodeServices services =
         new NodeServices(config, self, threads, directory, stores, queue, queueMonitor, security);
-    resources.add(Listener.bind(self.getNativeAddress(), tls, threads.controlShard(), services));
+    int connectionCount = NodeLimits.forThisProcess().getNativeConnectionCount();
+    resources.add(
+        Listener.bind(
+            self.getNativeAddress(), tls, threads.controlShard(), connectionCount, services));
     services.getMonitor().start();
     startFrontend(services, threads.shards(), security);
     resources.add(() -> services.getReplicas().stop(STOP_TIMEOUT));
@@ -172,7 +174,7 @@ public final class StorageNode implements AutoCloseable {
             Frontend.start(
                 new NodeContext(config, self, client, view, security),
                 loops,
-                ConnectionLimits.DEFAULT));
+                NodeLimits.forThisProcess().getFrontendLimits()));
     resources.add(() -> frontend.drain(drainDelay));
   }
 

@@ -1,7 +1,6 @@
 package io.lineal.frontend.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
-import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
@@ -21,6 +20,9 @@ import java.util.function.BooleanSupplier;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
 final class HttpHandler extends PipeliningHandler<Message, Response> {
+  /** Without the headers, for which {@link RequestDecoder} accounts. */
+  private static final int REQUEST_BYTES = 512;
+
   private final Router router;
   private final HttpConnection connection;
   private final BooleanSupplier draining;
@@ -37,6 +39,11 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   protected CompletableFuture<Response> execute(
       Message message, long sequence, ResultBudget results) {
     return router.dispatch(message, connection, results);
+  }
+
+  @Override
+  protected int estimateObjectBytes(Message message) {
+    return REQUEST_BYTES;
   }
 
   @Override
@@ -69,6 +76,6 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
     return new Message(
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
         Bytes.EMPTY,
-        new Problem(SERVICE_UNAVAILABLE, "overloaded", cause));
+        Problem.ofOverload(cause));
   }
 }

@@ -8,16 +8,11 @@ import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.security.NodeSecurity;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. docs/http-api.md describes it. */
 public final class HttpProtocol implements Listener.Protocol {
-  private static final int MAX_LINE_BYTES = 16 << 10;
-  private static final int MAX_HEADER_BYTES = 16 << 10;
-
   private final Router router;
   private final @Nullable NodeSecurity security;
   private volatile boolean draining;
@@ -33,12 +28,8 @@ public final class HttpProtocol implements Listener.Protocol {
 
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
-    HttpDecoderConfig decoding =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
     pipeline.addLast(
-        new HttpRequestDecoder(decoding),
+        new RequestDecoder(guard),
         new HttpResponseEncoder(),
         new RequestAssembler(),
         new HttpHandler(

@@ -38,6 +38,10 @@ final class Problem extends RuntimeException {
     return new Problem(BAD_REQUEST, code, detail);
   }
 
+  static Problem ofOverload(String detail) {
+    return new Problem(HttpResponseStatus.SERVICE_UNAVAILABLE, "overloaded", detail);
+  }
+
   static Problem from(Throwable failure) {
     Throwable cause = LinealException.unwrap(failure);
     String detail = String.valueOf(cause.getMessage());

@@ -61,6 +61,9 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Problem findFailure(HttpRequest request, HttpObject part) {
     if (part.decoderResult().isFailure()) {
       Throwable cause = part.decoderResult().cause();
+      if (cause instanceof Problem problem) {
+        return problem;
+      }
       HttpResponseStatus status =
           switch (cause) {
             case TooLongHttpLineException _ -> REQUEST_URI_TOO_LONG;

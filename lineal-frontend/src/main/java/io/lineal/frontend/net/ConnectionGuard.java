@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +26,15 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   private final ConnectionLimits limits;
   private final AtomicLong sharedUsage;
+  private final BooleanSupplier portFull;
   private final AtomicLong heldBytes = new AtomicLong();
   private long unclaimedBytes;
   private long progressNanos = System.nanoTime();
   private boolean discarding;
   private @Nullable Future<?> timer;
 
-  ConnectionGuard(ConnectionLimits limits, AtomicLong sharedUsage) {
+  ConnectionGuard(ConnectionLimits limits, AtomicLong sharedUsage, BooleanSupplier portFull) {
+    this.portFull = portFull;
     this.limits = limits;
     this.sharedUsage = sharedUsage;
   }
@@ -56,8 +59,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     if (isIdle()) {
       recordProgress();
     }
-    unclaimedBytes += input.readableBytes();
-    if (charge(input.readableBytes())) {
+    if (chargeInput(input.readableBytes())) {
       context.fireChannelRead(input);
     } else {
       input.release();
@@ -72,6 +74,12 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     }
     release(claimInput());
     context.fireChannelInactive();
+  }
+
+  /** Accounts for memory of the request that is being received. Returns false beyond the budget. */
+  public boolean chargeInput(int bytes) {
+    unclaimedBytes += bytes;
+    return charge(bytes);
   }
 
   /** Returns the bytes received since the last call, which the caller must {@link #release}. */
@@ -93,7 +101,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;
   }
 
-  String describeBudget() {
+  public String describeBudget() {
     return "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes());
   }
 
@@ -116,7 +124,8 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   private void closeIfExpired(ChannelHandlerContext context) {
     boolean idle = isIdle() && !discarding;
-    long timeout = (idle ? limits.idleTimeout() : limits.stallTimeout()).toNanos();
+    boolean mayWait = idle && !portFull.getAsBoolean();
+    long timeout = (mayWait ? limits.idleTimeout() : limits.stallTimeout()).toNanos();
     if (System.nanoTime() - progressNanos > timeout) {
       var _ = context.close();
     }

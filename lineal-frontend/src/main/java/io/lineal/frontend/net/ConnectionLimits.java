@@ -7,7 +7,8 @@ import java.time.Duration;
  *
  * @param sharedBytes the buffer memory of all connections, beyond a small allowance for each
  * @param idleTimeout closes a connection that has no request in progress
- * @param stallTimeout closes a connection that neither completes a request nor reads a reply
+ * @param stallTimeout closes a connection that neither completes a request nor reads a reply, and
+ *     an idle one while the port has {@code maxConnections}
  */
 public record ConnectionLimits(
     int maxConnections, long sharedBytes, Duration idleTimeout, Duration stallTimeout) {

@@ -81,7 +81,9 @@ public final class Listener implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.createServerHandler());
     }
-    ConnectionGuard guard = new ConnectionGuard(limits, sharedUsage);
+    ConnectionGuard guard =
+        new ConnectionGuard(
+            limits, sharedUsage, () -> connections.size() >= limits.maxConnections());
     channel.pipeline().addLast(guard);
     protocol.addHandlers(channel.pipeline(), guard);
     if (excessCount > 0) {

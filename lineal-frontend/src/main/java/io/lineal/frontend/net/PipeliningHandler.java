@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
 public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
 
-  /** The objects of one request, which for a short one far exceed its encoding. */
-  private static final int EXCHANGE_BYTES = 256;
-
   /** A message for the next outbound handler, and the memory that it holds. */
   public record Encoded(Object message, int byteCount) {}
 
@@ -37,7 +34,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     final Q request;
     final long sequence = ++receivedCount;
     final ResultBudget results = new ResultBudget(guard);
-    long chargedBytes = guard.claimInput() + EXCHANGE_BYTES;
+    long chargedBytes = guard.claimInput();
     @Nullable Object reply;
 
     Exchange(Q request) {
@@ -61,6 +58,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
   protected abstract CompletableFuture<R> execute(Q request, long sequence, ResultBudget results);
 
+  /** Returns the size of a request's objects, which for a short one far exceeds its encoding. */
+  protected abstract int estimateObjectBytes(Q request);
+
   protected abstract Encoded encode(Q request, R reply);
 
   /** Returns true if the connection ends after the reply to {@code request}. */
@@ -76,7 +76,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   protected final void channelRead0(ChannelHandlerContext context, Q received) {
     if (!finishing) {
       Q request =
-          guard.charge(EXCHANGE_BYTES) ? received : createOverloadRequest(guard.describeBudget());
+          guard.chargeInput(estimateObjectBytes(received))
+              ? received
+              : createOverloadRequest(guard.describeBudget());
       waiting.add(new Exchange(request));
       if (isLast(request)) {
         finishing = true;
@@ -148,7 +150,13 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       guard.recordProgress();
       context.flush();
     }
-    context.channel().config().setAutoRead(waiting.isEmpty());
+    if (!context.channel().isActive()) {
+      return;
+    }
+    // Netty's epoll transport fails a channel that resumes reading after the end of its input.
+    if (!((DuplexChannel) context.channel()).isInputShutdown()) {
+      context.channel().config().setAutoRead(waiting.isEmpty());
+    }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
       finishConnection(context);
     }

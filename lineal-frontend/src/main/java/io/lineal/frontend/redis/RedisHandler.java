@@ -20,6 +20,8 @@ import java.util.concurrent.Executor;
 /** One Redis connection. Commands run concurrently, except that those on one key run in order. */
 final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Result> {
   private static final int WINDOW_SIZE = 128;
+  private static final int REQUEST_BYTES = 192;
+  private static final int WORD_BYTES = 24;
 
   /** A reply, and the protocol version that was in effect for its command. */
   record Result(Reply reply, boolean resp3) {}
@@ -118,6 +120,14 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   @Override
   protected void handleReplySent(long sequence, long lastReceivedSequence) {
     refusedWrites.handleReplySent(sequence, lastReceivedSequence);
+  }
+
+  @Override
+  protected int estimateObjectBytes(RedisRequest request) {
+    return REQUEST_BYTES
+        + (request instanceof RedisRequest.Command command
+            ? WORD_BYTES * command.words().size()
+            : 0);
   }
 
   @Override

@@ -60,6 +60,23 @@ final class ConnectionLimitsTest {
   }
 
   @Test
+  void closesIdleConnectionsSoonerWhileThePortIsFull() throws IOException {
+    try (TestNode node = startNode(1, 1 << 20, Duration.ofHours(1), SHORT_TIMEOUT);
+        TestSocket idle = connectToRedis(node)) {
+      assertThat(idle.readToEnd()).isEmpty();
+    }
+  }
+
+  @Test
+  void chargesHttpHeadersForTheirObjects() throws IOException {
+    try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      socket.send("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(1000));
+      assertThat(socket.readToEnd()).contains(" 503 ", "connection buffers exceed");
+    }
+  }
+
+  @Test
   void closesAConnectionWhoseRequestStaysIncomplete() throws IOException {
     try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, SHORT_TIMEOUT);
         TestSocket stalled = connectToRedis(node)) {

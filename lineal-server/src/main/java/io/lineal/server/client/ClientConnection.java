@@ -38,7 +38,6 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private static final int MAX_PENDING_STATUS_COUNT = 16;
 
   private final ClientService service;
-  private final Set<ClientConnection> openConnections;
+  private final ClientConnections connections;
   private final int siteCount;
   private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
 
@@ -68,24 +67,29 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       NodeIdentity identity,
       ClientService service,
       Principal principal,
-      Set<ClientConnection> openConnections) {
+      ClientConnections connections) {
     super(shard, SILENCE_TIMEOUT, identity);
     this.service = service;
     this.authorizer =
         principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
-    this.openConnections = openConnections;
+    this.connections = connections;
     this.siteCount = service.getTopology().siteNames().size();
   }
 
   @Override
   protected void handleAdopted() {
     super.handleAdopted();
-    openConnections.add(this);
+    connections.addConnection(this);
   }
 
   @Override
   protected void handleClosed(String cause) {
-    openConnections.remove(this);
+    connections.removeConnection(this);
+  }
+
+  @Override
+  protected void handleBufferGrowth(int bytes) {
+    connections.recordGrowth(this, bytes);
   }
 
   @Override
@@ -202,11 +206,20 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     handOffBytes += requestBytes;
     Responder relay =
         (requestId, status, affectedCount, record, recordLength) -> {
-          byte[] copy = Arrays.copyOf(record, recordLength);
+          // Only reads return fields, and those can be refused at any point.
+          int fieldBytes =
+              status == Status.OK ? Math.max(recordLength - RecordFormat.HEADER_BYTES, 0) : 0;
+          boolean admitted = fieldBytes == 0 || connections.tryReserveRelayedBytes(fieldBytes);
+          byte[] copy = Arrays.copyOf(record, admitted ? recordLength : 0);
           shard.execute(
               () -> {
                 handOffBytes -= requestBytes;
-                responder.respond(requestId, status, affectedCount, copy, recordLength);
+                if (admitted) {
+                  connections.releaseRelayedBytes(fieldBytes);
+                  responder.respond(requestId, status, affectedCount, copy, recordLength);
+                } else {
+                  refuse(requestId, Status.OVERLOADED);
+                }
               });
         };
     replica.getShard().execute(() -> replica.handleRequest(request, relay));

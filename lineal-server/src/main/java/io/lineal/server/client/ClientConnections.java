@@ -4,32 +4,37 @@ import io.lineal.security.Principal;
 import io.lineal.server.net.FramedConnection;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The client connections of one shard. */
 public final class ClientConnections {
-  private static final long MAX_BUFFERED_BYTES = 256 << 20;
-  private static final Duration MEMORY_CHECK_PERIOD = Duration.ofMillis(200);
+  private static final int CHECKS_PER_LIMIT = 4;
+  private static final long MAX_RELAYED_BYTES = 16 << 20;
 
   private final Set<ClientConnection> connections = new HashSet<>();
+  private final AtomicLong relayedBytes = new AtomicLong();
   private final Shard shard;
   private final NodeIdentity identity;
   private final ClientService service;
+  private final long maxBufferedBytes;
+  private long growthBytes;
+  private boolean enforcing;
 
-  public ClientConnections(Shard shard, NodeIdentity identity, ClientService service) {
+  public ClientConnections(
+      Shard shard, NodeIdentity identity, ClientService service, long maxBufferedBytes) {
     this.shard = shard;
     this.identity = identity;
     this.service = service;
-    shard.runPeriodically(MEMORY_CHECK_PERIOD, this::enforceMemoryLimit);
+    this.maxBufferedBytes = maxBufferedBytes;
   }
 
   /** May be called on any thread. */
   public FramedConnection createConnection(Principal principal) {
-    return new ClientConnection(shard, identity, service, principal, connections);
+    return new ClientConnection(shard, identity, service, principal, this);
   }
 
   /**
@@ -39,16 +44,62 @@ public final class ClientConnections {
     shard.execute(() -> connections.forEach(ClientConnection::pushTopology));
   }
 
-  /** Each connection's buffers are bounded, but many slow readers together could exhaust memory. */
-  private void enforceMemoryLimit() {
+  void addConnection(ClientConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(ClientConnection connection) {
+    connections.remove(connection);
+  }
+
+  /**
+   * Accounts for a record on its way from another shard, until {@link #releaseRelayedBytes}.
+   * Returns false if too many bytes are on their way. May be called on any thread.
+   */
+  boolean tryReserveRelayedBytes(int bytes) {
+    if (relayedBytes.get() > MAX_RELAYED_BYTES) {
+      return false;
+    }
+    relayedBytes.addAndGet(bytes);
+    return true;
+  }
+
+  void releaseRelayedBytes(int bytes) {
+    relayedBytes.addAndGet(-bytes);
+  }
+
+  /**
+   * Each connection's buffers are bounded, but many together could exhaust memory within one pass.
+   * So growth triggers the check, not a timer.
+   */
+  void recordGrowth(ClientConnection source, int bytes) {
+    growthBytes += bytes;
+    if (growthBytes > maxBufferedBytes / CHECKS_PER_LIMIT && !enforcing) {
+      enforcing = true;
+      closeLargestConnections(source);
+      enforcing = false;
+      growthBytes = 0;
+    }
+  }
+
+  /** Spares {@code source}, which is in the middle of a change to its buffers. */
+  private void closeLargestConnections(ClientConnection source) {
     long bufferedBytes = connections.stream().mapToLong(ClientConnection::getBufferedBytes).sum();
-    while (bufferedBytes > MAX_BUFFERED_BYTES) {
-      ClientConnection largest =
-          Collections.max(
-              connections, Comparator.comparingLong(ClientConnection::getBufferedBytes));
+    if (bufferedBytes <= maxBufferedBytes) {
+      return;
+    }
+    List<ClientConnection> candidates =
+        connections.stream()
+            .filter(connection -> connection != source)
+            .sorted(Comparator.comparingLong(ClientConnection::getBufferedBytes).reversed())
+            .toList();
+    for (ClientConnection largest : candidates) {
+      if (bufferedBytes <= maxBufferedBytes) {
+        return;
+      }
       bufferedBytes -= largest.getBufferedBytes();
       largest.closeWithError(
-          "client buffers exceed " + MAX_BUFFERED_BYTES + " bytes, and this is the largest");
+          "client buffers exceed " + maxBufferedBytes + " bytes, and this is the largest");
     }
   }
 }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class FrameOutput {
 
   private final Shard shard;
   private final Runnable onWritten;
+  private final IntConsumer beforeAllocation;
   private final ChannelFutureListener writeListener = this::handleWritten;
   private final List<ByteBuf> fullChunks = new ArrayList<>();
   private @Nullable ByteBuf openChunk;
@@ -31,9 +33,11 @@ public final class FrameOutput {
   private boolean flushRequested;
 
   /**
-   * Creates an output that runs {@code onWritten} whenever the socket has accepted a whole write.
+   * Creates an output that runs {@code onWritten} whenever the socket has accepted a whole write,
+   * and passes the size of each new chunk to {@code beforeAllocation}.
    */
-  FrameOutput(Shard shard, Runnable onWritten) {
+  FrameOutput(Shard shard, Runnable onWritten, IntConsumer beforeAllocation) {
+    this.beforeAllocation = beforeAllocation;
     this.shard = shard;
     this.onWritten = onWritten;
   }
@@ -57,7 +61,9 @@ public final class FrameOutput {
     ByteBuf chunk = openChunk;
     if (chunk == null || chunk.writableBytes() < frameBytes) {
       sealChunk();
-      chunk = PooledByteBufAllocator.DEFAULT.directBuffer(Math.max(frameBytes, CHUNK_BYTES));
+      int chunkBytes = Math.max(frameBytes, CHUNK_BYTES);
+      beforeAllocation.accept(chunkBytes);
+      chunk = PooledByteBufAllocator.DEFAULT.directBuffer(chunkBytes);
       openChunk = chunk;
     }
     return chunk;

@@ -48,7 +48,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   @SuppressWarnings("this-escape") // The output calls back only after it has a channel.
   protected FramedConnection(Shard shard, Duration silenceTimeout) {
     this.shard = shard;
-    this.output = new FrameOutput(shard, this::handleWritten);
+    this.output = new FrameOutput(shard, this::handleWritten, this::handleBufferGrowth);
     this.maxSilentTicks = silenceTimeout.dividedBy(TICK);
   }
 
@@ -67,6 +67,9 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
   /** Runs every {@link #TICK}; {@code received} is true if bytes arrived since the last one. */
   protected void handleTick(boolean received) {}
+
+  /** Runs when {@link #getBufferedBytes} grows by at most {@code bytes}. Must not close this. */
+  protected void handleBufferGrowth(int bytes) {}
 
   /** Runs once, when either side has closed the connection. */
   protected void handleClosed(String cause) {}
@@ -180,6 +183,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         }
         if (!consumeFrame(input)) {
           input.discardSomeReadBytes();
+          handleBufferGrowth(input.capacity());
           return;
         }
       }

@@ -18,6 +18,7 @@ final class Handshake extends FramedConnection {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Listener.Acceptor acceptor;
+  private long remainingTicks = TIMEOUT.dividedBy(TICK);
 
   Handshake(Shard shard, Listener.Acceptor acceptor) {
     super(shard, TIMEOUT);
@@ -36,6 +37,14 @@ final class Handshake extends FramedConnection {
     }
     moveChannel(acceptor.createConnection(hello, getChannel()));
     return true;
+  }
+
+  /** The silence timeout alone would let a sender extend the handshake with each byte. */
+  @Override
+  protected void handleTick(boolean received) {
+    if (--remainingTicks == 0) {
+      closeWithError("no complete HELLO within " + TIMEOUT.toMillis() + " ms");
+    }
   }
 
   private static @Nullable Frame readFirstFrame(ByteBuf in) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The native port of a storage node. */
 public final class Listener implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 20_000;
 
   /** Decides what serves an accepted connection. */
   @FunctionalInterface
@@ -36,16 +35,22 @@ public final class Listener implements AutoCloseable {
 
   /**
    * Listens on {@code address}. Handshakes run on {@code shard}. A null {@code tls} means
-   * plaintext.
+   * plaintext. Clients are refused at four fifths of {@code maxConnectionCount}, so that they
+   * cannot keep other nodes out.
    */
   public static Listener bind(
-      Address address, @Nullable NodeTls tls, Shard shard, Acceptor acceptor) throws IOException {
+      Address address,
+      @Nullable NodeTls tls,
+      Shard shard,
+      int maxConnectionCount,
+      Acceptor acceptor)
+      throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(shard)
             .channel(Sockets.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(new Initializer(tls, shard, acceptor))
+            .childHandler(new Initializer(tls, shard, maxConnectionCount, acceptor))
             .bind(address.toSocketAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -65,30 +70,37 @@ public final class Listener implements AutoCloseable {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final @Nullable NodeTls tls;
     private final Shard shard;
+    private final int maxConnectionCount;
     private final Acceptor acceptor;
 
-    Initializer(@Nullable NodeTls tls, Shard shard, Acceptor acceptor) {
+    Initializer(@Nullable NodeTls tls, Shard shard, int maxConnectionCount, Acceptor acceptor) {
       this.tls = tls;
       this.shard = shard;
+      this.maxConnectionCount = maxConnectionCount;
       this.acceptor = acceptor;
     }
 
     @Override
     protected void initChannel(Channel channel) {
-      Sockets.configureChannel(channel);
       channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-      boolean withinLimit = connectionCount.incrementAndGet() <= MAX_CONNECTION_COUNT;
+      if (connectionCount.incrementAndGet() > maxConnectionCount) {
+        var _ = channel.close();
+        return;
+      }
+      Sockets.configureChannel(channel);
       if (tls != null) {
         channel.pipeline().addLast(tls.createServerHandler());
       }
-      channel
-          .pipeline()
-          .addLast(new Handshake(shard, withinLimit ? acceptor : Initializer::refuseConnection));
+      channel.pipeline().addLast(new Handshake(shard, this::admitConnection));
     }
 
-    private static FramedConnection refuseConnection(HelloFrame hello, Channel channel) {
-      throw new MalformedFrameException(
-          "the node is at its limit of " + MAX_CONNECTION_COUNT + " connections");
+    private FramedConnection admitConnection(HelloFrame hello, Channel channel) {
+      int clientLimit = maxConnectionCount * 4 / 5;
+      if (hello.node() == HelloFrame.CLIENT && connectionCount.get() > clientLimit) {
+        throw new MalformedFrameException(
+            "the node is at its limit of " + clientLimit + " connections");
+      }
+      return acceptor.createConnection(hello, channel);
     }
   }
 }

@@ -112,6 +112,7 @@ class PeerLinksTest {
         target.getNativeAddress(),
         null,
         receiverShard,
+        /* maxConnectionCount= */ 100,
         (hello, _) ->
             new InboundConnection(
                 receiverShard,
