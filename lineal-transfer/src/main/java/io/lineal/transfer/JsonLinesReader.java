@@ -26,6 +26,9 @@ public final class JsonLinesReader implements RowReader {
   /** An escape sequence takes six bytes for one. */
   static final int MAX_LINE_BYTES = 7 * Limits.MAX_RECORD_BYTES;
 
+  /** The fields, the key, the version, the master site and the encoding. */
+  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 4;
+
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
   private static final JsonFactory JSON = new JsonFactory();
@@ -166,6 +169,10 @@ public final class JsonLinesReader implements RowReader {
     if (parser.currentToken() != JsonToken.VALUE_NULL
         && target.put(name, parser.getText()) != null) {
       throw new IllegalArgumentException("'" + name + "' occurs more than once");
+    }
+    if (target.size() > MAX_MEMBER_COUNT) {
+      throw new IllegalArgumentException(
+          "the row has more than " + Limits.MAX_FIELD_COUNT + " fields");
     }
   }
 }
