@@ -34,6 +34,8 @@
     <module>lineal-cli</module>
     <module>lineal-simulator</module>
     <module>lineal-peers</module>
+    <module>lineal-ycsb</module>
+    <module>lineal-fuzz</module>
   </modules>
 
   <properties>
