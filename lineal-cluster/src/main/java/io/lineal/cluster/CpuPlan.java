@@ -13,6 +13,8 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
   /** What must be left for the generator, the queue nodes and the WAN proxy. */
   private static final int MIN_SPARE_CPUS_PER_SITE = 2;
 
+  private static final int PROXY_CPU_COUNT = 2;
+
   public static CpuPlan forThisMachine(ClusterConfig config) {
     return new CpuPlan(config, ThreadScheduling.getProcessCpus());
   }
@@ -28,29 +30,36 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
 
   /** Returns the CPUs that only the generator's threads use, or nothing. */
   public List<Integer> getGeneratorCpus() {
-    int count = hasEnoughCpus() ? (cpus.size() - getShardCount()) * 3 / 4 : 0;
-    // Not the last CPUs: on the measured machine those also served the disk's interrupts.
-    return count == 0 ? List.of() : cpus.subList(getShardCount(), getShardCount() + count);
+    int endIndex = Math.min(getFirstProxyIndex(), (getShardCount() + 3 * cpus.size()) / 4);
+    return hasEnoughCpus() ? cpus.subList(getShardCount(), endIndex) : List.of();
   }
 
-  /**
-   * Returns the CPUs of threads that run for a millisecond or more at a time: the proxy's, and the
-   * generator's collector and compiler. A pinned thread could not move out of their way.
-   */
-  public List<Integer> getBackgroundCpus() {
-    return hasEnoughCpus()
-        ? cpus.subList(getShardCount() + getGeneratorCpus().size(), cpus.size())
-        : cpus;
+  /** Returns the CPU of each relay thread of the WAN proxy, or nothing. */
+  List<Integer> getProxyCpus() {
+    return hasEnoughCpus() ? cpus.subList(getFirstProxyIndex(), cpus.size() - 1) : List.of();
+  }
+
+  /** Returns the CPUs of the generator's collector, which runs for 300 ms at a time. */
+  public List<Integer> getCollectorCpus() {
+    return hasEnoughCpus() ? List.of(cpus.getLast()) : cpus;
   }
 
   /** Returns the CPUs of the nodes. */
-  List<Integer> getClusterCpus() {
-    List<Integer> generatorCpus = getGeneratorCpus();
-    return cpus.stream().filter(cpu -> !generatorCpus.contains(cpu)).toList();
+  List<Integer> getNodeCpus() {
+    return cpus.stream()
+        .filter(cpu -> !getGeneratorCpus().contains(cpu) && !getProxyCpus().contains(cpu))
+        .toList();
   }
 
+  /** Nothing is pinned to the last CPU: on the measured machine it served the disk's interrupts. */
+  private int getFirstProxyIndex() {
+    return cpus.size() - 1 - (config.sites().size() > 1 ? PROXY_CPU_COUNT : 0);
+  }
+
+  /** The generator needs a thread per site, and the nodes' other threads need room too. */
   private boolean hasEnoughCpus() {
-    return cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size();
+    return cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
+        && getFirstProxyIndex() - getShardCount() >= config.sites().size();
   }
 
   private int getShardCount() {

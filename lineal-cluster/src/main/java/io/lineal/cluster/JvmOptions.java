@@ -67,8 +67,9 @@ public final class JvmOptions {
   }
 
   /**
-   * Returns the options of a command that streams records. Its small young generation is reused, whereas ZGC
-   * would grow the heap and pay for the first touch of each page (journal/import-speed.md).
+   * Returns the options of a command that streams records. Its small young generation is reused,
+   * whereas ZGC would grow the heap and pay for the first touch of each page
+   * (journal/import-speed.md).
    */
   public static List<String> forTransfer() {
     return concatenate(

@@ -7,6 +7,7 @@ import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How to start one process of a local cluster.
@@ -44,12 +45,15 @@ record ProcessSpec(
                         LocalCluster.PROXY_NAME,
                         Role.PROXY,
                         List.of(address, WanProxy.getControlAddress(address)),
-                        cpuPlan.getBackgroundCpus(),
+                        cpuPlan.cpus(),
                         JvmOptions.forProxy(machine),
-                        List.of(
-                            WanProxy.class.getName(),
-                            configFile,
-                            directory.getWanStateFile().toString()))));
+                        Stream.concat(
+                                Stream.of(
+                                    WanProxy.class.getName(),
+                                    configFile,
+                                    directory.getWanStateFile().toString()),
+                                cpuPlan.getProxyCpus().stream().map(String::valueOf))
+                            .toList())));
     for (NodeConfig node : config.getNodes()) {
       List<String> arguments =
           new ArrayList<>(List.of(SERVER_MAIN_CLASS, "server", "--config", configFile));
@@ -62,7 +66,7 @@ record ProcessSpec(
               node.name(),
               Role.of(node),
               node.getAddresses(),
-              cpuPlan.getClusterCpus(),
+              cpuPlan.getNodeCpus(),
               JvmOptions.forNode(config, node, machine),
               arguments));
     }

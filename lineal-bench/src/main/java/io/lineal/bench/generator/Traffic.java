@@ -17,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** The generator threads of all sites for one run. One thread controls it. */
@@ -26,8 +25,6 @@ public final class Traffic implements AutoCloseable {
   private static final double RATE_PER_THREAD = 180_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
-  private static final Pattern RUNTIME_THREAD_NAME =
-      Pattern.compile("C[12] Compiler|ZWorker|Shenandoah");
   private static final long QUERY_TIMEOUT_SECONDS = 30;
 
   private final Driver driver;
@@ -153,8 +150,8 @@ public final class Traffic implements AutoCloseable {
 
   private void pinThreads(CpuPlan plan) {
     for (int threadId : ThreadScheduling.listThreadIds()) {
-      if (RUNTIME_THREAD_NAME.matcher(ThreadScheduling.getThreadName(threadId)).lookingAt()) {
-        ThreadScheduling.setCpus(threadId, plan.getBackgroundCpus());
+      if (ThreadScheduling.getThreadName(threadId).startsWith("ZWorker")) {
+        ThreadScheduling.setCpus(threadId, plan.getCollectorCpus());
       }
     }
     List<Integer> cpus = plan.getGeneratorCpus();

@@ -3,6 +3,7 @@ package io.lineal.cluster.wan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.cluster.Json;
+import io.lineal.cluster.ThreadScheduling;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Units;
@@ -31,6 +32,7 @@ public final class WanProxy implements AutoCloseable {
       SHARED_BUFFER_BYTES + 2L * MAX_CONNECTION_COUNT * BlockPool.BLOCK_BYTES;
 
   private static final Logger LOG = LoggerFactory.getLogger(WanProxy.class);
+  private static final int CORES_PER_LOOP = 10;
   private static final int MAX_LOOP_COUNT = 2;
 
   private interface Task {
@@ -54,20 +56,25 @@ public final class WanProxy implements AutoCloseable {
     this.links = links;
   }
 
-  /** Runs the proxy process. The arguments are the configuration file and the state file. */
+  /**
+   * Runs the proxy process. The arguments are the configuration file, the state file and,
+   * optionally, a CPU for each relay thread.
+   */
   public static void main(String[] arguments) throws IOException {
+    List<Integer> loopCpus = Stream.of(arguments).skip(2).map(Integer::valueOf).toList();
     try (WanProxy proxy =
-        start(() -> ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]))) {
+        start(() -> ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]), loopCpus)) {
       throw new IOException("the WAN proxy failed", proxy.failure.join());
     }
   }
 
   /** Listens at {@link ClusterConfig#wanProxy}, with the links that {@code stateFile} holds. */
   public static WanProxy start(ClusterConfig config, Path stateFile) throws IOException {
-    return start(() -> config, stateFile);
+    return start(() -> config, stateFile, List.of());
   }
 
-  private static WanProxy start(Supplier<ClusterConfig> configSource, Path stateFile)
+  private static WanProxy start(
+      Supplier<ClusterConfig> configSource, Path stateFile, List<Integer> loopCpus)
       throws IOException {
     ClusterConfig config = configSource.get();
     Address address =
@@ -80,7 +87,7 @@ public final class WanProxy implements AutoCloseable {
                         "wan_proxy must be a loopback address, unless insecure = true"));
     WanProxy proxy = new WanProxy(new LinkTable(config, stateFile));
     try {
-      proxy.startServices(configSource, address);
+      proxy.startServices(configSource, address, loopCpus);
       return proxy;
     } catch (IOException e) {
       proxy.close();
@@ -100,18 +107,34 @@ public final class WanProxy implements AutoCloseable {
     }
   }
 
-  private void startServices(Supplier<ClusterConfig> configSource, Address address)
+  private void startServices(
+      Supplier<ClusterConfig> configSource, Address address, List<Integer> loopCpus)
       throws IOException {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int loopCount = Math.clamp(coreCount - 1, 1, MAX_LOOP_COUNT);
+    int loopCount =
+        loopCpus.isEmpty()
+            ? Math.clamp(coreCount / CORES_PER_LOOP, 1, MAX_LOOP_COUNT)
+            : loopCpus.size();
     List<RelayLoop> loops =
         Stream.generate(() -> new RelayLoop(SHARED_BUFFER_BYTES / loopCount))
             .limit(loopCount)
             .toList();
-    loops.forEach(loop -> startService(loop::relayUntilInterrupted));
+    for (int index = 0; index < loopCount; index++) {
+      startLoop(loops.get(index), loopCpus.isEmpty() ? List.of() : List.of(loopCpus.get(index)));
+    }
     startListener(address, new TunnelConnector(configSource, links, loops)::connectClient);
     startListener(getControlAddress(address), this::serveControlRequest);
     LOG.info("Listening at {} with {} relay threads", address, loopCount);
+  }
+
+  private void startLoop(RelayLoop loop, List<Integer> cpus) {
+    startService(
+        () -> {
+          if (!cpus.isEmpty()) {
+            ThreadScheduling.setCpus(ThreadScheduling.CURRENT_THREAD, cpus);
+          }
+          loop.relayUntilInterrupted();
+        });
   }
 
   private void startService(Task task) {
