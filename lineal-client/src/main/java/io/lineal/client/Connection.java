@@ -77,6 +77,7 @@ final class Connection {
   private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
   private long pingNanos;
   private int quietCheckCount;
+  private int unansweredAttemptCount;
   private boolean receivedSinceCheck;
   private String lastFailure = "no answer";
 
@@ -109,11 +110,15 @@ final class Connection {
 
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
   void sendAttempt(Call<?> call) {
+    unansweredAttemptCount++;
     send(call.startAttempt(requireNonNull(clock).toServerNanos(call.deadlineNanos)));
   }
 
-  /** Reconnects, pings and detects silence. Pings are frequent only while calls are unfinished. */
-  void checkHealth(boolean callsInFlight) {
+  /**
+   * Reconnects, pings and detects silence. Pings are frequent only while this connection awaits a
+   * reply, or they would grow with clients times shards (journal/scale-out.md).
+   */
+  void checkHealth() {
     boolean received = receivedSinceCheck;
     receivedSinceCheck = false;
     if (channel == null) {
@@ -125,7 +130,7 @@ final class Connection {
       } else if (quietCheckCount == DEAD_CHECK_COUNT) {
         closeWithFailure("no answer");
       }
-    } else if (callsInFlight || System.nanoTime() - pingNanos >= PING_INTERVAL_NANOS) {
+    } else if (unansweredAttemptCount > 0 || System.nanoTime() - pingNanos >= PING_INTERVAL_NANOS) {
       pingNanos = System.nanoTime();
       addUnansweredProbes(1);
       send(new PingFrame(pingNanos));
@@ -212,6 +217,7 @@ final class Connection {
     } else if (frame instanceof ErrorFrame error) {
       closeWithFailure(error.cause());
     } else {
+      unansweredAttemptCount--;
       listener.onReply(frame);
     }
   }
@@ -258,7 +264,9 @@ final class Connection {
 
     private void consumeFrames(ByteBuf in) {
       while (channel != null && channel.isOpen()) {
-        if (!listener.tryConsumeReply(in)) {
+        if (listener.tryConsumeReply(in)) {
+          unansweredAttemptCount--;
+        } else {
           Frame frame = Frames.read(in, Frames.MAX_LENGTH);
           if (frame == null) {
             return;
@@ -282,6 +290,7 @@ final class Connection {
       channel = null;
       clock = null;
       unansweredProbeCount = 0;
+      unansweredAttemptCount = 0;
       if (output != null) {
         output.release();
         output = null;

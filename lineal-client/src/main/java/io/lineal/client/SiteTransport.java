@@ -146,8 +146,7 @@ final class SiteTransport implements Connection.Listener {
   private void checkConnections() {
     if (!terminated.isDone()) {
       eventLoop.schedule(this::checkConnections, Connection.CHECK_INTERVAL_MILLIS, MILLISECONDS);
-      boolean callsInFlight = !dispatcher.isIdle();
-      router.getConnections().forEach(connection -> connection.checkHealth(callsInFlight));
+      router.getConnections().forEach(Connection::checkHealth);
     }
   }
 

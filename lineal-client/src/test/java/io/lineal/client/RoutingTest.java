@@ -42,6 +42,21 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void onlyConnectionThatAwaitsReplyIsPingedFrequently() throws Exception {
+    CompletableFuture<VersionedRecord> read = client.getAsync(KEY, ReadOptions.MONOTONIC);
+    ScriptedNode.Attempt attempt = leader.takeAttempt();
+
+    await().until(() -> leader.getPingCount() >= 20);
+
+    // The standby has two connections, one for its topology and one to its shard.
+    long standbyPingCount = standby.getPingCount();
+    long elapsedSeconds = Duration.ofNanos(System.nanoTime() - creationNanos).toSeconds();
+    assertThat(standbyPingCount).isLessThanOrEqualTo(2 * elapsedSeconds);
+    attempt.reply(Status.OK, 1);
+    assertThat(read.join().getVersion()).isEqualTo(1);
+  }
+
+  @Test
   void viewWithLowerEpochDoesNotChangeLeader() {
     standby.publishTopology(createTopology(1, 5));
     await().until(() -> client.getAdmin().getLeader(0) == 1);

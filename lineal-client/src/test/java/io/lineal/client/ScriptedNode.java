@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A storage node on a real socket. It does the handshake; the test answers each request. */
@@ -84,6 +85,7 @@ final class ScriptedNode implements AutoCloseable {
   private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
   private final List<Channel> subscribers = new CopyOnWriteArrayList<>();
   private final List<Runnable> heldPongs = new CopyOnWriteArrayList<>();
+  private final AtomicInteger pingCount = new AtomicInteger();
   private volatile Consumer<Attempt> handler = attempts::add;
   private volatile Topology topology = new Topology(List.of(), 0, List.of(), List.of());
   private volatile boolean frozen;
@@ -153,6 +155,10 @@ final class ScriptedNode implements AutoCloseable {
     return Objects.requireNonNull(attempts.poll(10, SECONDS), "no request arrived");
   }
 
+  int getPingCount() {
+    return pingCount.get();
+  }
+
   void assertNoAttempt() {
     assertThat(attempts).isEmpty();
   }
@@ -163,6 +169,7 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   private void answerPing(Channel channel, PingFrame ping) {
+    pingCount.incrementAndGet();
     Runnable pong = () -> sendFrame(channel, new PongFrame(ping.token(), readClock()));
     if (holdingPongs) {
       heldPongs.add(pong);

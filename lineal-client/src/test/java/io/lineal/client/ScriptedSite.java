@@ -17,6 +17,7 @@ abstract class ScriptedSite {
   static final Key KEY = Key.of("user:1");
   static final Write UPDATE = Write.update(Map.of("name", "Ada"));
 
+  final long creationNanos = System.nanoTime();
   final ScriptedNode leader = new ScriptedNode(0);
   final ScriptedNode standby = new ScriptedNode(1);
   final LinealClient client;
