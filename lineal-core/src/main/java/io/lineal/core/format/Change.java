@@ -26,7 +26,7 @@ import java.util.List;
  * </pre>
  *
  * <p>The record's header has the mutation's origin, sequence, version and next master. A {@link
- * Kind#COPY_END} has two {@link SequenceVector}s after its kind, and nothing else.
+ * Kind#COPY_END} has three {@link SequenceVector}s after its kind, and nothing else.
  */
 public record Change(byte[] bytes, int offset) {
   /** Keeps a move or a copy of a very hot key within the size limit of a log entry. */
@@ -88,10 +88,12 @@ public record Change(byte[] bytes, int offset) {
   }
 
   /** Encodes that the preceding copies raise a state that covers {@code base} to {@code target}. */
-  public static Change createCopyEnd(SequenceVector base, SequenceVector target) {
+  public static Change createCopyEnd(
+      SequenceVector base, SequenceVector target, SequenceVector predecessors) {
     ByteSink output = new ByteSink(HEADER_BYTES).putInt(0).putByte(encodeKind(Kind.COPY_END));
     base.write(output);
     target.write(output);
+    predecessors.write(output);
     byte[] bytes = output.finish();
     Bytes.putInt(bytes, 0, bytes.length);
     return new Change(bytes, 0);
@@ -207,11 +209,12 @@ public record Change(byte[] bytes, int offset) {
     return RecordFormat.getMasterSite(bytes, getRecordOffset());
   }
 
-  /** Returns the base and the target vector of a {@link Kind#COPY_END}. */
+  /** Returns the base, the target and the target's predecessors (W1) of a {@link Kind#COPY_END}. */
   public List<SequenceVector> getCopyVectors() {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     input.position(offset + KIND + 1);
-    return List.of(SequenceVector.read(input), SequenceVector.read(input));
+    return List.of(
+        SequenceVector.read(input), SequenceVector.read(input), SequenceVector.read(input));
   }
 
   private int getKeyLength() {

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
  * @param loggedBytes {@link LogEntry#loggedBytes} at {@code position}
  * @param cursor for each origin, the highest sequence that the records cover
  * @param required for each origin, the highest sequence that the log refers to
- * @param predecessors W1: for each origin, the highest sequence that one of this site's mutations
- *     followed before the cursor covered it
+ * @param predecessors W1: for each origin, the highest sequence that a mutation may have followed
+ *     before the cursor covered it
  */
 public record Progress(
     long position,

@@ -164,8 +164,8 @@ public final class Appender implements PartitionLog.Listener {
     addImportedChange(copy, /* logged= */ true);
   }
 
-  public void addCopyEnd(SequenceVector base, SequenceVector target) {
-    addCopy(Change.createCopyEnd(base, target));
+  public void addCopyEnd(SequenceVector base, SequenceVector target, SequenceVector predecessors) {
+    addCopy(Change.createCopyEnd(base, target, predecessors));
     appended.raiseTo(target);
   }
 

@@ -80,6 +80,7 @@ public sealed interface Message {
    * @param clockNanos T2: the sender's monotonic clock
    * @param wallMillis W4: the sender's wall clock
    * @param receiving true if the sender has recently heard from the receiver's site
+   * @param predecessors W1: {@link Progress#predecessors} of {@code cursor}
    * @param appended the sequences that the sender has imported, committed or not
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
@@ -95,6 +96,7 @@ public sealed interface Message {
       long wallMillis,
       boolean receiving,
       SequenceVector cursor,
+      SequenceVector predecessors,
       SequenceVector appended,
       SequenceVector checkpointed,
       SequenceVector generations,

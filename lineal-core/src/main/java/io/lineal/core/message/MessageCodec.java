@@ -192,6 +192,7 @@ public final class MessageCodec {
     output.putByte(status.site()).putLong(status.epoch()).putLong(status.clockNanos());
     output.putLong(status.wallMillis()).putBoolean(status.receiving());
     status.cursor().write(output);
+    status.predecessors().write(output);
     status.appended().write(output);
     status.checkpointed().write(output);
     status.generations().write(output);
@@ -207,6 +208,7 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         readBoolean(input),
+        SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),

@@ -230,7 +230,9 @@ public final class PartitionState {
   void applyCopyEnd(Change copyEnd) {
     List<SequenceVector> vectors = copyEnd.getCopyVectors();
     if (cursor.covers(vectors.getFirst())) {
-      cursor.raiseTo(vectors.getLast());
+      cursor.raiseTo(vectors.get(1));
+      predecessors = predecessors.copy();
+      predecessors.raiseTo(vectors.getLast());
     }
   }
 

@@ -224,7 +224,7 @@ final class Rebuilder {
     SequenceVector base = new SequenceVector(host.settings().siteCount());
     SequenceVector target = base.copy();
     target.set(host.getSite(), range.endSequence());
-    appender.addCopyEnd(base, target);
+    appender.addCopyEnd(base, target, /* predecessors= */ base);
     appender.setMembership(
         appender
             .getMembership()

@@ -38,6 +38,7 @@ public final class RemoteSite {
             zero,
             zero,
             zero,
+            zero,
             false,
             false,
             Membership.createInitial(host.settings().partition(), host.settings().siteCount()),

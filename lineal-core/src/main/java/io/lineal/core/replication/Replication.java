@@ -220,6 +220,7 @@ public final class Replication {
             host.scheduler().getWallMillis(),
             site.isReceiving(),
             partition.state().getProgress().cursor(),
+            partition.state().getProgress().predecessors(),
             appender.getAppended(),
             partition.checkpointer().getCheckpoint().cursor(),
             importer.getGenerations(site),

@@ -64,8 +64,19 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void finish() {
-    appender.addCopyEnd(base, target);
+    appender.addCopyEnd(base, target, computePredecessors());
     onFinished.run();
+  }
+
+  /**
+   * W1: returns a vector that covers the {@code after} of every mutation in the target. For each
+   * source, that is in its cursor or in its predecessors.
+   */
+  private SequenceVector computePredecessors() {
+    SequenceVector predecessors = target.copy();
+    sites.forEach(site -> predecessors.raiseTo(site.getStatus().predecessors()));
+    getSources().forEach(site -> predecessors.raiseTo(site.getStatus().cursor()));
+    return predecessors;
   }
 
   /** Appends about {@code maxBytes} of records at most, and returns true if a page was waiting. */

@@ -79,6 +79,7 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             drawVector(),
+            drawVector(),
             random.nextBoolean(),
             random.nextBoolean(),
             drawMembership(),
