@@ -52,16 +52,6 @@ final class MembershipPrinter {
     out.flush();
   }
 
-  void printProgress(PrintWriter err, MembershipReport report) {
-    err.printf(
-        "%s: replicas by node %s, %d moving; logs by node %s%n",
-        report.site(),
-        report.storageNodes().stream().map(MembershipReport.StorageMember::replicaCount).toList(),
-        report.movingReplicaCount(),
-        report.queueNodes().stream().map(MembershipReport.QueueMember::logCount).toList());
-    err.flush();
-  }
-
   private static String formatState(boolean ready, boolean draining) {
     return (ready ? "ready" : "not ready") + (draining ? ", draining" : "");
   }

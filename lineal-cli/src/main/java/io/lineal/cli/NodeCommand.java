@@ -206,12 +206,15 @@ final class NodeCommand {
     List<QueueNodeConfig> queueNodes =
         cluster.readConfig().map(ClusterConfig::getQueueNodes).orElse(List.of());
     try (LinealClient client = cluster.connect(seeds)) {
-      NodeAdmin admin =
-          new NodeAdmin(
-              client, report -> printer.printProgress(spec.commandLine().getErr(), report));
+      NodeAdmin admin = new NodeAdmin(client, this::printProgress);
       printer.printReport(spec.commandLine().getOut(), change.apply(admin), queueNodes);
     } catch (LinealException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private void printProgress(String line) {
+    spec.commandLine().getErr().println(line);
+    spec.commandLine().getErr().flush();
   }
 }

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Changes the members of the site to which {@code client} is connected. A command is repeated at
  * other nodes until one answers; a refusal is an {@link IllegalStateException}.
  *
- * @param progress receives each report that differs from the previous one during a wait
+ * @param progress receives a line whenever something has moved during a wait
  */
-public record NodeAdmin(LinealClient client, Consumer<MembershipReport> progress) {
+public record NodeAdmin(LinealClient client, Consumer<String> progress) {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   public MembershipReport listNodes() throws IOException {
@@ -87,15 +87,16 @@ public record NodeAdmin(LinealClient client, Consumer<MembershipReport> progress
     Polling.Condition isSettled =
         () -> {
           MembershipReport report = listNodes();
-          if (!report.equals(last.getAndSet(report))) {
-            progress.accept(report);
+          MembershipReport previous = last.getAndSet(report);
+          if (previous == null || !previous.formatSummary().equals(report.formatSummary())) {
+            progress.accept(report.formatSummary());
           }
           return nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled);
         };
     if (!Polling.waitUntil(timeout, isSettled)) {
       throw new IOException(
-          "the change has not ended after %d s, and goes on; the site is at %s"
-              .formatted(timeout.toSeconds(), last.get()));
+          "the change has not ended after %d s, and goes on: %s"
+              .formatted(timeout.toSeconds(), requireNonNull(last.get()).formatSummary()));
     }
     return requireNonNull(last.get());
   }

@@ -182,7 +182,7 @@ public final class StorageNode implements AutoCloseable {
     try {
       directory.saveQueueIncarnation(
           joinQueue(queue, directory.getQueueIncarnation(), services.getPlacementService()));
-      services.getReplicas().start();
+
       services.getPlacementService().run();
     } catch (InterruptedException | ClosedByInterruptException _) {
       LOG.debug("Stopped following the placement");

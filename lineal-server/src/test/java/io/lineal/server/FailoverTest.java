@@ -5,11 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
+import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +93,27 @@ class FailoverTest {
         cluster.stopNode(1);
         waitForLeadership(cluster, 2, List.of(0));
         counters.waitForProgress();
+        cluster.startNode(1);
+        StorageNodeConfig removed = cluster.getNode(0);
+        runCommand(cluster, "drain-storage-node", removed.name());
+        runCommand(cluster, "remove-storage-node", removed.name());
+
+        // It returns with its old replica, which must not run until the node is a member again.
+        cluster.startNode(0);
+        await()
+            .during(Duration.ofSeconds(2))
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> countReplicas(cluster, 0) == 0);
+        runCommand(
+            cluster,
+            "add-storage-node",
+            0,
+            removed.name(),
+            removed.host(),
+            removed.nativePort(),
+            removed.httpPort(),
+            removed.respPort(),
+            removed.dataDirectory());
         cluster.startAll();
         await().atMost(TestCluster.TIMEOUT).until(() -> countReplicas(cluster, 0, 1, 2) == 2);
         counters.waitForProgress();
@@ -97,6 +121,15 @@ class FailoverTest {
       counters.verifyReplicas(cluster.getClient(0));
       counters.verifyReplicas(cluster.getClient(1));
     }
+  }
+
+  /** Repeats an admin command at node 2 until it is accepted. */
+  private static void runCommand(TestCluster cluster, Object... words) {
+    List<String> command = Stream.of(words).map(String::valueOf).toList();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .ignoreException(CompletionException.class)
+        .until(() -> cluster.getClient(0).getAdmin().runCommandAsync(2, command).join() != null);
   }
 
   private static int countReplicas(TestCluster cluster, int... nodes) throws IOException {

@@ -2,6 +2,7 @@ package io.lineal.bench.fault;
 
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.generator.LatencyClass;
+import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.client.LinealClient;
 import io.lineal.cluster.ClientCredentials;
@@ -13,10 +14,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Doubles a site's storage nodes and removes the new ones again, or replaces the queue node that
- * leads ZooKeeper. No request may fail, and p99 must stay within twice its limit.
+ * leads ZooKeeper. No request may fail, and while the change lasts the p99 of that site's clients
+ * must stay within twice its limit.
  */
 final class MembershipChange implements Scenario {
   private static final double MAX_P99_TO_LIMIT = 2;
@@ -25,6 +28,10 @@ final class MembershipChange implements Scenario {
   private final LocalCluster cluster;
   private final Role role;
   private final List<Probe> writers = new ArrayList<>();
+  private final Tally changeTally = new Tally();
+  private final Tally laterTally = new Tally();
+  private volatile @Nullable Interval load;
+  private volatile @Nullable Interval change;
 
   MembershipChange(FaultContext context, Role role) {
     this.context = context;
@@ -41,6 +48,7 @@ final class MembershipChange implements Scenario {
 
   @Override
   public List<Figure> injectFault(Interval load) throws IOException {
+    this.load = load;
     List<String> seeds =
         context.site().storageNodes().stream()
             .map(node -> node.getNativeAddress().toString())
@@ -52,13 +60,16 @@ final class MembershipChange implements Scenario {
       while (added.size() < (role == Role.STORAGE ? seeds.size() : 1)) {
         added.add(cluster.addNode(admin, role));
       }
-      context.printProgress(admin.waitUntilSettled(added, getRemainingTime(load)).toString());
+      context.printProgress(
+          "Added: " + admin.waitUntilSettled(added, getRemainingTime(load)).formatSummary());
       long addedNanos = System.nanoTime();
       List<NodeConfig> removed = role == Role.STORAGE ? added : List.of(findZooKeeperLeader());
-      context.printProgress(admin.removeNodes(removed, getRemainingTime(load)).toString());
+      context.printProgress(
+          "Removed: " + admin.removeNodes(removed, getRemainingTime(load)).formatSummary());
       for (NodeConfig node : removed) {
         cluster.deleteNode(node);
       }
+      change = Interval.endNow(load.startNanos());
       return List.of(
           Figure.create("time to add, s", (addedNanos - load.startNanos()) / 1e9),
           Figure.create("time to remove, s", (System.nanoTime() - addedNanos) / 1e9),
@@ -69,18 +80,32 @@ final class MembershipChange implements Scenario {
   }
 
   @Override
-  public List<Figure> summarizeLoad(Report load) {
+  public synchronized void addTally(Interval second, int site, Tally tally) {
+    Interval measured = load;
+    Interval ended = change;
+    if (site == context.site().id() && measured != null && measured.contains(second.startNanos())) {
+      (ended == null || ended.contains(second.startNanos()) ? changeTally : laterTally)
+          .addTally(tally);
+    }
+  }
+
+  @Override
+  public synchronized List<Figure> summarizeLoad(Report report) {
     List<Figure> figures = new ArrayList<>();
-    figures.add(Figure.createWithMax("failed requests", (double) load.getCount(Counter.ERRORS), 0));
-    load.latencyMs()
-        .forEach(
-            (name, latency) -> {
-              if (!name.equals(LatencyClass.SEND_DELAY.getKey())) {
-                figures.add(
-                    Figure.createWithMax(
-                        name + " p99, ms", latency.p99(), MAX_P99_TO_LIMIT * latency.p99Limit()));
-              }
-            });
+    figures.add(
+        Figure.createWithMax("failed requests", (double) report.getCount(Counter.ERRORS), 0));
+    for (LatencyClass latencyClass : LatencyClass.values()) {
+      if (latencyClass != LatencyClass.SEND_DELAY && changeTally.getCount(latencyClass) > 0) {
+        String name = latencyClass.getKey() + " p99 ";
+        figures.add(
+            Figure.createWithMax(
+                name + "during the change, ms",
+                changeTally.getPercentileMillis(latencyClass, 99),
+                MAX_P99_TO_LIMIT * latencyClass.getP99LimitMillis()));
+        figures.add(
+            Figure.create(name + "after it, ms", laterTally.getPercentileMillis(latencyClass, 99)));
+      }
+    }
     return figures;
   }
 

@@ -1,6 +1,7 @@
 package io.lineal.server.placement;
 
 import io.lineal.config.Assignment;
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.Units;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +21,10 @@ final class LoadModel {
   /** The difference that a move must leave between its nodes; it keeps noise from undoing it. */
   private static final double MARGIN = 0.1;
 
+  private record Shard(int node, int index) {}
+
+  private final int threadCount;
+  private final Map<Shard, Double> trafficByShard = new HashMap<>();
   private final double[] sizes;
   private final double[] traffic;
   private final Map<Integer, Double> sizeByNode = new HashMap<>();
@@ -30,7 +35,8 @@ final class LoadModel {
       List<Assignment> assignments,
       Map<Integer, PartitionLoad> loads,
       int nodeCount,
-      int replicaCount) {
+      ClusterConfig config) {
+    threadCount = config.settings().storageThreads();
     List<PartitionLoad> all =
         IntStream.range(0, assignments.size())
             .mapToObj(
@@ -39,7 +45,7 @@ final class LoadModel {
     sizes =
         scaleToSum(
             all.stream().mapToDouble(load -> BASE_BYTES + load.bytes()).toArray(),
-            (double) nodeCount / replicaCount);
+            (double) nodeCount / config.replicaCount());
     traffic =
         scaleToSum(
             all.stream()
@@ -49,6 +55,8 @@ final class LoadModel {
     for (int partition = 0; partition < assignments.size(); partition++) {
       List<Integer> nodes = assignments.get(partition).listFinalNodes();
       trafficByNode.merge(nodes.getFirst(), traffic[partition], Double::sum);
+      trafficByShard.merge(
+          getShard(assignments.get(partition), nodes.getFirst()), traffic[partition], Double::sum);
       for (int node : nodes) {
         sizeByNode.merge(node, sizes[partition], Double::sum);
       }
@@ -63,6 +71,22 @@ final class LoadModel {
   /** Like {@link #computeSizeGain}, for moving the leadership. */
   double computeTrafficGain(int partition, int source, int target) {
     return computeGain(trafficByNode, traffic[partition], source, target);
+  }
+
+  /**
+   * Returns true if the handover would leave the target's thread clearly busier than the source's
+   * is.
+   */
+  boolean overloadsThread(int partition, Assignment assignment, int source, int target) {
+    return trafficByShard.getOrDefault(getShard(assignment, target), 0.0) + traffic[partition] / 2
+        > trafficByShard.getOrDefault(getShard(assignment, source), 0.0);
+  }
+
+  private Shard getShard(Assignment assignment, int node) {
+    return new Shard(
+        node,
+        assignment.replicas().get(assignment.listNodes().indexOf(node)).threadIndex()
+            % threadCount);
   }
 
   private static double computeGain(

@@ -46,4 +46,13 @@ public record MembershipReport(
             .filter(node -> node.address.equals(name))
             .allMatch(node -> queueStable && (node.draining || node.ready));
   }
+
+  public String formatSummary() {
+    return "%s has replicas by node %s, %d moving; logs by node %s"
+        .formatted(
+            site,
+            storageNodes.stream().map(StorageMember::replicaCount).toList(),
+            movingReplicaCount,
+            queueNodes.stream().map(QueueMember::logCount).toList());
+  }
 }

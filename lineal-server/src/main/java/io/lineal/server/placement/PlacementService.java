@@ -160,10 +160,17 @@ public final class PlacementService {
     }
   }
 
-  private void applyPlacement(SiteView view) {
+  /**
+   * No leader sends heartbeats to a node that is not a member, so its replicas would fence them.
+   */
+  private void applyPlacement(SiteView view) throws IOException {
+    boolean isMember = view.getLocalPlacement().findNode(self.name()).isPresent();
+    if (isMember) {
+      replicas.start();
+    }
     view.getLocalPlacement().listPartitions(self.id()).forEach(replicas::addReplica);
     for (int partition = 0; partition < config.partitionCount(); partition++) {
-      if (replicas.hasReplica(partition) && view.isDeletable(partition, self.id())) {
+      if (replicas.hasReplica(partition) && (!isMember || view.isDeletable(partition, self.id()))) {
         replicas.removeReplica(partition);
       }
     }

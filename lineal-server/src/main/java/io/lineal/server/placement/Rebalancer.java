@@ -149,6 +149,8 @@ final class Rebalancer {
     int leader = nodes.getFirst();
     return nodes.stream()
         .skip(1)
+        .filter(
+            target -> !model.overloadsThread(partition, assignments.get(partition), leader, target))
         .map(
             target ->
                 new Step(
@@ -242,7 +244,7 @@ final class Rebalancer {
   }
 
   private LoadModel createModel() {
-    return new LoadModel(assignments, loads, Math.max(1, targets.size()), config.replicaCount());
+    return new LoadModel(assignments, loads, Math.max(1, targets.size()), config);
   }
 
   private long countOnHost(List<Integer> nodes, int reference) {

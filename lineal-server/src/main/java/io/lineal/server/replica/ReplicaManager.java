@@ -35,11 +35,15 @@ public final class ReplicaManager {
     this.directory = directory;
   }
 
-  /** Starts the replicas on disk. One that is no longer assigned may be the only current one. */
+  /**
+   * Starts the replicas on disk, once. One that is no longer assigned may be the only current one.
+   */
   public synchronized void start() throws IOException {
-    started = true;
-
-    directory.listPartitions().forEach(this::addReplica);
+    if (!started) {
+      List<Integer> partitions = directory.listPartitions();
+      started = true;
+      partitions.forEach(this::addReplica);
+    }
   }
 
   /** Starts a replica of {@code partition}, unless the node has one. Does not block. */

@@ -39,12 +39,21 @@ class RebalancerTest {
 
   @Test
   void unloadsTheLeaderOfABusyPartitionWithoutACopy() {
+    ModelSite site = new ModelSite(8, ModelSite.listHosts(2));
+    site.loads.put(0, new PartitionLoad(0, Units.GIB, 200_000));
+    site.runUntilStable();
+
+    assertThat(site.placement.listPreferredPartitions(0)).containsExactly(0, 2, 6);
+    assertThat(site.moveCount).isZero();
+  }
+
+  @Test
+  void keepsOneLeaderOnEachThread() {
     ModelSite site = new ModelSite(4, ModelSite.listHosts(2));
     site.loads.put(0, new PartitionLoad(0, Units.GIB, 200_000));
     site.runUntilStable();
 
-    assertThat(site.placement.listPreferredPartitions(0)).containsExactly(0);
-    assertThat(site.moveCount).isZero();
+    assertThat(site.countLeaders()).containsExactly(2, 2);
   }
 
   @Test
