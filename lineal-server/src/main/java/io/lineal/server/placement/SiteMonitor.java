@@ -2,6 +2,7 @@ package io.lineal.server.placement;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
+import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
@@ -102,11 +103,16 @@ public final class SiteMonitor {
 
   private void announceToSite() {
     announcementRequested = false;
+    SitePlacement site = placement.getSite(self.site());
+    // Until the stored placement lists this node, its ID may be that of another one.
+    if (site.version() == 0 || site.findNode(self.name()).isEmpty()) {
+      return;
+    }
     List<ReplicaState> states = List.copyOf(localStates.values());
     localStatesChanged |= announcements.put(self.id(), states);
     refreshViewIf(localStatesChanged);
     PeerFrame frame = new NodeMessage.Announcement(states).toFrame();
-    for (StorageNodeConfig node : placement.getSite(self.site()).nodes()) {
+    for (StorageNodeConfig node : site.nodes()) {
       if (node.id() != self.id()) {
         links.send(node.id(), Transport.Lane.CONTROL, frame);
       }
