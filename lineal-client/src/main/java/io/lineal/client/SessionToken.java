@@ -24,7 +24,7 @@ import java.util.Base64;
 public final class SessionToken {
   public static final int MAX_KEY_COUNT = 64;
 
-  private static final byte FORMAT_VERSION = 1;
+  public static final byte FORMAT_VERSION = 1;
   private static final int OVERFLOWED_OFFSET = 1;
   private static final int CLUSTER_ID_OFFSET = 2;
   private static final int HEADER_BYTES = CLUSTER_ID_OFFSET + Long.BYTES;

@@ -115,6 +115,10 @@ public final class TestNode implements NodeView, AutoCloseable {
         Map.of());
   }
 
+  public Frontend getFrontend() {
+    return frontend;
+  }
+
   public InMemorySite getSite() {
     return site;
   }

@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import io.lineal.client.SessionToken;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
@@ -29,6 +30,7 @@ public final class FormatVersions {
     versions.put("peer_message", MessageCodec.FORMAT_VERSION);
     versions.put("node_message", NodeMessage.VERSION);
     versions.put("placement", PlacementFormat.VERSION);
+    versions.put("session_token", (int) SessionToken.FORMAT_VERSION);
     versions.put("log_entry", LogEntry.FORMAT_VERSION);
     versions.put("checkpoint", Progress.CHECKPOINT_FORMAT_VERSION);
     versions.put("feed_position", FeedCursor.FORMAT_VERSION);

@@ -15,6 +15,9 @@ import java.util.function.Consumer;
 final class Node {
   private static final long STOP_TIMEOUT = 5 * SECOND;
 
+  /** As in the server, a stopped replica still receives messages. */
+  private static final long STOP_DELAY = SECOND / 2;
+
   final int id;
   final int site;
 
@@ -81,7 +84,7 @@ final class Node {
             onExit.run();
           }
         };
-    run(target -> target.stop(() -> environment.loop.schedule(0, exit)));
+    run(target -> target.stop(() -> environment.loop.schedule(STOP_DELAY, exit)));
     environment.loop.schedule(STOP_TIMEOUT, exit);
   }
 

@@ -30,7 +30,7 @@ final class ConnectionLimitsTest {
     return new TestSocket(node.getConfig(0).respPort());
   }
 
-  private static double getBufferedBytes(TestNode node) throws IOException {
+  static double getBufferedBytes(TestNode node) throws IOException {
     try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
       socket.send("GET /metrics HTTP/1.0\r\n\r\n");
       Matcher metric = BUFFERED_BYTES.matcher(socket.readToEnd());

@@ -1,0 +1,74 @@
+package io.lineal.frontend.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+final class DrainTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @Test
+  void servesHttpDuringTheDelayButEndsKeepAlive() throws IOException {
+    try (TestNode node = new TestNode();
+        TestSocket socket = new TestSocket(node.getConfig(0).httpPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      assertThat(fetchHeaders(socket)).doesNotContain("connection: close");
+
+      Future<?> drain = startDrain(executor, node, Duration.ofDays(1));
+      try {
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(() -> assertThat(fetchHeaders(socket)).contains("connection: close"));
+      } finally {
+        drain.cancel(true);
+      }
+    }
+  }
+
+  @Test
+  void closesIdleConnectionsAndCompletesARequestInProgress() throws IOException {
+    try (TestNode node = new TestNode();
+        TestSocket idle = new TestSocket(node.getConfig(0).respPort());
+        TestSocket busy = new TestSocket(node.getConfig(0).respPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      assertThat(idle.call("PING")).isEqualTo("+PONG");
+      busy.send("*2\r\n$4\r\nECHO\r\n$50000\r\n" + "x".repeat(49_999));
+      await().atMost(TIMEOUT).until(() -> ConnectionLimitsTest.getBufferedBytes(node) > 0);
+
+      Future<?> drain = startDrain(executor, node, Duration.ZERO);
+      assertThat(idle.readToEnd()).isEmpty();
+      busy.send("y\r\n");
+
+      assertThat(busy.readReply()).hasSize(50_000).endsWith("y");
+      assertThat(drain).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  private static Future<?> startDrain(ExecutorService executor, TestNode node, Duration delay) {
+    return executor.submit(
+        () -> {
+          node.getFrontend().drain(delay);
+          return true;
+        });
+  }
+
+  private static List<String> fetchHeaders(TestSocket socket) throws IOException {
+    socket.send("HEAD /health/live HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    List<String> lines = new ArrayList<>();
+    for (String line = socket.readLine(); !line.isEmpty(); line = socket.readLine()) {
+      lines.add(line);
+    }
+    assertThat(lines).first().isEqualTo("HTTP/1.1 200 OK");
+    return lines;
+  }
+}

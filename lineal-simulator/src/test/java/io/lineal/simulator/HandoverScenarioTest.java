@@ -1,0 +1,67 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** T3: a planned stop leaves no write's outcome unknown. Site 1 forwards to site 0. */
+class HandoverScenarioTest extends ScriptedScenario {
+  private final List<Status> statuses = new ArrayList<>();
+
+  HandoverScenarioTest() {
+    super(/* importsByValue= */ false, /* retentionBytes= */ 1000);
+  }
+
+  @BeforeEach
+  void insertRecordAtSiteZero() {
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    liveness.checkConvergence();
+    environment.loop.runFor(SECOND);
+  }
+
+  @Test
+  void handoverWaitsForTheReplyToAForwardedWrite() {
+    Node leader = cluster.selectLeader(1);
+    submitFailingInsert(leader);
+    environment.loop.runFor(MILLISECOND);
+    leader.stop(() -> {});
+
+    waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+    waitUntil(cluster.getNodes(1).getLast()::isLeader);
+  }
+
+  @Test
+  void stoppedMasterRefusesAForwardedWrite() {
+    submitFailingInsert(cluster.selectLeader(1));
+    cluster.selectLeader(0).stop(() -> {});
+
+    waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+  }
+
+  private void submitFailingInsert(Node node) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            KEY,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            Operation.REPLACE,
+            encodeField("name"),
+            WriteRequest.IF_ABSENT,
+            /* siteCount= */ 1,
+            WriteRequest.AUTOMATIC_MASTER);
+    cluster.replyChecker.submitWrite(
+        node, cluster.timelines.registerWrite(request), reply -> statuses.add(reply.status()));
+  }
+}
