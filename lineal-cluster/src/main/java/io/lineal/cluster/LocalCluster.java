@@ -238,9 +238,9 @@ public final class LocalCluster implements AutoCloseable {
   public void waitUntilRestartable(String name, Duration timeout) throws IOException {
     NodeConfig node = config.getNode(name);
     List<ProcessSpec> siteSpecs =
-        config.getNodes().stream()
-            .filter(other -> other.site() == node.site())
-            .map(other -> getSpec(other.name()))
+        specs.stream()
+            .filter(spec -> spec.role() != Role.PROXY)
+            .filter(spec -> config.getNode(spec.name()).site() == node.site())
             .toList();
     launcher.waitForNoProblems(siteSpecs, timeout, _ -> new Preflight(config, node).findProblems());
   }
