@@ -49,6 +49,21 @@ class HandoverScenarioTest extends ScriptedScenario {
     assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
   }
 
+  @Test
+  void failureWaitsForTheRefusalOfAnEarlierAttempt() {
+    Node master = cluster.selectLeader(0);
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source == master && target.site == 1, /* buffersMessages= */ true);
+    submitFailingInsert(cluster.selectLeader(1));
+    master.stop(() -> {});
+    environment.loop.runFor(500 * MILLISECOND);
+    heal.run();
+
+    waitUntil(() -> !statuses.isEmpty());
+    assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+  }
+
   private void submitFailingInsert(Node node) {
     WriteRequest request =
         new WriteRequest(

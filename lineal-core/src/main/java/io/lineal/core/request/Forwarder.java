@@ -155,11 +155,21 @@ final class Forwarder {
       case UNKNOWN -> {}
       default -> {
         if (call.acknowledgement == null) {
-          calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
+          handleFailure(call, attempt, reply);
         }
       }
     }
     calls.route(call);
+  }
+
+  /** T3: attempts overlap when the master hands over, and the other one's reply may be near. */
+  private void handleFailure(Call call, Call.Forwarding attempt, ForwardReply reply) {
+    if (PendingCalls.isDefinite(call, reply.status(), reply.record())) {
+      calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
+    } else {
+      attempt.inFlight = true;
+      attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
+    }
   }
 
   /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild. */

@@ -168,7 +168,7 @@ final class PendingCalls {
   }
 
   /** T3: a failure is definite only if no attempt that this call made can still commit. */
-  private static boolean isDefinite(Call call, Status status, byte[] record) {
+  static boolean isDefinite(Call call, Status status, byte[] record) {
     return status == Status.OK
         || call.unresolvedAttempts == 0
         || (status == Status.CONDITION_FAILED
