@@ -90,8 +90,12 @@ final class SecuredCluster implements AutoCloseable {
   }
 
   ClientBuilder createBuilder(String token) {
+    return createBuilder(getNode(), token);
+  }
+
+  ClientBuilder createBuilder(StorageNodeConfig seed, String token) {
     return LinealClient.builder()
-        .seeds(List.of(getNode().getNativeAddress().toString()))
+        .seeds(List.of(seed.getNativeAddress().toString()))
         .timeout(Limits.MAX_TIMEOUT)
         .connectTimeout(TIMEOUT)
         .tls(getSecurityDirectory().getTrustFile())

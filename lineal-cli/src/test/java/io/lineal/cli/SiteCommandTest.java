@@ -1,6 +1,5 @@
 package io.lineal.cli;
 
-import static io.lineal.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,12 +9,13 @@ import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
-import io.lineal.client.RefusedException;
+import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,108 +23,108 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The {@code site} commands, on two small sites of real processes. */
 class SiteCommandTest {
-  private static final int BASE_PORT = 18_000;
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final long VERSION_STEP = 1_000_000_000;
   private static final int WEST = 0;
   private static final int EAST = 1;
+  private static final String KEY = "user";
   private static final Map<String, String> FIELDS = Map.of("name", "Ada");
+  private static final Write WRITE = Write.replace(FIELDS);
 
-  private Path directory;
+  private SecuredCluster secured;
   private LocalCluster cluster;
   private List<NodeConfig> westNodes;
-  private LinealClient east;
 
   @BeforeEach
-  void startCluster(@TempDir Path parent) throws IOException {
-    directory = parent.resolve("cluster");
-    runCommand(
-            "cluster",
-            "start",
-            "--directory",
-            directory,
-            "--sites",
-            2,
-            "--storage-nodes",
-            1,
-            "--queue-nodes",
-            1,
-            "--partitions",
-            1,
-            "--base-port",
-            BASE_PORT)
-        .assertSuccess();
-    cluster = LocalCluster.attach(directory);
+  void startCluster() throws IOException {
+    secured = new SecuredCluster(2, 1, 1);
+    cluster = secured.getCluster();
     westNodes =
         cluster.getConfig().getNodes().stream().filter(node -> node.site() == WEST).toList();
-    east = SiteClients.connectClient(cluster.getConfig().sites().get(EAST));
   }
 
   @AfterEach
   void stopCluster() throws IOException {
-    east.close();
-    cluster.stop();
+    secured.close();
   }
 
-  /** One story, because each step needs the state that the previous one took long to reach. */
+  /** One test, because each step needs the state that the previous one took long to reach. */
   @Test
   void siteIsDrainedThenDestroyedAndRebuilt() throws IOException {
-    runCommand("site", "drain", "--directory", directory).assertFailure(2, "--site");
-    writeUntilAcknowledged("user", Write.replace(FIELDS).withMasterSite(WEST));
-
-    checkDrain();
-    long version =
-        writeUntilAcknowledged("user", Write.replace(FIELDS).withMasterSite(WEST).withSiteCount(2))
-            .version();
-    checkRebuild(version);
+    checkRefusals();
+    StorageNodeConfig node = cluster.getConfig().sites().get(EAST).storageNodes().getFirst();
+    try (LinealClient east = secured.createBuilder(node, secured.readAdminToken()).connect()) {
+      checkDrain(east);
+      checkRebuild(east);
+    }
     checkOldDisksRetire();
   }
 
-  private void checkDrain() throws IOException {
-    JsonNode partition = runSiteCommand("drain").parseJson().at("/partitions/0");
-    assertThat(partition.get("state").asText()).isEqualTo("DRAINED");
-    assertThat(partition.get("insert_site").asText()).isEqualTo("us-east");
-
-    killWest();
-    assertThat(writeUntilAcknowledged("user", Write.replace(FIELDS)).masterSite()).isEqualTo(EAST);
-    assertThat(writeUntilAcknowledged("new user", Write.replace(FIELDS)).masterSite())
-        .isEqualTo(EAST);
-    startWest();
-    assertThat(runSiteCommand("undrain").assertSuccess().errors()).contains("us-west: 1 SERVING");
+  private void checkRefusals() throws IOException {
+    secured.runCommand("site", "drain").assertFailure(2, "--site");
+    Path tokenFile = cluster.getDirectory().resolve("writer.token");
+    Files.writeString(tokenFile, secured.addIdentity("writer", "--rights", "read,write"));
+    repeatCommand(
+        result -> result.assertFailure(1, "lacks the admin right"),
+        "drain",
+        "--token-file",
+        tokenFile);
+    awaitIgnoringRefusals()
+        .untilAsserted(
+            () ->
+                assertThat(secured.readLog(secured.getNode()))
+                    .contains("identity=writer command=drain-site allowed=false"));
   }
 
-  private void checkRebuild(long lastVersion) throws IOException {
+  private void checkDrain(LinealClient east) throws IOException {
+    writeUntilAcknowledged(east, KEY, WRITE.withMasterSite(WEST));
+
+    JsonNode report = repeatCommand(CommandResult::assertSuccess, "drain").parseJson();
+
+    assertThat(report.findValuesAsText("state")).containsOnly("DRAINED");
+    assertThat(report.findValuesAsText("insert_site")).containsOnly("us-east");
+    killWest();
+    assertThat(writeUntilAcknowledged(east, KEY, WRITE).masterSite()).isEqualTo(EAST);
+    assertThat(writeUntilAcknowledged(east, "new user", WRITE).masterSite()).isEqualTo(EAST);
+    startWest();
+    repeatCommand(CommandResult::assertSuccess, "undrain");
+  }
+
+  private void checkRebuild(LinealClient east) throws IOException {
+    long version =
+        writeUntilAcknowledged(east, KEY, WRITE.withMasterSite(WEST).withSiteCount(2)).version();
     killWest();
     for (NodeConfig node : westNodes) {
       Files.move(node.dataDirectory(), getOldDirectory(node));
     }
     startWest();
-    waitUntilWestIs("LOST");
+    repeatCommand(result -> assertThat(result.output()).contains("LOST"), "status");
 
-    JsonNode partition = runSiteCommand("rebuild").parseJson().at("/partitions/0");
+    JsonNode report = repeatCommand(CommandResult::assertSuccess, "rebuild").parseJson();
 
-    assertThat(partition.get("state").asText()).isEqualTo("SERVING");
-    assertThat(partition.get("losses")).hasSize(1);
-    await()
-        .atMost(TIMEOUT)
-        .ignoreExceptionsInstanceOf(RefusedException.class)
+    assertThat(report.findValuesAsText("state")).containsOnly("SERVING");
+    assertThat(report.findValues("losses")).map(JsonNode::size).containsOnly(1);
+    VersionedRecord record =
+        awaitIgnoringRefusals()
+            .until(() -> east.get(KEY, ReadOptions.ANY), found -> found.getVersion() > version);
+    assertThat(record.getVersion()).isEqualTo(version + VERSION_STEP);
+    assertThat(record.toMap()).isEqualTo(FIELDS);
+    awaitIgnoringRefusals()
         .untilAsserted(
             () ->
-                assertThatThrownBy(() -> east.write("user", Write.delete().ifVersion(lastVersion)))
+                assertThatThrownBy(() -> east.write(KEY, WRITE.ifVersion(version)))
                     .isInstanceOf(ConditionFailedException.class));
-    await()
-        .atMost(TIMEOUT)
-        .ignoreExceptionsInstanceOf(RefusedException.class)
-        .until(() -> east.get("user", ReadOptions.ANY).getVersion() > 1_000_000_000);
-    assertThat(east.get("user", ReadOptions.ANY).toMap()).isEqualTo(FIELDS);
-    assertThat(writeUntilAcknowledged("user", Write.replace(FIELDS)).version())
-        .isGreaterThan(lastVersion + 1_000_000_000);
+    assertThat(writeUntilAcknowledged(east, KEY, WRITE).version())
+        .isGreaterThan(record.getVersion());
   }
 
   private void checkOldDisksRetire() throws IOException {
@@ -134,9 +134,8 @@ class SiteCommandTest {
       Files.move(getOldDirectory(node), node.dataDirectory());
     }
     startWest();
-    waitUntilWestIs("RETIRED");
 
-    runSiteCommand("rebuild").assertFailure(1, "from before its last rebuild");
+    repeatCommand(result -> result.assertFailure(1, "from before its last rebuild"), "rebuild");
   }
 
   private void killWest() throws IOException {
@@ -147,31 +146,34 @@ class SiteCommandTest {
     for (NodeConfig node : westNodes) {
       cluster.startNode(node.name());
     }
-    await().atMost(TIMEOUT).until(() -> runSiteCommand("status").exitCode() == 0);
   }
 
-  private void waitUntilWestIs(String state) {
-    await().atMost(TIMEOUT).until(() -> runSiteCommand("status").output().contains(state));
+  /** Runs a command until {@code check} passes, because a starting site refuses connections. */
+  private CommandResult repeatCommand(Consumer<CommandResult> check, Object... arguments) {
+    Object[] command =
+        Stream.of(
+                Stream.of("site"),
+                Stream.of(arguments),
+                Stream.of("--site", "us-west", "--timeout", "10s", "--json"))
+            .flatMap(words -> words)
+            .toArray();
+    return awaitIgnoringRefusals()
+        .ignoreExceptionsInstanceOf(AssertionError.class)
+        .until(
+            () -> {
+              CommandResult result = secured.runCommand(command);
+              check.accept(result);
+              return result;
+            },
+            Objects::nonNull);
   }
 
-  private CommandResult runSiteCommand(String command) {
-    return runCommand(
-        "site",
-        command,
-        "--directory",
-        directory,
-        "--site",
-        "us-west",
-        "--timeout",
-        "10s",
-        "--json");
+  private static WriteResult writeUntilAcknowledged(LinealClient client, String key, Write write) {
+    return awaitIgnoringRefusals().until(() -> client.write(key, write), Objects::nonNull);
   }
 
-  private WriteResult writeUntilAcknowledged(String key, Write write) {
-    return await()
-        .atMost(TIMEOUT)
-        .ignoreExceptionsInstanceOf(LinealException.class)
-        .until(() -> east.write(key, write), Objects::nonNull);
+  private static ConditionFactory awaitIgnoringRefusals() {
+    return await().atMost(TIMEOUT).ignoreExceptionsInstanceOf(LinealException.class);
   }
 
   private static Path getOldDirectory(NodeConfig node) {

@@ -82,6 +82,14 @@ final class LagMeter {
     for (RemoteSite site : sites) {
       knownSequence = Math.max(knownSequence, site.getStatus().cursor().get(origin.getSite()));
     }
-    return Math.max(knownSequence - getAppliedSequence(), 0);
+    // F8: the gap below a rebuilt origin's base is one copy, not that many messages.
+    long baseSequence = state.getMembership().getMember(origin.getSite()).getBaseSequence();
+    long appliedSequence = getAppliedSequence();
+    return Math.max(
+        knownSequence
+            - (knownSequence < baseSequence
+                ? appliedSequence
+                : Math.max(appliedSequence, baseSequence - 1)),
+        0);
   }
 }

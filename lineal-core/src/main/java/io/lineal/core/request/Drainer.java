@@ -161,8 +161,10 @@ final class Drainer {
     }
 
     private List<Integer> listAwaitedSites() {
+      boolean lacksReceiver = listReceivingSites().isEmpty();
       return replication.getSites().stream()
-          .filter(site -> walk.isFinished() ? !hasAllMoves(site) : !hasLastMove(site))
+          .filter(
+              site -> walk.isFinished() ? !hasAllMoves(site) : lacksReceiver || !hasLastMove(site))
           .map(RemoteSite::getSite)
           .toList();
     }
