@@ -42,3 +42,19 @@ Microseconds per read, lowest to highest of three rounds. Each row adds one chan
   depth-32 native column is too high to claim parity. It shows only the gain from row to row.
 
 `LATEST` reads and all writes still go through the client: they wait for a log commit anyway.
+
+## One driver for all three
+
+`ReadCostBenchmark` replaces the drivers above: the same blocking sockets send prepared bytes in each protocol, to one
+node with two threads. It divides the process's whole CPU time, JIT included, by the replies. Three rounds after two
+of warm-up, at a load average of 120 to 190:
+
+| Depth | Native | `HGETALL` | Ratio | HTTP | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 30.5, 32.8, 36.5 | 63.1, 68.3, 59.5 | 2.1, 2.1, 1.6 | 107, 108, 97 | 3.5, 3.3, 2.7 |
+| 32 | 2.8, 2.8, 2.4 | 11.5, 9.9, 9.6 | 4.1, 3.5, 4.0 | 101, 84, 88 | 36, 30, 37 |
+
+So the target of twice a native read is borderline without pipelining, and missed with it: the earlier native figure
+at depth 32 was three times too high. No profile was taken. By the code, a native read copies the stored bytes once on the
+replica's thread, while `HGETALL` changes threads for half of the keys, encodes 40 strings, and passes through several
+futures and a timer. HTTP gains little from pipelining, because it runs one request at a time.

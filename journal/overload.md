@@ -114,5 +114,5 @@ latency limits.
 | `peak`, 1,000 connections with one request each | 20,000 | 1,229 |
 
 Two things are open. The last row has a tail of over a second that I did not explain; it includes the wait for an
-idle connection. And before the measured period, cold JVMs on so few cores make leaders miss heartbeats and be
+idle connection (explained since, in [many-connections.md](many-connections.md)). And before the measured period, cold JVMs on so few cores make leaders miss heartbeats and be
 fenced several times, which costs time but lost nothing.

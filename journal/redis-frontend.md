@@ -33,6 +33,29 @@ the returning node had no slots, and exits at the handover.
 Standbys are not listed as replicas. Each node leads some partitions and follows others, and
 `CLUSTER NODES` has one role for each node.
 
+## Dead nodes in CLUSTER NODES
+
+The Lettuce failover test timed out once in CI. A dead node was listed with the flag `fail` and no slots,
+as Redis does. Lettuce routes a command once, and queues it on that node's connection while it reconnects.
+It routes the queue again only when it closes that connection (`ClusterNodeEndpoint.closeAsync`), and it
+closes it only when the address has left the topology (`PooledClusterConnectionProvider.isStale`). So a
+command that was issued between the crash and the next refresh waited for the node's return.
+
+The test usually passed because its kill takes half a second, and the 1 s refresh tended to fall into that.
+My first eight repetitions all passed: printing which nodes ran delayed the write past the refresh. With a
+random delay of up to 1 s before the kill, 3 of 8 failed, exactly those in which Lettuce still had the
+dead node for the slot when it wrote.
+
+| Option | Result |
+| --- | --- |
+| Tell users to set a `nodeFilter` that drops failed nodes | Not tried. It leaves the default set-up hanging for a minute at each failover |
+| Omit unreachable nodes from `CLUSTER NODES` and `SHARDS` | Chosen. 20 of 20 passed with the same random delay, at a load average of 30 to 130 on 32 cores; in 14 of them the write was queued for the dead node |
+
+With Lettuce 7's default options, the old code timed out in its one run. The new code passed 20 of 20, and the
+write after the kill took 103 to 319 ms. That test is in the suite too, because it needs no timing to hit the case.
+The cost: Lettuce 6 by default refuses a redirect to a node that it does not know, so it needs two settings. That is from
+its source; only version 7 was run.
+
 ## SCAN cursors
 
 A position contains a key, and clients parse the cursor as a number. Returning whole slots needs no
@@ -49,3 +72,15 @@ front end assembles requests itself.
 
 The first memory budget counted only bytes received. But 64 KiB of two-byte commands
 become 32,000 queued objects, so each request is now charged 256 bytes as well.
+
+## Stock programs
+
+`StockClientsCheck`, one run on two sites at a load average of about 170:
+
+| Program | Events | Result |
+| --- | --- | --- |
+| `redis-cli` 8.8 with `-c` | A move, `SIGKILL` of the leader | Three increments returned 1, 2, 3 |
+| ioredis 6.2, default options | A move, `SIGKILL`, the node's return and handover | 4,874 pairs of a write and a read, no error, no wrong value; the slowest took 653 ms |
+| `valkey-benchmark` 9.1 with `--cluster` | A move, `SIGSTOP` of a leader until its failover, `SIGCONT` | Ran its 20 s and exited with 0 |
+
+`valkey-benchmark` cannot run through a `SIGKILL` with any server: its read handler calls `exit(1)` when a connection closes.
