@@ -41,7 +41,9 @@ the base covers whatever their log refers to.
   has to leave the range, including those that moved on: they are reissued with the same version.
 - **The size of the step.** A rebuild can be lost before any site has copied it, after it acknowledged writes.
   The step is therefore multiplied by the incarnation. 10^9 is above the writes that a full log can hold, and
-  keeps the old version readable in the low digits.
+  keeps the old version readable in the low digits. First versions at first rose by one step per rebuild. Rereading
+  found that too little: a key inserted after rebuild 1 and raised by rebuild 2 has the first version of rebuild 3.
+  No seed had found it, since the survivors must forget the insert after the second rebuild.
 - **Write IDs** are gone with the site. The rebuild therefore ends no earlier than 11 s after the seal,
   when no retry is left. At first its checkpoint implied that wait; then checkpoints became faster, so it is explicit.
 - **Epochs** start from 1 again, and a delayed forward carries a deadline on the old process's clock. Other sites

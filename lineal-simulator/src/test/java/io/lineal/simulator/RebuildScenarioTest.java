@@ -164,7 +164,7 @@ class RebuildScenarioTest extends ScriptedScenario {
     rebuildSiteZero();
 
     assertThat(awaitVersion(update(0, KEY, "kept"))).isEqualTo(2 * VERSION_STEP + 4);
-    assertThat(awaitVersion(update(0, NEW_KEY, "kept"))).isEqualTo(2 * VERSION_STEP + 1);
+    assertThat(awaitVersion(update(0, NEW_KEY, "kept"))).isEqualTo(3 * VERSION_STEP + 1);
     liveness.checkConvergence();
   }
 

@@ -62,13 +62,16 @@ public record Membership(
     return sequence < getMember(origin).getBaseSequence();
   }
 
-  /** Returns the version of a key's first write. It exceeds every version of a lost insert. */
+  /**
+   * Returns the version of a key's first write. It exceeds every version of a lost insert, because
+   * it rises as much as a version that every rebuild has raised.
+   */
   public long getFirstVersion() {
-    long rebuildCount = 0;
+    long stepCount = 0;
     for (Member member : members) {
-      rebuildCount += member.incarnation();
+      stepCount += member.incarnation() * (member.incarnation() + 1L) / 2;
     }
-    return rebuildCount * VERSION_STEP + 1;
+    return stepCount * VERSION_STEP + 1;
   }
 
   /** Returns true if {@code other} has anything newer, apart from the entry of {@code ownSite}. */
