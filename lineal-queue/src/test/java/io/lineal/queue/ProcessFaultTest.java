@@ -34,7 +34,7 @@ final class ProcessFaultTest {
 
   @BeforeEach
   void selectNextPartition() {
-    site.awaitReady(0, 1, 2);
+    site.awaitQuorumOfAll();
     partition++;
   }
 
@@ -87,7 +87,7 @@ final class ProcessFaultTest {
       ENTRIES.commit(writer, 50);
       site.resumeNode(victim);
       site.awaitRepair();
-      site.awaitReady(0, 1, 2);
+      site.awaitQuorumOfAll();
     }
   }
 
@@ -142,7 +142,7 @@ final class ProcessFaultTest {
     site.resumeNode(1);
 
     assertThat(writer.getFailure()).hasMessageContaining("no majority");
-    site.awaitReady(0, 1, 2);
+    site.awaitQuorumOfAll();
     ENTRIES.verify(site.open(standbyClient, partition), 10);
   }
 

@@ -118,6 +118,27 @@ class TestSite implements AutoCloseable {
         .until(() -> IntStream.of(indexes).allMatch(this::isReady));
   }
 
+  /**
+   * Waits until every node has committed a new ZooKeeper session. Unlike {@link #awaitReady}, this
+   * does not take the word of a node that was frozen and has yet to notice that it lost its quorum.
+   */
+  void awaitQuorumOfAll() {
+    for (QueueNodeAddress address : addresses) {
+      await()
+          .pollDelay(Duration.ZERO)
+          .atMost(TaskQueue.TIMEOUT)
+          .ignoreException(IOException.class)
+          .until(
+              () -> {
+                try (MetadataStore metadata = new MetadataStore(List.of(address), null)) {
+                  return metadata
+                      .read(SiteRecord.PATH, new Deadline("a read", Duration.ofSeconds(3)))
+                      .isPresent();
+                }
+              });
+    }
+  }
+
   NodeStatus fetchStatus(int index) throws IOException {
     return new RepairClient(addresses.get(index), null).fetchStatus();
   }
