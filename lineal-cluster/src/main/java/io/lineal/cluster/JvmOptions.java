@@ -37,6 +37,14 @@ public final class JvmOptions {
   private static final List<String> OPTIMIZING_COMPILER =
       List.of("-XX:CICompilerCount=2", "-XX:+UseTransparentHugePages");
 
+  /**
+   * Otherwise the first use of a rare branch, such as a hot-set shift, discards compiled code and
+   * stalls the thread for up to 100 ms. It costs 4% of CPU, so nodes do without it
+   * (journal/cpu-placement.md).
+   */
+  private static final List<String> NO_SPECULATION =
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
+
   private JvmOptions() {}
 
   /** Sizes {@code node} for {@code machine}, which it shares with the nodes of the same host. */
@@ -86,6 +94,7 @@ public final class JvmOptions {
   public static List<String> forGenerator(Machine machine) {
     return concatenate(
         forTool(machine),
+        NO_SPECULATION,
         machine.isSmall() ? List.of() : getWorkingHeapOptions(computeToolHeapBytes(machine) / 3));
   }
 
