@@ -44,11 +44,12 @@ final class JournalBookie extends MinimalBookie {
   }
 
   private void add(
-      ByteBuf entry, boolean isRecovery, WriteCallback callback, Object context, byte[] key)
+      ByteBuf frame, boolean isRecovery, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException {
-    // The caller passes ownership of the buffer, which begins with the ledger and entry IDs.
+    ByteBuf entry = copyAndRelease(frame);
     try {
       checkMasterKey(key);
+      // An entry begins with its ledger and entry IDs.
       ByteBuffer payload = entry.nioBuffer().slice();
       EntryAddress address = new EntryAddress(payload.getLong(0), payload.getLong(Long.BYTES));
       CompletableFuture<@Nullable Void> durable =
@@ -65,6 +66,19 @@ final class JournalBookie extends MinimalBookie {
               });
     } finally {
       entry.release();
+    }
+  }
+
+  /**
+   * The caller passes ownership of {@code frame}, a slice of the connection's input buffer. Netty
+   * discards no consumed bytes of that buffer while a slice is held, so under steady load it would
+   * grow until direct memory runs out (journal/queue-input-buffer.md).
+   */
+  private static ByteBuf copyAndRelease(ByteBuf frame) {
+    try {
+      return frame.copy();
+    } finally {
+      frame.release();
     }
   }
 

@@ -18,13 +18,13 @@ import java.util.regex.Pattern;
 
 /** A site whose queue nodes are processes, which can be killed and frozen. */
 final class ProcessSite extends TestSite {
-  /** The flags of docs/queue.md. */
+  /** The flags of docs/queue.md, with half the direct memory, so that a growing buffer fails. */
   private static final List<String> JVM_FLAGS =
       List.of(
           "-Xmx128m",
           "-Xmn16m",
           "-XX:+UseSerialGC",
-          "-XX:MaxDirectMemorySize=256m",
+          "-XX:MaxDirectMemorySize=128m",
           "-Djava.net.preferIPv4Stack=true",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
