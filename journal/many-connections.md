@@ -23,11 +23,16 @@ cores, which supplied the pauses. The variants alternated. Each cell lists every
 | Variant | Good operations/s | Read p50, ms | Read p99, ms | Pings in the run, thousands |
 | --- | --- | --- | --- | --- |
 | Before | 4,793; 2,860; 3,463 | 1,753; 2,687; 2,245 | Over 1% failed, in each run | 315; 218; 269 |
-| Ping every 50 ms only where a reply is awaited (chosen) | 5,000; 5,000; 5,000 | 4.7; 26; 8.1 | 483; 901; 250 | 98; 110; 100 |
+| Ping every 50 ms only where a reply is awaited | 5,000; 5,000; 5,000 | 4.7; 26; 8.1 | 483; 901; 250 | 98; 110; 100 |
 | The same, and idle pings every 10 s instead of 1 s | 5,000; 5,000 | 37; 32 | 1,303; 406 | 49; 48 |
 | Pipelining clients, before and after | 5,000; 5,000 | 3.8; 5.4 | 72; 79 | 2.9; 2.1 |
 
 At 10,000/s both collapsed, in one run each: 2,105/s before and 4,776/s after.
+
+The same change was made at the same time for large clusters ([scale-out](scale-out.md)), with a count of unanswered attempts
+in place of my scan of the calls, and that one is in the code. A second series, at a load average of 94 to 123, does not
+separate the variants: the committed one had a p99 of 135 ms and 62 ms, and collapsed in its third run (4,905/s, p50 379 ms),
+while the one run of the old code met no long pause and had 16 ms.
 
 Rarer idle pings halved the pings again but showed no gain in this noise. They would also shorten each deadline by
 up to 100 ms, since the bound on the server's clock loses 1% of the interval. Not kept.
@@ -37,6 +42,6 @@ after any call.
 
 ## Open
 
-The p99 is still 3 to 12 times the pipelining clients'. The generator itself sent 122 to 187 ms late at p99, against
-40 ms, because two starved threads served 4,000 sockets. The original run was not repeated, on five sites or on a
-quiet machine.
+Pings amplify a pause, and they now do so a quarter as much, but a starved machine can still collapse this run. The
+generator itself is the likely next cause: its two threads serve 4,000 sockets, and it sent up to 410 ms late at p99.
+The original run was not repeated, on five sites or on a quiet machine.
