@@ -50,3 +50,9 @@ Once compiled, after about five seconds, those three imports ran at 67,000, 66,0
 A CSV file with semicolons or tabs was refused, with a hint to `--delimiter`. Spreadsheets save those
 routinely, so the reader now takes the delimiter with which the header has the key column. A space after
 each delimiter is still refused, because the spaces could be data.
+
+## Five sites
+
+On that machine, 400,000 rows into five sites took 37 s before and 25 s after, one run each, with the
+cluster starved of CPU in both. An export of them, imported into a new cluster and exported at another
+site, had the same SHA-256.

@@ -76,7 +76,8 @@ final class MonitoringTest {
     String rules = Files.readString(PrometheusServer.RULES_FILE);
     waitUntilAsserted(
         () -> assertThat(prometheus.queryValues("up")).containsExactly(1.0, 1.0, 1.0, 1.0));
-    for (String metric : findMatches("lineal_\\w+", rules)) {
+    // The verify command writes its metrics to a file; no node serves them.
+    for (String metric : findMatches("lineal_(?!verify_)\\w+", rules)) {
       waitUntilAsserted(() -> assertThat(prometheus.queryValues(metric)).as(metric).isNotEmpty());
     }
     waitUntilAsserted(

@@ -217,7 +217,8 @@ final class SecuredPortsTest {
             secured.getSite().queueNodes().stream()
                 .anyMatch(node -> completesHandshake(context, node.quorumPort()));
         case ELECTION -> completesHandshake(context, queueNode.electionPort());
-        case REPAIR -> exchangeText(context, queueNode.repairPort(), "\1\1").equals("\1");
+        // The health report begins with the ready flag.
+        case REPAIR -> exchangeText(context, queueNode.repairPort(), "\1\1").startsWith("\1");
       };
     } catch (SocketTimeoutException e) {
       throw e;

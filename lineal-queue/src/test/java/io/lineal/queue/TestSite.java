@@ -163,9 +163,13 @@ class TestSite implements AutoCloseable {
     return clients.getLast();
   }
 
-  QueueClient joinClient() throws IOException, QueueMismatchException {
+  /** Retries as a storage node does, because cold JVMs can miss the timeout of one attempt. */
+  QueueClient joinClient() throws IOException {
     QueueClient client = createClient();
-    client.joinCluster(IDENTITY, null);
+    await()
+        .atMost(TaskQueue.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(() -> client.joinCluster(IDENTITY, null));
     return client;
   }
 
