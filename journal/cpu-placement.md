@@ -69,11 +69,50 @@ cluster makes over 100,000 a second almost whatever the rate, which is why 100,0
 follows the host: at 1.1 million/s with 200,000 records it was 5.7 ms in the run in which the vCPUs
 waited 3 s for the host, and 47 ms in the one in which they waited 81 s.
 
+## Who delays whom
+
+Guessing from percentiles failed, because the host's load changes them more than any setting. Switching
+six scheduling policies in turn every 10 s of one run gave read p99s from 2.6 to 639 ms with no clear
+order, except that `SCHED_IDLE` for checkpoint and compiler threads was bad in every round (10 to 152 ms
+against 6 to 20). My guess is that a Java thread which cannot run holds up a safepoint.
+
+A trace does not have that problem. `perf record -a -e sched:sched_switch -e sched:sched_waking` for 3 s
+at 1 million/s names the thread that held the CPU during each wait:
+
+| Waits over 1 ms | Total | Held by |
+| --- | --- | --- |
+| Shards | 1,781 ms | WAN proxy 894, nobody (the host waking the vCPU) 355, checkpoint threads 190, collector 86 |
+| Generator threads | 890 ms | Its own collector 378, nobody 210 |
+
+The queue's threads made 59,000 of the 170,000 thread switches a second, but run too briefly to delay anyone.
+
+| Change | Method | Effect |
+| --- | --- | --- |
+| Proxy and generator's collector on three spare CPUs, with the code changes below | Alternating, 1.1 million/s | In the two runs with a quiet host, read p99 6.5 to 4.9 ms, but remote read 27 to 32 ms over the round trip. A remote request needs the proxy to run four times |
+| Each relay thread on a CPU of its own | Three runs before, three after | Remote read p99 32 to 36 ms, then 16 to 27; remote write 43 to 50, then 25 to 42 |
+| No uncommon traps (`-XX:PerMethodTrapLimit=0`) | Alternating | The first hot-set shift took a branch that the compiler had removed, and the generator ran interpreted: send delay p99 in those 5 s 9 to 26 ms, then 1.2 ms. It costs nodes 4% of CPU, so only the generator has it |
+
+## CPU per operation
+
+To compare costs on a busy machine, half of the nodes of one cluster ran each variant at the same time.
+Both halves then see the same host and the same traffic.
+
+| Change | Cores without, with | Kept |
+| --- | --- | --- |
+| The bookie's I/O thread writes the journal | Three queue nodes: 0.43, 0.32. Alternating, all fifteen: 3.03, 2.47 | Yes |
+| Prefetch the records of up to 32 pipelined reads | Shards: 1.40, 1.36. I had expected 10%, the lookups' share of the profile | Yes |
+| Serial collector, huge pages, 48 MB young generation | Shards: 5.06, 4.65; but eight pauses of 2.7 ms a second | No |
+| Generational Shenandoah, huge pages, compact headers | Shards: 1.15, 1.10; its two polling threads took 0.07 | No |
+| The client joins only the frame that spans two reads | Merging was 13% of a saturated generator's samples. No gain showed at 1.1 million/s, where reads are shorter | Yes |
+
+Storage cores did not fall in the alternating runs (11.4 to 11.6 before, 11.6 to 12.6 after). Shards that
+wait less for a CPU run more passes with smaller batches, which is the likely reason.
+
 To try next, by expected gain:
 
 1. Run the queue client on the shard's own event loop. It saves two wake-ups each way per append, and
-   1.2 cores.
+   1.2 cores. BookKeeper's client always passes responses through a worker thread of its own.
 2. Align the appends of a site's partitions in time, so that a queue node syncs once for all four.
-3. Write the queue's journal from its I/O thread.
-4. Let a pinned shard poll for some tens of microseconds before it sleeps. That trades cores for tail.
+3. Copy replication batches fewer times. A node allocates 350 MB/s at 1 million/s, 60% of it for that.
+4. Let one generator thread serve two sites. The busiest of its threads sets the limit near 1.5 million/s.
 5. Spread `ANY` reads over standbys, for keys hot enough to fill a shard.
