@@ -89,7 +89,7 @@ public final class Benchmark {
     if (lostReplicaCount > 0) {
       failures.add(lostReplicaCount + " partition replicas stopped and were not audited");
     }
-    Audit.Summary audit = new Audit(driver, state).checkReplicas();
+    Audit.Summary audit = Audit.auditStore(driver, state);
     Violations violations = state.getViolations();
     return new Outcome(
         record,

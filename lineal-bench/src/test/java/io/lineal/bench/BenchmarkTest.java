@@ -124,6 +124,24 @@ class BenchmarkTest {
   }
 
   @Test
+  void failedScansBeforeAndAfterTheRunAreRepeated() throws Exception {
+    FakeDriver driver = new FakeDriver(new FakeStore(Bug.NONE));
+    driver.failNextScan();
+    TrafficListener listener =
+        new TrafficListener() {
+          @Override
+          public void onEnd() {
+            driver.failNextScan();
+          }
+        };
+
+    Report report = createBenchmark(driver, createWorkload(ALL_OPERATIONS), 0).run(RATE, listener);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.audit().replicaCount()).isEqualTo(2);
+  }
+
+  @Test
   void secondRunWithAnotherSeedLoadsOnlyAbsentRecords() throws Exception {
     FakeStore store = new FakeStore(Bug.NONE);
     Workload workload =

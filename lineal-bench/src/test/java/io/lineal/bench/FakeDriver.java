@@ -7,18 +7,21 @@ import io.lineal.bench.driver.ResourceSample;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.Share;
 import io.lineal.client.ReadResult;
+import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,6 +35,7 @@ public final class FakeDriver implements Driver {
   private final Duration roundTrip;
   private final Share share;
   private final AtomicInteger maxInFlightCount = new AtomicInteger();
+  private final AtomicBoolean scanFailure = new AtomicBoolean();
   private volatile Duration nextStall = Duration.ZERO;
 
   FakeDriver(FakeStore store) {
@@ -54,6 +58,11 @@ public final class FakeDriver implements Driver {
   /** Blocks the generator thread that sends the next multi-read. */
   void stallNextMultiRead(Duration duration) {
     nextStall = duration;
+  }
+
+  /** Fails the next scan after it has delivered its records, as a move of the replica can. */
+  void failNextScan() {
+    scanFailure.set(true);
   }
 
   /** Returns the most requests that a connection of a group had in flight. */
@@ -112,7 +121,9 @@ public final class FakeDriver implements Driver {
 
   @Override
   public List<ReplicaScanner> getReplicas(int partition) {
-    return List.of(new FakeReplica(store, partition, 0), new FakeReplica(store, partition, 1));
+    return List.of(
+        new FakeReplica(store, partition, 0, scanFailure),
+        new FakeReplica(store, partition, 1, scanFailure));
   }
 
   @Override
@@ -144,7 +155,8 @@ public final class FakeDriver implements Driver {
     }
   }
 
-  private record FakeReplica(FakeStore store, int partition, int index) implements ReplicaScanner {
+  private record FakeReplica(FakeStore store, int partition, int index, AtomicBoolean scanFailure)
+      implements ReplicaScanner {
     @Override
     public String getName() {
       return "replica-" + index;
@@ -156,6 +168,9 @@ public final class FakeDriver implements Driver {
           .filter(
               record -> Slots.getPartition(record.getKey().getSlot(), PARTITION_COUNT) == partition)
           .forEach(consumer);
+      if (scanFailure.getAndSet(false)) {
+        throw new RefusedException(Status.NOT_LEADER);
+      }
     }
   }
 

@@ -46,8 +46,7 @@ public final class Audit {
       int historyKeyCount,
       long historyVersionCount) {}
 
-  /** The store must have converged, and no request may be in flight. */
-  public Audit(Driver driver, ExpectedState state) {
+  private Audit(Driver driver, ExpectedState state) {
     this.driver = driver;
     this.state = state;
     table = state.getTable();
@@ -59,7 +58,12 @@ public final class Audit {
     copyCounts = new AtomicIntegerArray(state.getUsedRowCount());
   }
 
-  public Summary checkReplicas() {
+  /** The store must have converged, and no request may be in flight. */
+  public static Summary auditStore(Driver driver, ExpectedState state) {
+    return Scans.repeatOnFailure(() -> new Audit(driver, state).checkReplicas());
+  }
+
+  private Summary checkReplicas() {
     Scans.runInParallel(
         replicasByPartition.values().stream().flatMap(List::stream).toList(),
         replica -> {

@@ -25,6 +25,10 @@ public final class InitialScan {
 
   /** Scans one replica of each of the driver's partitions into {@code state}. */
   public static InitialScan scanStore(Driver driver, ExpectedState state) {
+    return Scans.repeatOnFailure(() -> scanPartitions(driver, state));
+  }
+
+  private static InitialScan scanPartitions(Driver driver, ExpectedState state) {
     InitialScan scan = new InitialScan(state, driver.hasFixedMasters());
     Scans.runInParallel(
         driver.listOwnPartitions().stream()
