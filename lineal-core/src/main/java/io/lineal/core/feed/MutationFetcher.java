@@ -1,5 +1,7 @@
 package io.lineal.core.feed;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.log.LogReplay;
 import io.lineal.core.message.Message.MutationPage;
@@ -12,7 +14,9 @@ import io.lineal.core.spi.PartitionLog;
 import io.lineal.protocol.Bytes;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +43,10 @@ final class MutationFetcher {
   private final PartitionLog.Writer log;
   private final Replication replication;
   private final Map<Long, Consumer<byte @Nullable []>> callbacksByRequestId = new HashMap<>();
+
+  /** A consumer usually continues where a read ended, which saves a search of the log. */
+  private final SequencedMap<Long, LogReplay> replaysByNextSequence = new LinkedHashMap<>();
+
   private long nextRequestId;
   private int logReadCount;
 
@@ -84,18 +92,30 @@ final class MutationFetcher {
       return;
     }
     logReadCount++;
-    new LogReplay(partition, log)
-        .readRun(
-            firstSequence,
-            run -> {
-              logReadCount--;
-              callback.accept(run == null ? null : run.mutations().finish());
-            },
-            cause -> {
-              LOGGER.debug("Replay for a feed failed at sequence {}", firstSequence, cause);
-              logReadCount--;
-              callback.accept(Bytes.EMPTY);
-            });
+    LogReplay replay =
+        requireNonNullElseGet(
+            replaysByNextSequence.remove(firstSequence), () -> new LogReplay(partition, log));
+    replay.readRun(
+        firstSequence,
+        run -> {
+          logReadCount--;
+          if (run != null) {
+            keepReplay(run.endSequence(), replay);
+          }
+          callback.accept(run == null ? null : run.mutations().finish());
+        },
+        cause -> {
+          LOGGER.debug("Replay for a feed failed at sequence {}", firstSequence, cause);
+          logReadCount--;
+          callback.accept(Bytes.EMPTY);
+        });
+  }
+
+  private void keepReplay(long nextSequence, LogReplay replay) {
+    replaysByNextSequence.put(nextSequence, replay);
+    if (replaysByNextSequence.size() > MAX_CONCURRENT_LOG_READS) {
+      replaysByNextSequence.pollFirstEntry();
+    }
   }
 
   private void askOrigin(
