@@ -12,6 +12,7 @@ import io.lineal.transfer.Sites;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ import picocli.CommandLine.Spec;
 
 /** The options that choose the cluster and the site to which a record command connects. */
 final class ClusterSelector {
+  private static final Duration MIN_CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 
@@ -126,6 +129,9 @@ final class ClusterSelector {
             readConfig().flatMap(SecurityDirectory::find), caFile, tokenFile)
         .seeds(seeds.stream().map(Address::toString).toList())
         .timeout(timeout)
+        // A starved process can take seconds to load the classes of its first connection.
+        .connectTimeout(
+            Collections.max(List.of(timeout.multipliedBy(5).dividedBy(2), MIN_CONNECT_TIMEOUT)))
         .connect();
   }
 

@@ -87,6 +87,8 @@ final class WatchAndBackupTest {
     run(
             cluster,
             "watch",
+            "--timeout",
+            "10s",
             "--position-file",
             Files.writeString(directory.resolve("position"), "AQID"))
         .assertFailure(1, "invalid feed position");
@@ -158,7 +160,9 @@ final class WatchAndBackupTest {
         startWatch(name, Stream.concat(Stream.of(options), Stream.of("--until-current")).toArray());
     try {
       assertThat(process.waitFor(TIMEOUT)).isTrue();
-      assertThat(process.exitValue()).isZero();
+      assertThat(process.exitValue())
+          .as(Files.readString(directory.resolve(name + ".errors")))
+          .isZero();
     } finally {
       process.destroyForcibly();
     }
