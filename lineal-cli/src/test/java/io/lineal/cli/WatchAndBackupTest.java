@@ -87,8 +87,6 @@ final class WatchAndBackupTest {
     run(
             cluster,
             "watch",
-            "--timeout",
-            "10s",
             "--position-file",
             Files.writeString(directory.resolve("position"), "AQID"))
         .assertFailure(1, "invalid feed position");
@@ -183,6 +181,8 @@ final class WatchAndBackupTest {
             System.getProperty("java.class.path"),
             Lineal.class.getName(),
             "watch",
+            "--timeout",
+            "10s",
             "--directory",
             cluster.getDirectory());
     return new ProcessBuilder(
