@@ -10,6 +10,7 @@ import io.lineal.verify.Throttle;
 import io.lineal.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +72,12 @@ final class VerifyCommand implements Callable<Integer> {
     if (rate < 1) {
       throw new ParameterException(
           spec.commandLine(), "--rate is %d; expected at least 1".formatted(rate));
+    }
+    if (metricsFile != null
+        && !Files.isWritable(metricsFile.toAbsolutePath().resolveSibling("."))) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--metrics-file is %s; expected a file in a writable directory".formatted(metricsFile));
     }
     List<SiteConfig> sites = cluster.readAllSites();
     metrics = metricsFile == null ? null : new VerifyMetrics(metricsFile);

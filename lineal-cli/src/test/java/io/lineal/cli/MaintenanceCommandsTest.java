@@ -61,6 +61,7 @@ final class MaintenanceCommandsTest {
 
     cluster.stopNode(NODE);
     runPreflight().assertFailure(1, NODE + " is not ready");
+    assertThatLastReplicaIsNotRebuilt();
     StoreEditor.putRecord(
         cluster.getConfig(), (StorageNodeConfig) cluster.getConfig().getNode(NODE), KEY, record);
     cluster.startNode(NODE);
@@ -99,9 +100,19 @@ final class MaintenanceCommandsTest {
   @Test
   void refusesBadInput() {
     runVerify("--rate", 0).assertFailure(2, "--rate is 0");
+    runVerify("--metrics-file", cluster.getDirectory().resolve("absent/verify.prom"))
+        .assertFailure(2, "writable directory");
     runVerify("--site", "us-west").assertFailure(2, "neither --site nor --address");
     runCommand("cluster", "restart", "--directory", cluster.getDirectory(), NODE, "absent")
         .assertFailure(1, "unknown node 'absent'");
+  }
+
+  private void assertThatLastReplicaIsNotRebuilt() {
+    StorageNodeConfig survivor = cluster.getConfig().sites().getFirst().storageNodes().getLast();
+    assertThat(client.getAdmin().rebuildReplicaAsync(survivor.id(), 0))
+        .failsWithin(LocalCluster.START_TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("no other");
   }
 
   private void waitUntilReplicated() {

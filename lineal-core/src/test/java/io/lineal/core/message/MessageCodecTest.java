@@ -20,8 +20,10 @@ import io.lineal.protocol.WriteRequest;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
   private final Random random = new Random();
@@ -38,6 +40,18 @@ class MessageCodecTest {
           .usingRecursiveComparison()
           .isEqualTo(message);
     }
+  }
+
+  /** A rolling upgrade compares only the versions, so the encoding must not change without one. */
+  @Test
+  void encodingOfVersion1IsUnchanged() {
+    random.setSeed(1);
+    CRC32C checksum = new CRC32C();
+    createMessages().forEach(message -> checksum.update(MessageCodec.encode(message)));
+
+    assertThat(checksum.getValue())
+        .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
+        .isEqualTo(3677180860L);
   }
 
   private List<Message> createMessages() {

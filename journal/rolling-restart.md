@@ -1,0 +1,78 @@
+# A rolling restart that fails no request
+
+## The problem
+
+`check --scenario rolling-restart` passed, but checked only that answers were right. I first added the
+promise (P20), then fixed what it showed.
+
+A request sent straight to a stopped process must fail, so the promise needs a contract with the load
+balancer. The checker excuses a call only if it was sent to the restarting node later than 1 s after
+SIGTERM and before the node was ready. The server drains for 2 s. Also excused are Redis redirects,
+diagnostic reads of one replica, the relay that injects its own faults, and reads of a version that
+does not exist.
+
+## What failed, step by step
+
+`bin/lineal check --scenario rolling-restart --sites 2 --duration 1 --rate 500`: ten nodes, one run per
+row, on a machine that other work kept overloaded. Each row adds to the one before.
+
+| Change | Calls | Failed | Of which |
+| --- | --- | --- | --- |
+| None | 178,665 | 199 | 186 refused connections, 10 cut in mid-request, 3 unknown outcomes |
+| HTTP and Redis drain | 165,064 | 5 | Unknown outcomes |
+| A handover waits for the writes that it forwarded | 162,587 | 2 | Unknown outcomes, at the other site |
+| A stopped replica refuses forwards for 500 ms | 158,591 | 0 | |
+| The same with `--sites 3 --set storage.threads=1` | 402,828 | 1 | An unknown outcome |
+| The forwarder waits for an overlapping attempt; five sites | 1,225,926 | 12 | See below |
+| The same, a later commit | 934,289 | 16 | See below |
+
+The five-site runs (`--set storage.threads=1`) had a load average of 80 to 160 on 32 cores, and the 25
+cold JVMs caused unplanned leader changes. These explain the failures by time and, in the first run,
+by site: 27 of the 28 came in the first 27 s, 14 of them before any restart, and the other at a site that
+was not being restarted. An unplanned failover may leave outcomes unknown, so the scenario needs a
+machine that is not starved. I left the check as strict as it was. Five sites have not yet been run on
+a quiet machine.
+
+The restart of a queue node needed no change.
+
+Every unknown outcome was a write that takes no version: an insert of an existing key, or a delete of an
+absent one. A retried write that succeeds is found by its ID, but a failure is definite only once every
+attempt is accounted for (T3). One lost `NOT_LEADER` therefore makes the result unknown for good. There
+were three ways to lose it:
+
+1. The forwarding leader handed over while its request crossed the WAN. It now stops forwarding writes,
+   and keeps serving local ones until the replies are in. Stopping everything at once would be simpler,
+   but would add a round trip to every write's pause.
+2. The master had stopped, and dropped the forwards that were on their way.
+3. The new master's answer arrived while an attempt at the old one was unanswered, and the forwarder
+   gave up at once. It now waits for the other reply.
+
+After the second fix I took one clean run for the end. The third case came once in 400,000 calls, at a
+handover that took 160 ms. I inferred it from the code, and a simulator script then reproduced that
+result. `HandoverScenarioTest` has a script for each case, and each fails without its fix.
+
+## The gate between restarts
+
+A restarted node is ready 5 s before it takes its partitions back, and that handover needs ZooKeeper.
+`preflight` therefore also waits for the preferred leaders, so that the handover cannot coincide with
+the next restart. This costs 5 s per storage node; I did not measure the failures without it.
+
+## Upgrades
+
+Every format was versioned, but a mismatch would have shown only after the old process was gone. Nodes
+now publish their versions, and the new build compares them before it stops anything. Equality is the
+rule because no build reads an older format yet; the first one that does must widen
+`FormatVersions.checkCompatible`. Queue nodes are not asked, and are assumed to run a build that passed
+the same gate.
+
+A build with two raised versions was refused by `cluster restart`, which named both and stopped nothing.
+Started by hand, it exited with the data directory's two versions.
+
+My first upgrade between two real commits failed: a peer message had gained a field with no new version.
+The gate passed, and the first storage node's replicas stopped at each message from the other site. The
+restart went no further, and no request failed. The stored formats had tests that pin their bytes, but
+the peer messages had none; `MessageCodecTest` now pins them.
+
+The next pair of commits worked. With `bench --workload workloads/two-sites.toml --records 100000 --rate
+2000 --warmup 5 --duration 200` running from the old build, the new build's `cluster restart` replaced
+all ten nodes in 164 s: no error, no violation. A secured cluster was upgraded too, in 210 s.
