@@ -72,7 +72,7 @@ public record Settings(
           false,
           256 * Units.MIB,
           64 * Units.MIB,
-          Duration.ofMillis(6),
+          Duration.ofMillis(8),
           Duration.ofMillis(300),
           Duration.ofMillis(150),
           Duration.ofMinutes(1),

@@ -46,7 +46,7 @@ class ClusterConfigTest {
     assertThat(config.wanProxy()).contains(new Address("127.0.0.1", 9000));
     assertThat(config.settings().cacheBytes()).isEqualTo(1536 * Units.MIB);
     assertThat(config.settings().leaseDuration()).isEqualTo(Duration.ofMillis(100));
-    assertThat(config.settings().appendInterval()).isEqualTo(Duration.ofMillis(6));
+    assertThat(config.settings().appendInterval()).isEqualTo(Duration.ofMillis(8));
     assertThat(config.getStorageNodes()).map(StorageNodeConfig::id).containsExactly(0, 1, 2, 3);
     assertThat(config.getNode("EAST-1").dataDirectory()).isEqualTo(directory.resolve("east-1"));
     assertThat(config.getRoundTrip(0, 1)).isEqualTo(Duration.ofMillis(60));
