@@ -1,5 +1,7 @@
 package io.lineal.queue;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.queue.MetadataStore.Value;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +25,9 @@ public final class QueueClient implements AutoCloseable {
 
   /** The first of the logs that hold no data, above the 16,384 possible partitions. */
   private static final int WARM_UP_PARTITION = 1 << 20;
+
+  private static final int WARM_UP_ROUND_COUNT = 10;
+  private static final long MAX_WARM_UP_PAUSE_MILLIS = 300;
 
   private final MetadataStore metadata;
   private final LedgerClient ledgers;
@@ -76,10 +82,7 @@ public final class QueueClient implements AutoCloseable {
         membership.createIfAbsent(
             QueueMembership.createInitial(1, configuredNodes, identity.partitionCount()));
     metadata.setNodes(members.listAddresses());
-    // Nothing moves a warm-up log off the nodes that are removed, so each set of nodes has its own.
-    int warmUpPartition =
-        WARM_UP_PARTITION + Math.floorMod(members.listAddresses().hashCode(), WARM_UP_PARTITION);
-    warmUp(new PartitionLedgers(metadata, ledgers, membership::getCached, stored, warmUpPartition));
+    warmUp(createWarmUpLog(stored));
     site = stored;
     return stored.incarnation();
   }
@@ -108,6 +111,25 @@ public final class QueueClient implements AutoCloseable {
   public QueueMembership updateMembership(UnaryOperator<QueueMembership> change)
       throws IOException {
     return membership.update(change);
+  }
+
+  /**
+   * Repeats the warm-up, for a node that is about to be handed a partition. The one at its start
+   * ends early if other nodes start with it. Blocks for about two seconds.
+   */
+  public void repeatWarmUp() throws QueueMismatchException, InterruptedException {
+    for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
+      warmUp(createWarmUpLog(requireNonNull(site)));
+      Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_WARM_UP_PAUSE_MILLIS));
+    }
+  }
+
+  /**
+   * Nothing moves a warm-up log off the nodes that are removed, so each set of nodes has its own.
+   */
+  private PartitionLedgers createWarmUpLog(SiteRecord joinedSite) {
+    int partition = WARM_UP_PARTITION + Math.floorMod(listNodes().hashCode(), WARM_UP_PARTITION);
+    return new PartitionLedgers(metadata, ledgers, membership::getCached, joinedSite, partition);
   }
 
   /** Loads the classes and opens the connections that the first failover would otherwise await. */

@@ -22,7 +22,6 @@ record QueuePlanner(
     QueueMembership membership,
     Map<Integer, LedgerChain> chains,
     Map<QueueNodeAddress, NodeStatus> statuses) {
-  private static final int MAX_MOVING_LOG_COUNT = 4;
 
   private record Move(
       int partition,
@@ -38,18 +37,14 @@ record QueuePlanner(
         return membership.withMember(member.withState(QueueMember.State.ACTIVE));
       }
     }
-    if (!areVotersSettled()) {
+    // One log moves at a time, because each move pauses its partition (journal/placement.md).
+    if (!areVotersSettled() || !streamPartitions().allMatch(this::isSettled)) {
       return membership;
     }
-    long movingCount = streamPartitions().filter(partition -> !isSettled(partition)).count();
-    Optional<Move> move = findMove();
-    if (move.isPresent()) {
-      return movingCount >= MAX_MOVING_LOG_COUNT
-          ? membership
-          : membership.withLogMoved(
-              move.get().partition(), move.get().source(), move.get().target());
-    }
-    return movingCount > 0 ? membership : changeVoter().orElseGet(this::markStableIfDone);
+    return findMove()
+        .map(move -> membership.withLogMoved(move.partition(), move.source(), move.target()))
+        .or(this::changeVoter)
+        .orElseGet(this::markStableIfDone);
   }
 
   private QueueMembership markStableIfDone() {
@@ -115,7 +110,6 @@ record QueuePlanner(
                 .toList(),
             membership.getEnsembleSize());
     return streamPartitions()
-        .filter(this::isOnAssignedEnsemble)
         .flatMap(
             partition ->
                 membership.listHolders(partition).stream()
