@@ -81,6 +81,10 @@ making it exact would need a barrier per poll at every site.
 | `feed-resume` | 284,845 commits, 20,969 moves, 6 node kills, 6 consumer kills | 261,721 events, 4 announced skips; the consumer equalled the store |
 | `backup-restore` | 215,640 commits, 23,010 moves, 2 node kills, 10,000 deletes | 29,298 records and tombstones restored, each within 2 ms of the time |
 
+Both passed again on the final code with `--sites 3 --seed 2`. Two earlier attempts at `backup-restore`
+ended without a verdict on the restore, because a port of theirs was in use. They ran beside tests
+whose temporary clusters choose from the same ports.
+
 ## Timings
 
 **Indicative only: other jobs kept the load average between 60 and 180.** Two sites 60 ms apart, with
