@@ -89,7 +89,7 @@ Logs therefore move one at a time now. The machine was too busy to confirm the g
 | `check --rate 500`, three sites | Calls | Violations |
 | --- | --- | --- |
 | `--scenario resize` | 226,677 | 0 |
-| `--scenario interrupted-resize`, seed 1; seed 2 with two rounds | 192,276; 383,337 | 0; 0 |
+| `--scenario interrupted-resize`, seed 1; seed 2 with two rounds; seed 3 | 192,276; 383,337; 207,093 | 0; 0; 0 |
 
 ### A stall after two freezes
 
