@@ -28,3 +28,27 @@ other site has logged the drain, and this site has applied all that it committed
 
 An unconditional move of a record that has just left would be forwarded, and take a second version; a conditional
 one would always fail on a hot key. The move is submitted as a request of the receiving site, which gets a redirect.
+
+## Evidence
+
+Planted bugs, each against 1,500 simulator seeds:
+
+| Planted bug | Failed seeds |
+| --- | --- |
+| Records still move to a drained site | 72 |
+| The drain ends before the other sites have its moves | 51 |
+| The scan starts before the last move has arrived | 11 |
+| A new insert site does not wait for earlier inserts (B6) | 5 |
+| Inserts go on while the insert record moves | 0; 8 after adding bursts of inserts and a direct check |
+| Absent keys have no route version (M3) | 0. With B6 it only saves redirects |
+
+`check --scenario site-drain --duration 1 --rate 300` ran three times, at load averages of 130 to 235.
+
+| Run | Result |
+| --- | --- |
+| Five sites | Failed: 18 of 8,257 writes. 12 were Redis redirects, which the check wrongly counted, and 6 timed out. The overloaded cluster had 10 failovers |
+| `--sites 3` | Failed: 41 of 5,980. Those that I listed were calls of the check's own HTTP client, which had stalled 5 s before the drain. The scenario now warms up for 20 s |
+| `--sites 3`, with both changes | Passed: none of 7,416 writes failed. The drain took 3.6 s |
+
+A timeout still counts as a violation, so the scenario needs a machine that is not saturated. It has not passed at five
+sites, for lack of one. Draining one of three sites with 100,000 records of `three-sites.toml` took 6.6 s, the command's start included.

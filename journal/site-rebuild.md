@@ -60,3 +60,43 @@ My first idea was to let that replica's cursor claim its own sequences, so that 
 A standby would then have omitted those records from its next copy. The export uses the required vector
 instead. For a similar reason the rebuild's first copy starts from the zero vector, not from the leader's cursor:
 a leader with an old disk would otherwise leave out what its empty standby lacks.
+
+## Evidence
+
+The simulator ran the real core before any cluster did, and the first version passed all its seeds. That proved
+little, so I planted 25 bugs, one at a time, and ran 1,500 seeds with `-Dsimulator.siteLossProbability=1` and the
+scripts of `RebuildScenarioTest` against each. Three scripts and one check exist because of what this missed.
+
+| Planted bug | Failed seeds | Script fails |
+| --- | --- | --- |
+| A new log serves without hearing from the other sites | 556 | yes |
+| Copies ignore the seal | 259 | yes |
+| Versions are not raised; the step is not multiplied; inserts start at 1 | 104; 36; 30 | yes |
+| Epochs have no incarnation | 46 | yes |
+| The merge reads one site only | 11 | yes |
+| Lost inserts are not hidden | 7 | yes |
+| Moved records are not reissued; a reissue of the same version is skipped | 2; 3 | yes |
+| The log is not exported first | 4 | no |
+| No wait for the seal; none for retries | 2; 2 | no |
+| A range is hidden before the cursor reaches its end | 1 | no |
+| Streams ignore the seal; record copies do | 0; 0 | yes |
+| A replaced log's statuses are accepted | 0 | yes |
+| The first copy starts from the leader's cursor | 0 | yes |
+| **The range of an earlier, lost rebuild is ignored** | **0** | **no** |
+
+The last rule rests on reasoning alone. The other six bugs are in `site-drain.md`. The final core passed 4,000
+ordinary seeds, and the one before the change of first versions passed 5,000 that all lose sites.
+
+On real processes, once each, on a machine with a load average above 100, so that times are only indicative:
+
+| Command | Result |
+| --- | --- |
+| `check --scenario site-rebuild --duration 10 --rate 300` | No violation in 104,728 operations. 143 acknowledged writes were lost, none with `SITES 2`. The rebuild took 12.4 s |
+| `check --scenario storage-rebuild --duration 1 --rate 300` | No violation in 195,142 operations, and no write lost. The rebuild took 17.5 s |
+
+By hand, I destroyed one of three sites a minute after loading 100,000 records, and killed all storage nodes of the
+other two with it. The rebuild released them, and `verify` found all six replicas equal, but 1,239 records were gone.
+All were in the one partition whose inserts the lost site had committed, and inside the reported range: the others had
+imported them by reference, and had not checkpointed yet. (That partition had 6,227 records of the lost site against about
+7,500 in the others, and the same 17,500 of the surviving sites.) That is the stated cost of references, and larger than I
+had pictured, so the runbook now says it.
