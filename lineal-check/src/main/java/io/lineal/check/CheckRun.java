@@ -6,12 +6,15 @@ import io.lineal.check.fault.Scenario;
 import io.lineal.check.fault.StatusMonitor;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
+import io.lineal.check.load.AccessProbe;
 import io.lineal.check.load.Auditor;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
 import io.lineal.check.load.Recorder;
 import io.lineal.check.load.RequiredWrites;
 import io.lineal.check.load.Workload;
+import io.lineal.check.verify.AccessCheck;
+import io.lineal.check.verify.Violation;
 import io.lineal.client.LinealException;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
@@ -50,17 +53,18 @@ public final class CheckRun implements AutoCloseable {
   private final String runId = "check-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
   private final Recorder recorder = new Recorder();
   private final List<String> problems = new ArrayList<>();
+  private final List<Violation> violations = new ArrayList<>();
+  private final Map<String, Long> scenarioCounts = new LinkedHashMap<>();
   private final List<PartitionReport> audits = new ArrayList<>();
   private final Endpoints endpoints;
   private final StatusMonitor monitor;
   private final FaultLog log;
-  private FaultContext.Findings findings = new FaultContext.Findings(List.of(), Map.of());
 
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
     this.config = config;
     this.options = options;
     endpoints = new Endpoints(config, options.seed());
-    monitor = new StatusMonitor(config, endpoints.getHttpClient());
+    monitor = new StatusMonitor(config, endpoints);
     log = new FaultLog(recorder, options.progress());
   }
 
@@ -74,10 +78,11 @@ public final class CheckRun implements AutoCloseable {
       FaultContext context =
           new FaultContext(
               cluster, clusterOptions, run.endpoints, run.monitor, run.log, options.seed());
+      Concurrently.Step faults = () -> scenario.injectFaults(context, options.duration());
       CheckReport report =
           run.runAndCheck(
-              () -> scenario.injectFaults(context, options.duration()),
-              () -> run.findings = context.runFinalChecks());
+              clusterOptions.secure() ? () -> run.probeAccessDuring(faults) : faults,
+              () -> run.runFinalChecks(context));
       if (report.evidenceDirectory() != null) {
         keepLogs(cluster, Path.of(report.evidenceDirectory()));
       }
@@ -119,8 +124,7 @@ public final class CheckRun implements AutoCloseable {
             .collect(Collectors.toSet());
     History history = recorder.createHistory(copiedSites, audits);
     options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
-    CheckReport report =
-        CheckReport.create(history, findings.violations(), problems, collectCounts());
+    CheckReport report = CheckReport.create(history, violations, problems, collectCounts());
     if (report.passed()) {
       return report;
     }
@@ -142,6 +146,28 @@ public final class CheckRun implements AutoCloseable {
       workload
           .stopTasks()
           .ifPresent(failure -> problems.add("a call failed unexpectedly: " + failure));
+    }
+  }
+
+  private void probeAccessDuring(Concurrently.Step faults)
+      throws IOException, InterruptedException {
+    AccessCheck check = new AccessCheck();
+    try (AccessProbe _ = new AccessProbe(config, recorder, runId, options.seed(), check)) {
+      faults.run();
+    } finally {
+      violations.addAll(check.getViolations());
+      problems.addAll(check.findCoverageProblems());
+      scenarioCounts.put("restricted_reads", check.getReadCount());
+      scenarioCounts.put("denied_writes", check.getDeniedWriteCount());
+    }
+  }
+
+  private void runFinalChecks(FaultContext context) throws IOException, InterruptedException {
+    try {
+      context.runFinalChecks();
+    } finally {
+      violations.addAll(context.getViolations());
+      scenarioCounts.putAll(context.getCounts());
     }
   }
 
@@ -181,7 +207,7 @@ public final class CheckRun implements AutoCloseable {
         List.of("commits", "moves", "failovers", "checkpoints", "completed_copies")) {
       counts.put(name, monitor.sumCounter(name, Fault.ALL_SITES));
     }
-    counts.putAll(findings.counts());
+    counts.putAll(scenarioCounts);
     return counts;
   }
 

@@ -90,6 +90,9 @@ final class CheckCommand implements Callable<Integer> {
       description = "The sites of the temporary cluster. Default: 5.")
   private @Nullable Integer siteCount;
 
+  @Option(names = "--secure", description = "Gives the temporary cluster TLS and identities.")
+  private boolean secure;
+
   @Option(
       names = "--base-port",
       paramLabel = "PORT",
@@ -169,7 +172,7 @@ final class CheckCommand implements Callable<Integer> {
     Map<String, String> allSettings = new LinkedHashMap<>(scenario.getSettings());
     allSettings.putAll(settings);
     return new ClusterOptions(
-        null, true, siteCount, null, null, null, basePort, allSettings, false);
+        null, true, siteCount, null, null, null, basePort, allSettings, secure);
   }
 
   private void checkRange(String option, int value, int max) {

@@ -42,7 +42,8 @@ public final class ClientCredentials {
     return builder;
   }
 
-  private static String getDefaultToken(Optional<SecurityDirectory> directory) {
+  /** Returns {@link #TOKEN_VARIABLE}, or else the admin token of {@code directory}. */
+  public static String getDefaultToken(Optional<SecurityDirectory> directory) {
     return Optional.ofNullable(System.getenv(TOKEN_VARIABLE))
         .or(
             () ->

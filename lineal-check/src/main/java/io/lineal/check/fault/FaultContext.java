@@ -11,6 +11,7 @@ import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +22,6 @@ import java.util.random.RandomGenerator;
 
 /** The cluster of a run, and what a scenario needs to inject faults into it. */
 public final class FaultContext {
-  /** What a scenario has found and counted, besides the history. */
-  public record Findings(List<Violation> violations, Map<String, Long> counts) {}
-
   final LocalCluster cluster;
   final ClusterConfig config;
   final Endpoints endpoints;
@@ -57,11 +55,19 @@ public final class FaultContext {
   }
 
   /** Runs the scenario's own checks, once the traffic and the audit have ended. */
-  public Findings runFinalChecks() throws IOException, InterruptedException {
+  public void runFinalChecks() throws IOException, InterruptedException {
     for (Concurrently.Step check : finalChecks) {
       check.run();
     }
-    return new Findings(violations, counts);
+  }
+
+  /** Returns what the scenario has found outside the history. */
+  public List<Violation> getViolations() {
+    return List.copyOf(violations);
+  }
+
+  public Map<String, Long> getCounts() {
+    return Collections.unmodifiableMap(counts);
   }
 
   void addFinalCheck(Concurrently.Step check) {
@@ -78,7 +84,8 @@ public final class FaultContext {
 
   /** Returns the options of a temporary cluster whose ports follow those that the user chose. */
   ClusterOptions createSecondClusterOptions() {
-    ClusterOptions options = ClusterOptions.forTemporaryDirectory();
+    ClusterOptions options =
+        ClusterOptions.forTemporaryDirectory().withSecure(clusterOptions.secure());
     Integer basePort = clusterOptions.basePort();
     return basePort == null
         ? options

@@ -96,8 +96,14 @@ final class FeedScenario {
     consumeUntil(feed -> feed.getWatermark().isAfter(now), 1);
     context.addViolations(check.findViolations(SiteRecords.scanSite(getClient())));
     context.addCount("feed_events", check.getEventCount());
+    context.addCount("streamed_feed_events", check.getStreamedEventCount());
     context.addCount("feed_skips", check.getSkipCount());
     context.addCount("consumer_kills", killCount);
+    if (check.getStreamedEventCount() == 0 || check.getSkipCount() == 0) {
+      throw new IOException(
+          "the feed had %d events outside snapshots and %d skips; expected some of each"
+              .formatted(check.getStreamedEventCount(), check.getSkipCount()));
+    }
   }
 
   private ChangeFeed openFeed() {

@@ -6,6 +6,7 @@ import io.lineal.cluster.Role;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.server.placement.MembershipReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,9 +102,21 @@ final class MembershipScenarios {
             nodes.add(context.cluster.addNode(admin, role));
           }
           interruption.injectFault(nodes.getFirst());
-          var _ = admin.waitUntilSettled(nodes, TIMEOUT);
+          checkDataMoved(admin.waitUntilSettled(nodes, TIMEOUT), nodes);
         });
     return nodes;
+  }
+
+  /** A site that moves nothing also settles, and then the round would show nothing. */
+  private static void checkDataMoved(MembershipReport report, List<NodeConfig> addedNodes)
+      throws IOException {
+    List<String> names = addedNodes.stream().map(NodeAdmin::getMemberName).toList();
+    if (report.storageNodes().stream()
+            .noneMatch(node -> names.contains(node.name()) && node.replicaCount() > 0)
+        && report.queueNodes().stream()
+            .noneMatch(node -> names.contains(node.address()) && node.logCount() > 0)) {
+      throw new IOException("nothing moved to %s: %s".formatted(names, report.formatSummary()));
+    }
   }
 
   private void removeNodes(List<? extends NodeConfig> nodes)

@@ -9,6 +9,7 @@ import io.lineal.check.load.RestoreCalls;
 import io.lineal.check.verify.RestoreCheck;
 import io.lineal.client.LinealClient;
 import io.lineal.client.VersionedRecord;
+import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Settings;
@@ -97,7 +98,7 @@ final class RestoreScenario {
             .withSetting(Settings.GENERATION, "1");
     try (LocalCluster cluster = LocalCluster.start(options);
         LinealClient client =
-            LinealClient.builder()
+            ClientCredentials.createBuilder(cluster.getConfig())
                 .seeds(
                     List.of(
                         cluster

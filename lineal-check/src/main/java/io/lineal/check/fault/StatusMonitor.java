@@ -2,12 +2,11 @@ package io.lineal.check.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.check.history.Fault;
+import io.lineal.check.load.Endpoints;
 import io.lineal.cluster.Json;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
@@ -28,13 +27,13 @@ public final class StatusMonitor implements AutoCloseable {
 
   private record Counter(StorageNodeConfig node, long pid, int partition, String name) {}
 
-  private final HttpClient client;
+  private final Endpoints endpoints;
   private final ScheduledExecutorService executor;
   private final Map<Counter, Long> counters = new ConcurrentHashMap<>();
   private final Map<StorageNodeConfig, JsonNode> currentStatuses = new ConcurrentHashMap<>();
 
-  public StatusMonitor(ClusterConfig config, HttpClient client) {
-    this.client = client;
+  public StatusMonitor(ClusterConfig config, Endpoints endpoints) {
+    this.endpoints = endpoints;
     executor =
         Executors.newScheduledThreadPool(
             config.getStorageNodes().size(), Thread.ofVirtual().factory());
@@ -79,13 +78,12 @@ public final class StatusMonitor implements AutoCloseable {
   }
 
   private void pollNode(StorageNodeConfig node) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://" + node.getHttpAddress() + "/v1/status"))
-            .timeout(TIMEOUT)
-            .build();
+    HttpRequest request = endpoints.createHttpRequest(node, "/v1/status").timeout(TIMEOUT).build();
     try {
       JsonNode status =
-          Json.parse(client.send(request, BodyHandlers.ofByteArray()).body(), JsonNode.class);
+          Json.parse(
+              endpoints.getHttpClient().send(request, BodyHandlers.ofByteArray()).body(),
+              JsonNode.class);
       recordCounters(node, status);
       currentStatuses.put(node, status);
     } catch (IOException unavailable) {

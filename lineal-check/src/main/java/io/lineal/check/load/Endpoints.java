@@ -14,6 +14,7 @@ import io.lineal.protocol.Slots;
 import io.lineal.protocol.wire.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The connections of a run to every site, through every interface. */
@@ -29,25 +31,29 @@ public final class Endpoints implements AutoCloseable {
 
   private final ClusterConfig config;
   private final FaultyRelay relay;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
+  private final Connector connector;
+  private final HttpClient httpClient;
   private final List<LinealClient> directClients = new ArrayList<>();
   private final List<LinealClient> relayedClients = new ArrayList<>();
   private final Map<StorageNodeConfig, RedisEndpoint> redisEndpoints = new ConcurrentHashMap<>();
 
   public Endpoints(ClusterConfig config, long seed) throws IOException {
+    this(config, Connector.forCluster(config), seed);
+  }
+
+  Endpoints(ClusterConfig config, Connector connector, long seed) throws IOException {
     this.config = config;
-    relay = new FaultyRelay(seed);
+    this.connector = connector;
+    httpClient = connector.createHttpClient();
+    Connector relayConnector = connector.forRelay();
+    relay = new FaultyRelay(relayConnector, connector, seed);
     try {
       for (SiteConfig site : config.sites()) {
         List<String> seeds =
             site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
-        directClients.add(connectClient(seeds));
-        relayedClients.add(connectClient(seeds.stream().map(relay::getRelayAddress).toList()));
+        directClients.add(connectClient(connector, seeds));
+        relayedClients.add(
+            connectClient(relayConnector, seeds.stream().map(relay::getRelayAddress).toList()));
       }
     } catch (RefusedException e) {
       close();
@@ -61,6 +67,10 @@ public final class Endpoints implements AutoCloseable {
 
   public HttpClient getHttpClient() {
     return httpClient;
+  }
+
+  public HttpRequest.Builder createHttpRequest(StorageNodeConfig node, String path) {
+    return connector.createHttpRequest(node.getHttpAddress(), path);
   }
 
   public long getRelayFaultCount() {
@@ -84,15 +94,23 @@ public final class Endpoints implements AutoCloseable {
     return switch (protocol) {
       case JAVA -> getJavaEndpoint(node.site());
       case RELAYED -> new JavaEndpoint(relayedClients.get(node.site()), protocol, null);
-      case HTTP -> new HttpEndpoint(httpClient, node);
-      case REDIS -> redisEndpoints.computeIfAbsent(node, RedisEndpoint::new);
+      case HTTP -> new HttpEndpoint(connector, httpClient, node);
+      case REDIS -> redisEndpoints.computeIfAbsent(node, _ -> new RedisEndpoint(connector, node));
     };
+  }
+
+  Endpoint drawEndpoint(RandomGenerator random, Protocol protocol, String key) {
+    List<StorageNodeConfig> nodes = config.getStorageNodes();
+    StorageNodeConfig node = nodes.get(random.nextInt(nodes.size()));
+    // Any other node answers a Redis command with a redirect.
+    return getEndpoint(
+        protocol, protocol == Protocol.REDIS ? findLeader(node.site(), key).orElse(node) : node);
   }
 
   /**
    * Returns the leader of {@code key} at {@code site} by its topology, which has added nodes too.
    */
-  Optional<StorageNodeConfig> findLeader(int site, String key) {
+  private Optional<StorageNodeConfig> findLeader(int site, String key) {
     Admin admin = getClient(site).getAdmin();
     int leader = admin.getLeader(computePartition(key));
     return admin.getTopology().nodes().stream()
@@ -135,7 +153,7 @@ public final class Endpoints implements AutoCloseable {
     relay.close();
   }
 
-  private static LinealClient connectClient(List<String> seeds) {
-    return LinealClient.builder().seeds(seeds).connectTimeout(CONNECT_TIMEOUT).connect();
+  private static LinealClient connectClient(Connector connector, List<String> seeds) {
+    return connector.createClientBuilder().seeds(seeds).connectTimeout(CONNECT_TIMEOUT).connect();
   }
 }

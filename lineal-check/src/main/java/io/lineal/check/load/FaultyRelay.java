@@ -16,11 +16,9 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.Collections;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -45,14 +43,18 @@ final class FaultyRelay implements AutoCloseable {
   /** Longer than the client's default timeout. */
   private static final int MAX_DELAY_MILLIS = 3000;
 
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   private final Map<String, String> relayAddresses = new ConcurrentHashMap<>();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final LongAdder faultCount = new LongAdder();
+  private final Connector clientConnector;
+  private final Connector nodeConnector;
   private final Random random;
 
-  FaultyRelay(long seed) {
+  FaultyRelay(Connector clientConnector, Connector nodeConnector, long seed) {
+    this.clientConnector = clientConnector;
+    this.nodeConnector = nodeConnector;
     random = new Random(seed);
   }
 
@@ -64,7 +66,7 @@ final class FaultyRelay implements AutoCloseable {
 
   private String startListener(Address target) {
     try {
-      ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+      ServerSocket listener = clientConnector.openLoopbackListener();
       sockets.add(listener);
       Thread.startVirtualThread(() -> acceptConnections(listener, target));
       return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
@@ -94,18 +96,16 @@ final class FaultyRelay implements AutoCloseable {
   }
 
   private void relayConnection(Socket client, Address target) {
-    Socket node = new Socket(Proxy.NO_PROXY);
-    Collections.addAll(sockets, client, node);
+    sockets.add(client);
     try {
-      node.connect(target.toSocketAddress(), CONNECT_TIMEOUT_MILLIS);
-      node.setTcpNoDelay(true);
       client.setTcpNoDelay(true);
+      Socket node = nodeConnector.openSocket(target, CONNECT_TIMEOUT);
+      sockets.add(node);
       Thread.startVirtualThread(() -> relayFrames(node, client, client));
       relayFrames(client, node, client);
       runAfterDelay(MAX_DELAY_MILLIS, () -> closeSocket(node));
     } catch (IOException e) {
       closeSocket(client);
-      closeSocket(node);
     }
   }
 
@@ -139,7 +139,6 @@ final class FaultyRelay implements AutoCloseable {
       closeSocket(client);
     }
     if (delays) {
-
       runAfterDelay(
           random.nextInt(random.nextBoolean() ? SHORT_DELAY_MILLIS : MAX_DELAY_MILLIS),
           () -> writeFrame(frame, destination));

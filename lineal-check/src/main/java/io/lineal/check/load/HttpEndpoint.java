@@ -9,7 +9,6 @@ import io.lineal.check.history.Response.Outcome;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The HTTP API of one node. Its reply does not say whether a write took a version, so callers send
  * no moves, and deletes only with {@link Request#IF_PRESENT}.
  */
-record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoint {
+record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig node)
+    implements Endpoint {
   /** Longer than a freeze, so that a resumed node's replies are checked. */
   static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -98,9 +98,8 @@ record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoi
   }
 
   private HttpRequest.Builder createBuilder(Request request, String query) {
-    return HttpRequest.newBuilder(
-        URI.create(
-            "http://%s/v1/records/%s?%s".formatted(node.getHttpAddress(), request.key(), query)));
+    return connector.createHttpRequest(
+        node.getHttpAddress(), "/v1/records/%s?%s".formatted(request.key(), query));
   }
 
   private static Response parseReply(int status, JsonNode body) {
@@ -113,6 +112,7 @@ record HttpEndpoint(HttpClient client, StorageNodeConfig node) implements Endpoi
         yield Response.createForRead(
             body.required("version").asLong(), -1, FieldValues.parseValues(values));
       }
+      case 403 -> throw new AccessDeniedException(body.toString());
       case 412 ->
           Response.createForWrite(Outcome.CONDITION_FAILED, body.required("version").asLong(), -1);
       case 503 -> Response.createFailure(Outcome.REFUSED, body.path("code").asText());

@@ -15,6 +15,7 @@ import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Status;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
     } catch (ConditionFailedException e) {
       return Response.createForWrite(Outcome.CONDITION_FAILED, e.getVersion(), e.getMasterSite());
     } catch (RefusedException e) {
+      if (e.getStatus() == Status.FORBIDDEN) {
+        throw new AccessDeniedException(e.toString());
+      }
       return Response.createFailure(Outcome.REFUSED, e.getStatus().name());
     } catch (UnknownOutcomeException e) {
       return Response.createFailure(Outcome.UNKNOWN, "");

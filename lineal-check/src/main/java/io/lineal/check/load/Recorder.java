@@ -55,22 +55,26 @@ public final class Recorder {
 
   Call sendRequest(Endpoint endpoint, Request request, Endpoint.Cookie cookie)
       throws InterruptedException {
+    Call call = sendUnrecorded(endpoint, request, cookie);
+    addCall(call);
+    return call;
+  }
+
+  Call sendUnrecorded(Endpoint endpoint, Request request, Endpoint.Cookie cookie)
+      throws InterruptedException {
     long id = createId();
     long startNanos = getElapsedNanos();
     Response response = endpoint.sendRequest(id, request, cookie);
-    Call call =
-        new Call(
-            id,
-            cookie.sessionId,
-            endpoint.getProtocol(),
-            endpoint.getSite(),
-            endpoint.getNode(),
-            request,
-            startNanos,
-            getElapsedNanos(),
-            response);
-    addCall(call);
-    return call;
+    return new Call(
+        id,
+        cookie.sessionId,
+        endpoint.getProtocol(),
+        endpoint.getSite(),
+        endpoint.getNode(),
+        request,
+        startNanos,
+        getElapsedNanos(),
+        response);
   }
 
   void addCall(Call call) {

@@ -23,10 +23,12 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
   /** Shorter than any restart, so that no connection to an earlier process is used. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMillis(500);
 
+  private final Connector connector;
   private final StorageNodeConfig node;
   private final Queue<RespConnection> idleConnections = new ConcurrentLinkedQueue<>();
 
-  RedisEndpoint(StorageNodeConfig node) {
+  RedisEndpoint(Connector connector, StorageNodeConfig node) {
+    this.connector = connector;
     this.node = node;
   }
 
@@ -37,7 +39,7 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
       connection =
           connection != null
               ? connection
-              : new RespConnection(node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
+              : new RespConnection(connector, node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
     } catch (IOException e) {
       return Response.createFailure(Outcome.REFUSED, "not connected");
     }
@@ -125,6 +127,7 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
       case "MISMATCH" ->
           Response.createForWrite(Outcome.CONDITION_FAILED, Long.parseLong(words[1]), -1);
       case "MOVED", "TRYAGAIN" -> Response.createFailure(Outcome.REFUSED, words[0]);
+      case "NOPERM" -> throw new AccessDeniedException(String.join(" ", words));
       case "UNKNOWN" -> Response.createFailure(Outcome.UNKNOWN, "");
       default ->
           throw new IllegalStateException("unexpected Redis error: " + String.join(" ", words));

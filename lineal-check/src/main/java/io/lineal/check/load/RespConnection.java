@@ -9,7 +9,6 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,15 +18,24 @@ import java.util.List;
 final class RespConnection implements Closeable {
   record ErrorReply(String text) {}
 
-  private final Socket socket = new Socket(Proxy.NO_PROXY);
+  private final Socket socket;
   private final InputStream input;
   private long lastReplyNanos;
 
-  RespConnection(Address address, Duration timeout) throws IOException {
-    socket.connect(address.toSocketAddress(), (int) timeout.toMillis());
-    socket.setSoTimeout((int) timeout.toMillis());
-    socket.setTcpNoDelay(true);
-    input = new BufferedInputStream(socket.getInputStream());
+  RespConnection(Connector connector, Address address, Duration timeout) throws IOException {
+    socket = connector.openSocket(address, timeout);
+    try {
+      socket.setSoTimeout((int) timeout.toMillis());
+      input = new BufferedInputStream(socket.getInputStream());
+      if (!connector.getToken().isEmpty()
+          && sendCommand(List.of("AUTH", connector.getToken()))
+              instanceof ErrorReply(String text)) {
+        throw new IllegalStateException("unexpected Redis reply to AUTH: " + text);
+      }
+    } catch (IOException | IllegalStateException e) {
+      close();
+      throw e;
+    }
   }
 
   /** Returns a string, a long, a list of those, or an {@link ErrorReply}. Words must be ASCII. */
@@ -55,6 +63,7 @@ final class RespConnection implements Closeable {
     String line = readLine();
     String text = line.substring(1);
     return switch (line.charAt(0)) {
+      case '+' -> text;
       case '-' -> new ErrorReply(text);
       case ':' -> Long.parseLong(text);
       case '$' -> readLine(); // The values of this check contain no line break.

@@ -49,7 +49,7 @@ public final class Workload {
     scheduler.scheduleTask(
         100 * scale,
         (int) (100 * scale),
-        random -> visitKey(random, drawHotKey(random), new Endpoint.Cookie(0)));
+        random -> visitKey(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
     scheduler.scheduleTask(30 * scale, 100, this::insertRecord);
     for (StorageNodeConfig node : config.getStorageNodes()) {
       scheduler.scheduleTask(60 * scale, 400, random -> readAtNode(random, node));
@@ -77,9 +77,9 @@ public final class Workload {
   /** One user, who returns to a key at another site or through another interface. */
   private void runSession(RandomGenerator random) throws InterruptedException {
     Endpoint.Cookie cookie = new Endpoint.Cookie(recorder.createId());
-    String key = drawHotKey(random);
+    String key = drawHotKey(runId, random);
     for (int visit = 0; visit < VISITS_PER_SESSION && !scheduler.isStopped(); visit++) {
-      key = random.nextInt(4) == 0 ? key : drawHotKey(random);
+      key = random.nextInt(4) == 0 ? key : drawHotKey(runId, random);
       visitKey(random, key, cookie);
     }
   }
@@ -119,7 +119,7 @@ public final class Workload {
     int probeSite = random.nextBoolean() ? node.site() : random.nextInt(siteCount);
     String key =
         random.nextBoolean()
-            ? drawHotKey(random)
+            ? drawHotKey(runId, random)
             : endpoints.createProbeKey(runId, probeSite, random.nextInt(config.partitionCount()));
     if (random.nextBoolean()) {
       Endpoint endpoint =
@@ -156,7 +156,6 @@ public final class Workload {
 
   /** Redis connections carry no session token. */
   private Endpoint drawEndpoint(RandomGenerator random, String key, boolean allowsRedis) {
-    List<StorageNodeConfig> nodes = config.getStorageNodes();
     Protocol protocol =
         switch (random.nextInt(allowsRedis ? 5 : 3)) {
           case 0 -> Protocol.JAVA;
@@ -164,14 +163,10 @@ public final class Workload {
           case 2 -> Protocol.HTTP;
           default -> Protocol.REDIS;
         };
-    StorageNodeConfig node = nodes.get(random.nextInt(nodes.size()));
-    // Any other node answers a Redis command with a redirect.
-    return endpoints.getEndpoint(
-        protocol,
-        protocol == Protocol.REDIS ? endpoints.findLeader(node.site(), key).orElse(node) : node);
+    return endpoints.drawEndpoint(random, protocol, key);
   }
 
-  private String drawHotKey(RandomGenerator random) {
+  static String drawHotKey(String runId, RandomGenerator random) {
     return KeyClass.HOT.createKey(
         runId, random.nextInt(random.nextInt(4) == 0 ? HOTTEST_KEY_COUNT : HOT_KEY_COUNT));
   }

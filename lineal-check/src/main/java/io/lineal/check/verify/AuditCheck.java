@@ -80,7 +80,8 @@ final class AuditCheck {
     return destructions.stream()
         .anyMatch(
             fault ->
-                call.isLatestRead()
-                    || (fault.site() == call.site() && call.request().siteCount() < 2));
+                call.startNanos() < fault.endNanos()
+                    && (call.isLatestRead()
+                        || (fault.site() == call.site() && call.request().siteCount() < 2)));
   }
 }

@@ -22,6 +22,7 @@ public final class FeedCheck {
   private final Set<Integer> streamingPartitions = new HashSet<>();
 
   private long eventCount;
+  private long streamedEventCount;
   private long skipCount;
 
   public void applyBatch(ChangeBatch batch) {
@@ -37,6 +38,11 @@ public final class FeedCheck {
 
   public long getEventCount() {
     return eventCount;
+  }
+
+  /** Returns the number of events outside snapshots, for which the check excludes gaps. */
+  public long getStreamedEventCount() {
+    return streamedEventCount;
   }
 
   public long getSkipCount() {
@@ -61,6 +67,7 @@ public final class FeedCheck {
 
   private void applyEvent(ChangeEvent event, int partition) {
     eventCount++;
+    streamedEventCount += event.isSnapshot() ? 0 : 1;
     VersionedRecord previous = records.get(event.getKey());
     long previousVersion = previous == null ? 0 : previous.getVersion();
     if (event.isSnapshot() && streamingPartitions.contains(partition)) {

@@ -73,6 +73,14 @@ final class SiteCheckTest {
   }
 
   @Test
+  void detectsLossOfWriteAfterTheRebuild() {
+    destroyAndRebuild()
+        .addWrite(createUpdate(), VERSION_STEP + 2)
+        .addRead(AUDIT, VERSION_STEP + 1, 1);
+    assertThat(history.findViolatedProperties()).contains("P1");
+  }
+
+  @Test
   void detectsLossAtSiteThatKeptItsQueue() {
     history.addWrite(createUpdate(), 2);
     rebuild().addRead(AUDIT, VERSION_STEP + 1, 1);
