@@ -1,0 +1,85 @@
+# What grows faster than the cluster
+
+All runs are on virtual machines whose traffic passes through a tunnel in user space, on the machine's own
+cores. Processors differ by up to a factor of two, and hosts took up to 58% of a machine's CPU time. Each
+figure is one run. [Sizing](../docs/sizing.md) has the results; this page has how they came about.
+
+## One site, 40 storage nodes, 256 partitions
+
+Five machines with four cores ran eight storage nodes each, and a sixth ran three queue nodes. That starves
+cold JVMs, which makes it a good test for feedback loops and a bad one for latency. I expected trouble from
+ZooKeeper and from the announcements, which are 15,600 messages a second.
+
+The idle site never settled. After two minutes there had been 3,058 promotions, and three nodes had exited.
+Two thirds of the CPU time was in a thread that I had not thought of: the client that each node embeds for
+its HTTP and Redis interfaces. Any change of a replica made all 40 nodes push a topology of 10 KB to all 40
+clients, and each push recomputed 256 routes from 40 views. The load delayed heartbeats, and each failover
+was another change.
+
+| Build | Idle, about 100 s after the start | Under load |
+| --- | --- | --- |
+| As it was | 3,058 promotions and rising; 2.1 to 2.4 cores a machine in the embedded clients | Not tried |
+| Recompute only the partitions that a push changes | 683 promotions and settled; 0.05 to 0.08 cores; five nodes had exited | |
+| The same, and at most one view per 1 ms per node | 1,148 promotions and settled; no exit | Not tried |
+| The first fix, with the new placement code | About 900 promotions | 200,000 records did not load in 2 minutes; 50 promotions a second |
+| The first fix, and paced pushes | About 700 promotions | Loaded in 27 s; 20,000 operations/s with no error or violation; 13 promotions a second |
+
+- The exits were the embedded client's connect timeout of 5 s, to its own process. It is now 2 minutes.
+- Limiting the rate of views showed no gain and would have delayed failovers, so it was dropped.
+- Paced pushes rest on the client's rule that the highest epoch in any view wins. Only the node whose own
+  replica changed pushes at once. The others wait 10 ms per node of the site, so a client gets about 100 of
+  their pushes a second at any size. Sending differences instead would have shrunk the messages but not
+  their number, and was not built.
+
+The last row is not healthy: its read p99 was 266 ms, with 538 failovers during the run. I blame the eight
+nodes per machine, because 105 nodes on their own machines had no failover in 80 s of overload, but 40 nodes
+and 256 partitions were not run on 40 machines.
+
+Still quadratic, and affordable at this size: announcements took about 0.03 cores a node, and a node has
+about 170 connections. The queue nodes' maintenance thread rose from 0.1 to 0.5 cores, for three nodes, while
+epochs accumulated; I did not find out why. The simulator already ran five sites, but it has one partition
+and no placement, so it cannot show any of this.
+
+## Pings
+
+A client with any call in flight pinged all its connections every 50 ms. A thousand clients of 200 shards
+would send 4 million pings a second, more than all requests. Now only a connection that awaits a reply is
+pinged that often. The price is that a frozen node is noticed 150 ms after the first request to it, or
+within a second, instead of in advance. I found this by counting packets, and did not time it by itself.
+
+## The network sets the limit
+
+Between idle machines, a bare TCP exchange of 64 and 2,300 bytes had a median of 1.3 to 2.5 ms and a p99 of
+2.3 to 5.6 ms, against a limit of 5 ms for a whole read. Under load I ran that exchange beside the benchmark:
+
+| Load | Bare exchange, median | p99 |
+| --- | --- | --- |
+| 25 storage nodes; two pairs of machines | 3 to 8 ms | 10 to 29 ms |
+| 105 storage nodes; ten pairs | 2 to 71 ms | 7 to 169 ms |
+
+A storage machine spent 0.6 cores in Lineal and 1.3 outside it. The tunnel's cost follows packets more than
+bytes, so `storage.batch_interval = 3ms` and `replication.append_interval = 10ms` helped. Together with the
+change to pings, on 25 nodes:
+
+| | Packets sent per storage node per second | Refused |
+| --- | --- | --- |
+| Defaults | 9,400 | 3.2% |
+| Longer intervals | 7,200 | 1.2% |
+
+Stalls of 100 to 500 ms on the node with 24 million records looked like the product's fault. They were not
+the collector (safepoints of at most 3.4 ms on five other nodes, no allocation stall on this one) or the disk
+(a direct read's p99.9 was 1.9 ms). The node's receive queues were empty while up to 3.4 MB of replies waited
+in a socket, 4.7% of that socket's bytes were retransmitted, and the bare exchange stalled for 270 ms too.
+
+## What does not shrink with the cluster
+
+- **The hottest key** takes about 5% of all reads at any size. At 2.15 million operations/s the two
+  shares that had it in turn had half of all errors. Spreading
+  `ANY` reads over standbys would relieve the server, and was not built.
+- **Multi-reads** lose their batching. With 10 partitions a generator sent 11,000 packets a second, and with
+  42 it sent 15,500, for slightly fewer operations.
+- **Appends** follow the partitions, not the writes: about 80 a second per log at a 10 ms interval, and 150
+  at 6 ms. So a site should have no more partitions than shard threads.
+- **A failed node's load** goes to one neighbour, because the first placement puts all its standbys there.
+  After the power loss that neighbour carried twice its load, and 5 to 14% of the two partitions' requests were
+  refused until the run ended. Spreading a node's standbys over the site was not built.
