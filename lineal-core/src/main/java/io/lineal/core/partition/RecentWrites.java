@@ -25,11 +25,12 @@ public final class RecentWrites {
 
   private static final int KEY_HASH = 0;
   private static final int WRITE_ID = 1;
-  private static final int RESULT = 2;
-  private static final int EXPIRY_NANOS = 3;
-  private static final int PREVIOUS_BY_ID = 4;
-  private static final int PREVIOUS_BY_KEY = 5;
-  private static final int ENTRY_LENGTH = 6;
+  private static final int VERSION = 2;
+  private static final int AFFECTED_COUNT = 3;
+  private static final int EXPIRY_NANOS = 4;
+  private static final int PREVIOUS_BY_ID = 5;
+  private static final int PREVIOUS_BY_KEY = 6;
+  private static final int ENTRY_LENGTH = 7;
 
   private final LongSupplier clockNanos;
   private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
@@ -80,7 +81,8 @@ public final class RecentWrites {
     int offset = getOffset(next);
     entries[offset + KEY_HASH] = key.getHash();
     entries[offset + WRITE_ID] = write.writeId();
-    entries[offset + RESULT] = write.version() << Short.SIZE | write.affectedCount();
+    entries[offset + VERSION] = write.version();
+    entries[offset + AFFECTED_COUNT] = write.affectedCount();
     entries[offset + EXPIRY_NANOS] =
         startNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
     link(next++);
@@ -143,10 +145,12 @@ public final class RecentWrites {
     if (remainingNanos <= 0) {
       return null;
     }
-    long result = entries[offset + RESULT];
     int remainingMillis = (int) Math.ceilDiv(remainingNanos, TimeUnit.MILLISECONDS.toNanos(1));
     return new RecentWrite(
-        entries[offset + WRITE_ID], result >>> Short.SIZE, (char) result, remainingMillis);
+        entries[offset + WRITE_ID],
+        entries[offset + VERSION],
+        (int) entries[offset + AFFECTED_COUNT],
+        remainingMillis);
   }
 
   private void link(long number) {

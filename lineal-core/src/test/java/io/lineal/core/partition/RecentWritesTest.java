@@ -3,6 +3,7 @@ package io.lineal.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.RecentWrite;
+import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,15 @@ class RecentWritesTest {
     assertThat(writes.find(ALICE, 7)).isEqualTo(write);
     assertThat(writes.find(BOB, 7)).isNull();
     assertThat(writes.find(ALICE, 8)).isNull();
+  }
+
+  @Test
+  void keepsAVersionOfTheHighestGeneration() {
+    long version = Generations.getVersionBase(Generations.MAX_GENERATION) + 1;
+    RecentWrite write = new RecentWrite(7, version, 2, 1000);
+    writes.add(ALICE, write);
+
+    assertThat(writes.find(ALICE, 7)).isEqualTo(write);
   }
 
   @Test
