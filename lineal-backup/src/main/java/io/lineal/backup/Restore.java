@@ -64,6 +64,7 @@ public final class Restore {
     point.readRecords(temporaryDirectory, this::insertRecord);
     deleteTombstones();
     window.awaitAll();
+    point.getDirectory().recordRestoreEnd(generation);
     return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
   }
 
@@ -90,9 +91,14 @@ public final class Restore {
     }
   }
 
+  /** Repeating a finished restore would undo the inserts and deletes that clients made since. */
   private void checkResumable(int generation, String description) throws IOException {
     Path file = point.getDirectory().getRestoreFile(generation);
     String started = Files.exists(file) ? Files.readString(file).strip() : "none";
+    if (started.endsWith(BackupDirectory.FINISHED_LINE)) {
+      throw new IOException(
+          "cannot resume: the restore into generation %d has finished".formatted(generation));
+    }
     if (!started.equals(description)) {
       throw new IOException(
           "cannot resume (%s); the restore into generation %d that was started is: %s"
@@ -111,7 +117,8 @@ public final class Restore {
       pendingTombstones.add(record.getKey());
       tombstoneCount++;
     }
-    Write write = Write.replace(fields).ifVersion(0).withMasterSite(selectMasterSite(record));
+    // A cluster without records may have tombstones, such as those of a smoke test.
+    Write write = Write.replace(fields).ifAbsent().withMasterSite(selectMasterSite(record));
     window.submit(record.getKey(), write, fields.length, recordCount + tombstoneCount);
     if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
       deleteTombstones();

@@ -120,20 +120,33 @@ final class WatchAndBackupTest {
       Path marker = Files.writeString(backup.resolve("restored-into-generation-1"), "");
       run(restored, "restore", backup).assertFailure(1, "restore.generation=2");
       Files.delete(marker);
+      runUntilSuccess(restored, "set", "user", "name=Smoke", "--if-version", 0);
+      runUntilSuccess(restored, "delete", "user");
       run(restored, "restore", backup, "--time", time).assertSuccess();
+      checkRestoredRecords(restored, before);
+      run(restored, "restore", backup, "--time", time, "--resume").assertFailure(1, "has finished");
+
+      // An interrupted restore leaves only the first line.
+      Files.write(marker, Files.readAllLines(marker).subList(0, 1));
       run(restored, "restore", backup, "--resume").assertFailure(1, "cannot resume");
       run(restored, "restore", backup, "--time", time, "--resume").assertSuccess();
+      checkRestoredUser(restored, before);
+      assertThat(run(restored, "get", "erased").exitCode()).isNotZero();
 
-      checkRestoredRecords(restored, before);
       run(restored, "backup", backup).assertFailure(1, "the backup of another cluster");
       checkOldPositionIsRefused(restored);
     }
   }
 
-  private void checkRestoredRecords(LocalCluster restored, JsonNode before) throws IOException {
+  /** The smoke test took the key's first two versions. */
+  private void checkRestoredUser(LocalCluster restored, JsonNode before) throws IOException {
     JsonNode after = runUntilSuccess(restored, "get", "user").parseJson();
     assertThat(after.path("fields")).isEqualTo(before.path("fields"));
-    assertThat(after.path("version").asLong()).isEqualTo(Generations.getVersionBase(1) + 1);
+    assertThat(after.path("version").asLong()).isEqualTo(Generations.getVersionBase(1) + 3);
+  }
+
+  private void checkRestoredRecords(LocalCluster restored, JsonNode before) throws IOException {
+    checkRestoredUser(restored, before);
     assertThat(run(restored, "get", "erased").output()).contains("1000000000002");
     assertThat(runUntilSuccess(restored, "set", "later", "a=1", "--if-version", 0).output())
         .contains("1000000000001");
