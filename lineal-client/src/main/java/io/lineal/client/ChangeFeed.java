@@ -120,8 +120,9 @@ public final class ChangeFeed {
    * Waits for the next batch of any partition. An idle partition has an empty one every 50 ms.
    * Failovers and overload only cause a delay.
    *
-   * @throws RefusedException if the identity lacks a right, or a partition has been unavailable for
-   *     two minutes. The position stays valid, and the call may be repeated.
+   * @throws RefusedException if the identity lacks a right, the position is that of an earlier
+   *     cluster of the same name, or a partition has been unavailable for two minutes. The position
+   *     stays valid, and the call may be repeated.
    */
   public ChangeBatch nextBatch() throws InterruptedException {
     IoThread.checkBlockingAllowed();

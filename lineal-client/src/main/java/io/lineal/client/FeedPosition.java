@@ -44,7 +44,10 @@ public final class FeedPosition {
     }
   }
 
-  /** Returns a text of URL-safe characters, about 11 for each partition and site. */
+  /**
+   * Returns a text of URL-safe characters, about 11 for each partition and site, and 22 more for
+   * each partition.
+   */
   public String encode() {
     int length = FIXED_BYTES + partitions.stream().mapToInt(p -> Short.BYTES + p.length).sum();
     ByteBuffer output = ByteBuffer.allocate(length).put(FORMAT_VERSION).putLong(clusterId);

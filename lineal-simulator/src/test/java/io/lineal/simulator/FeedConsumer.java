@@ -11,6 +11,7 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,7 +97,14 @@ final class FeedConsumer {
                 applyPage(node, page);
               }
             },
-            _ -> schedulePull());
+            status -> {
+              require(
+                  status != Status.INVALID,
+                  "feed refused",
+                  "its position is %s",
+                  String.valueOf(position));
+              schedulePull();
+            });
     node.run(replica -> replica.handlePull(pull));
   }
 

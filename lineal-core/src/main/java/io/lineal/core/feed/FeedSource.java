@@ -1,7 +1,9 @@
 package io.lineal.core.feed;
 
+import io.lineal.core.feed.FeedCursor.Issuer;
 import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.message.Message.MutationPage;
@@ -43,6 +45,7 @@ public final class FeedSource {
    *
    * @param position null to start a feed
    * @param withSnapshot true if a feed that starts delivers the existing records too
+   * @param onRefusal receives {@link Status#INVALID} if another cluster issued {@code position}
    */
   public record Pull(
       @Nullable FeedCursor position,
@@ -64,6 +67,15 @@ public final class FeedSource {
     FeedCursor position = pull.position();
     if (position == null) {
       startFeed(pull);
+      return;
+    }
+    Issuer issuer = position.issuer();
+    Member known = state.getMembership().getMember(issuer.site());
+    if (known.incarnation() < issuer.incarnation()) {
+      // This leader may have been replaced before that rebuild.
+      pull.onRefusal().accept(Status.NOT_LEADER);
+    } else if (known.incarnation() == issuer.incarnation() && known.logId() != issuer.logId()) {
+      pull.onRefusal().accept(Status.INVALID);
     } else if (pendingPulls.size() == MAX_CONCURRENT_PULLS) {
       pull.onRefusal().accept(Status.OVERLOADED);
     } else {
@@ -82,6 +94,11 @@ public final class FeedSource {
   public void close() {
     pendingPulls.forEach(pending -> pending.pull.onRefusal().accept(Status.NOT_LEADER));
     pendingPulls.clear();
+  }
+
+  private Issuer getIssuer() {
+    Member own = state.getMembership().getMember(host.getSite());
+    return new Issuer(host.getSite(), own.incarnation(), own.logId());
   }
 
   private void startFeed(Pull pull) {
@@ -103,7 +120,7 @@ public final class FeedSource {
     int firstSlot =
         Slots.getFirstSlot(host.settings().partition(), host.settings().partitionCount());
     Snapshot snapshot = base == null ? null : new Snapshot(base, ScanPosition.atSlot(firstSlot));
-    sendPage(pull, List.of(), new FeedCursor(cursor, snapshot), skipped, getMark());
+    sendPage(pull, List.of(), new FeedCursor(getIssuer(), cursor, snapshot), skipped, getMark());
   }
 
   /** The replica's cursor at one moment, and the time up to which that covers every commit. */
@@ -226,7 +243,12 @@ public final class FeedSource {
       if (snapshot != null && records != null) {
         builder.addRecords(records, snapshot.base(), host.scheduler().getWallMillis());
       }
-      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, mark);
+      sendPage(
+          pull,
+          builder.finishEntries(),
+          builder.getPosition(getIssuer()),
+          /* skipped= */ false,
+          mark);
     }
   }
 }

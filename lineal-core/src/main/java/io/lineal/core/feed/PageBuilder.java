@@ -77,8 +77,8 @@ final class PageBuilder {
     snapshot = page.next() == null ? null : new Snapshot(base, page.next());
   }
 
-  FeedCursor getPosition() {
-    return new FeedCursor(cursor, snapshot);
+  FeedCursor getPosition(FeedCursor.Issuer issuer) {
+    return new FeedCursor(issuer, cursor, snapshot);
   }
 
   /** Returns the records, then the mutations that no snapshot, now or later, includes. */

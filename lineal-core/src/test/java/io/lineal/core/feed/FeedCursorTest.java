@@ -23,7 +23,7 @@ class FeedCursorTest {
       @ForAll @IntRange(max = 8191) int slot,
       @ForAll @Size(max = 1024) byte[] afterKey) {
     FeedCursor position = createPosition(sequence, new ScanPosition(slot, afterKey));
-    FeedCursor streaming = new FeedCursor(position.cursor(), null);
+    FeedCursor streaming = new FeedCursor(position.issuer(), position.cursor(), null);
 
     assertThat(parse(position.encode())).usingRecursiveComparison().isEqualTo(position);
     assertThat(parse(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
@@ -31,9 +31,9 @@ class FeedCursorTest {
 
   @Property(seed = "1", tries = 2000)
   void damagedPositionIsParsedOrRefused(
-      @ForAll @IntRange(max = 52) int offset,
+      @ForAll @IntRange(max = 65) int offset,
       @ForAll byte damage,
-      @ForAll @IntRange(max = 60) int length) {
+      @ForAll @IntRange(max = 73) int length) {
     byte[] encoding = createPosition(7, ScanPosition.atSlot(5)).encode();
     encoding[offset] = damage;
     byte[] damaged = Arrays.copyOf(encoding, length);
@@ -61,6 +61,9 @@ class FeedCursorTest {
   private static FeedCursor createPosition(long sequence, ScanPosition next) {
     SequenceVector cursor = new SequenceVector(SITE_COUNT);
     cursor.set(1, sequence);
-    return new FeedCursor(cursor, new FeedCursor.Snapshot(new SequenceVector(SITE_COUNT), next));
+    return new FeedCursor(
+        new FeedCursor.Issuer(2, 1, -5),
+        cursor,
+        new FeedCursor.Snapshot(new SequenceVector(SITE_COUNT), next));
   }
 }

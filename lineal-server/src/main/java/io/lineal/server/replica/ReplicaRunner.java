@@ -1,5 +1,7 @@
 package io.lineal.server.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
@@ -145,7 +147,15 @@ public final class ReplicaRunner {
                     position,
                     frame.request().withSnapshot(),
                     page -> answer.accept(new ChangePageFrame(requestId, page)),
-                    status -> answer.accept(ReplyFrame.createRefusal(requestId, status)))));
+                    status -> answer.accept(createPullRefusal(requestId, status)))));
+  }
+
+  private static Frame createPullRefusal(long requestId, Status status) {
+    String cause =
+        status == Status.INVALID
+            ? "the feed position was issued by another cluster of the same name"
+            : "";
+    return new ReplyFrame(requestId, status, 0, cause.getBytes(UTF_8));
   }
 
   private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
