@@ -73,7 +73,46 @@ To test that, I froze a leader for 1.5 s while its standby was starting. Before,
 leader for up to 2 s after the leader resumed, and then had the incomplete one for 3 s more. After, the resumed
 leader was back in 0.6 to 0.8 s. That is two trials each.
 
-## Open
+## Where the last second went
 
-At five sites, a kill or a handover to a freshly started JVM takes 650 to 1,100 ms on these machines, against
-250 to 650 ms at two. The longest round trip explains 80 ms of that, and I take the rest for waits for a CPU.
+At five sites a kill had taken up to 1,109 ms, and a handover to a restarted node 1,167 ms. The logs now state how
+long the fence took. On a machine with 85% of its CPU busy:
+
+| Step | ms |
+| --- | --- |
+| The last acknowledgement before the failure, for a writer 140 ms from its master | up to 160 |
+| Detection | up to 300 for a freeze; less for a kill |
+| Fence, compare-and-set and new ledger | 74 to 129 |
+| Replay, and the first run of the leader's code in that JVM | 17 to 45 |
+| Lease wait, in parallel with one round trip for the other sites' statuses | 153 |
+| The forwarded write's own round trip | 150 |
+
+The worst writer is at the *failing* site: its new leader needed a status from the master, for its epoch and
+clock, and only then forwarded. I had suspected the client's backoff and the closed connection, but the client
+resends when the topology changes, and a refused connection already skips the timeout. Two changes:
+
+- Standbys get the other sites' statuses twice a second, and a new leader forwards during its lease wait. That
+  removes the last row from a failover, and one round trip from a handover.
+- A leader hands over only when the standby's last status was at most 8 entries behind. Before, 64 were allowed,
+  and a cold JVM had to apply them while nobody led.
+
+| Build, 5 kills each | At the failure, ms | At the rejoin, ms |
+| --- | --- | --- |
+| Before | 611 to 721 | 518 to 697 |
+| Early forwarding, two runs | 475 to 713; 552 to 686 | 473 to **953**; 450 to 550 |
+| Both changes | 471 to 597 | 443 to 636 |
+
+The old build did not repeat its 1,109 ms in five kills, so these runs show a shift of about 100 ms and not that
+the tail is gone. In the 953 ms, 380 passed between the handover and the new epoch; I take that for a backlog or
+a wait for a CPU, and it prompted the second change. Where it had shown most, at two sites with a million records
+and 60,000 operations/s, four rejoins took 163 to 231 ms, against up to 1,167 before.
+
+Not built: a rehearsal of the leader's code at start, which could save the 17 to 45 ms; and counting the lease wait
+from the fence instead of from the new ledger, which could save about half of the third row.
+
+## An incomplete leader
+
+A restarted replica that wins the log lacks the payloads of imports, while a standby that was only paused has them.
+If the site is cut off, that leader could serve none of the other sites' records until the heal. Standbys now report
+how many imports they lack, and a leader hands over to one that lacks fewer. That number only falls, so the two
+cannot alternate. It is checked in the simulator, not on real processes.
