@@ -5,7 +5,7 @@
 Every mutation is applied at ten replicas: 1.5 million applies and 2 million reads a second at the
 goal. Earlier measurements put RocksDB at 59 us per update and 7 per read, an on-heap map at 3-6 us
 per update with pauses of up to 700 ms, and an off-heap table of fixed-size records at 0.75 and
-0.53. A memory miss costs 320 ns on this machine, so the design question is how few dependent misses
+0.53. A memory miss costs 320 ns on the test machine, so the design question is how few dependent misses
 a lookup can have once records vary from 24 bytes to 1 MiB, are evicted, and must be scanned in
 order.
 

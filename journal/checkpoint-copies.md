@@ -2,7 +2,7 @@
 
 ## Problem
 
-A site whose peers have trimmed their logs needs a copy, then a replay. The design had the source
+A site whose peers have trimmed their logs needs a copy, then a replay. The first design had the source
 scan a consistent snapshot. Records are updated in an off-heap cache, so a snapshot would need
 copy-on-write there, or a full flush first, and would tie the copy to one source process.
 
@@ -51,7 +51,7 @@ same point: every path by which a record can reach its next master must bring it
 
 ## The insert record
 
-The design gave each partition a movable record that names the master of keys that never existed.
+The first design gave each partition a movable record that names the master of keys that never existed.
 It needs special cases in copies (S3, S6), routing (M3) and recovery (B6), and only draining a site
 moves it. The insert site is therefore fixed at `partition % siteCount`. Draining a site will need
 the record; its initial value can be that same site, so stored data stays valid. It was added later, in another form: see `site-drain.md`.

@@ -56,6 +56,6 @@ minimum of 11 s between checkpoints.
 
 ## Order of one client's writes
 
-The design ordered writes to one key per connection, in the server, with one forwarded at a time.
+The first design ordered writes to one key per connection, in the server, with one forwarded at a time.
 A connection is multiplexed, so that would hold unrelated users of a hot key to one write per WAN
 round trip. The order is kept in the client instead, per session.

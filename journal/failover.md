@@ -48,7 +48,7 @@ standby waits. Every client of that shard waited too.
 | `KeepAlive`, pre-touched heaps | 26 | 414 ms, with the leader's stall as above |
 | The same with `SendPacer` | 10 | 452 ms |
 
-So pre-touching alone hides the fencing on this machine, and the gap does not show what pacing gains: a
+So pre-touching alone hides the fencing on the test machine, and the gap does not show what pacing gains: a
 rejoin's gap is now that of the handover. Pacing bounds a task that came within 20 ms of the suspicion
 timeout; I did not repeat the tick log with it.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 2 million reads/s in about 16 cores of storage nodes, which also apply 1.5 million
-mutations/s. An earlier probe on this machine put a request at 10 us with one system call of its own
+mutations/s. An earlier probe on the test machine put a request at 10 us with one system call of its own
 and 1.8 us in batches of 16. The request path had to be little more than a lookup and a copy.
 
 All numbers below come from a shared machine with 32 cores and a load average of 20 to 65. They are

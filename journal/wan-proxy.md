@@ -4,7 +4,7 @@
 
 At the goal, about 450 MB/s in 100,000 chunks/s cross the simulated WAN, on a machine whose 32 cores
 are all budgeted. The proxy may have about 1.5 of them, must never deliver early, and should add less
-than 1.5 ms. Earlier measurements put a thread wake-up on this machine at about 45 us, so one wake-up
+than 1.5 ms. Earlier measurements put a thread wake-up on the test machine at about 45 us, so one wake-up
 to read and one to write each chunk would cost 9 cores. That is arithmetic; I did not build it.
 
 ## Design
