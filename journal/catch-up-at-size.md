@@ -60,3 +60,50 @@ With about 33,000 writes/s on one key and its leader killed (two sites, shared),
 and leading again after 17 s. Meanwhile 13,000 writes/s were refused with `OVERLOADED`. The explicit move has only
 a unit test of the limiter.
 
+## Arriving users
+
+A master attached the record only if it considered the stream behind, and a backlog within the window did not
+count, so the user's site asked a second time. That site now compares its imports with the sequence that the master
+announced one tick earlier, and asks with its first forward. At 200 Mbit/s (shared), the slowest request fell from
+335 to 350 ms in three runs to 211 ms, against a limit of 220. At 1 Gbit/s it is still 293 ms; there the site's own
+local writes had gaps of 150 to 250 ms, so I attribute the rest to the saturated machine.
+
+## What the other sites feel
+
+I expected the sources' scans to be the cost, and added `replication.copy_bandwidth`. Two runs on separate machines
+at 50,000 operations/s without it, and one with it, gave a local read p99 of 24 and 22 ms against 14, but the healthy
+p99 varied from 4.5 to 20 ms between the same runs. So its gain is not established. It did cost bandwidth at first:
+
+| Shared, 1 Gbit/s | Link use | Local read p99, before and in the catch-up |
+| --- | --- | --- |
+| No limit | 84% | 3.2; 48 ms |
+| Limit, and checkpoints spaced by the extended retention | 72% | 6.1; 76 ms |
+| The same, with credit for late timers | 72% | 6.5; 63 ms |
+| Pages finished one by one, and asked of the source with the fewest outstanding | 81% | 9.2; 71 ms |
+
+A profile showed the sources' shard threads a quarter busy during the copy. The high p99 comes almost wholly from the
+first seconds after the heal, when the *healthy* sites import the returning site's own backlog at full speed, and
+the JVM deoptimizes the apply path as it meets new branches (about 60 times in 0.7 s). A limit of 32 MB/s on replays
+would not have stretched that backlog, so I did not build one. The full-size run showed that this was a mistake.
+
+## The full size
+
+181 million messages behind, at 150,000 writes/s (`docs/failures.md` has the command and the figures).
+
+| Run | Cap per link | Copy | Outcome |
+| --- | --- | --- | --- |
+| 1 | 500 Mbit/s | 107 s | One partition pair took 50 s and the other 105, which I could not explain. 68 MB/s arrived against 57 of live writes. About 0.5 million behind `us-west` when the load ended after 317 s; no audit |
+| 2 | 1 Gbit/s, proxy on another machine | 74 s | The site had `us-west`'s mutations after 106 s, but all replicas were current only after 304 s. Exact |
+
+The 200 s in between were lost at a healthy site. `eu-west` returned with 4.6 GB of its own writes. 18 s after the
+heal a standby at `us-east` was 210 entries behind, beyond its leader's history, and began a copy. Seven seconds later
+that site's replicas began to fence each other, and for 10 s more standbys fell back to copies; the last began 132 s
+after the heal. The site refused 2.3 million requests meanwhile. Run 1, with half the bandwidth, logged no change of
+leader at the receiver and had a few dozen errors. I did not profile run 2, so why leaders missed their heartbeats is not known.
+
+## Open
+
+- **Replays need the two limits that copies have**: a rate of the live writes plus an allowance, and a pause while a
+  standby's window is full. The second must not let a frozen standby stop replication for its 5 s timeout.
+- p99 at the other sites has met its limit only at 200 Mbit/s.
+- Not tried: JVM options that avoid the deoptimizations; compressing pages; five sites at the full size.

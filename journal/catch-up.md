@@ -3,6 +3,7 @@
 Copies, replay and relays passed the simulator, whose data is tiny and whose CPUs are infinitely fast. This
 entry is about their first runs on real processes, with `lineal bench --fault` on 8-core virtual machines
 (`failover.md` describes their noise). No run gave a wrong answer. Two paths did not converge.
+`catch-up-at-size.md` continues this entry, and closes or revises several of its open points.
 
 ## A standby's copy chased its own target
 

@@ -107,7 +107,12 @@ the tail is gone. In the 953 ms, 380 passed between the handover and the new epo
 a wait for a CPU, and it prompted the second change. Where it had shown most, at two sites with a million records
 and 60,000 operations/s, four rejoins took 163 to 231 ms, against up to 1,167 before.
 
-Not built: a rehearsal of the leader's code at start, which could save the 17 to 45 ms; and counting the lease wait
+**The miss is not gone.** A later build, on another machine whose read p99 was 20 to 60 ms with no fault, gave 792,
+791, 853 and 1,022 ms at four kills, and 854, 710, 999 and 1,141 ms at their rejoins. Its fences took 125 to 243 ms, and
+the leader's first run up to 149. I could not separate the machine from the build. Five sites with a machine each were
+not measured.
+
+Not built: a rehearsal of the leader's code at start, which could save those 17 to 149 ms; and counting the lease wait
 from the fence instead of from the new ledger, which could save about half of the third row.
 
 ## An incomplete leader
