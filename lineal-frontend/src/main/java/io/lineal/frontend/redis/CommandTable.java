@@ -85,8 +85,7 @@ final class CommandTable {
     addRead(name, arity, Keys.NONE, call -> completedFuture(action.apply(call)));
   }
 
-  Command getCommand(byte[] name) {
-    String keyword = Call.toKeyword(name);
+  Command getCommand(String keyword) {
     Command command = commands.get(keyword);
     if (command == null) {
       throw new IllegalArgumentException("unknown command '" + keyword + "'");

@@ -31,6 +31,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final ConnectionState state;
   private final KeyedQueue queue;
   private final RefusedWrites refusedWrites = new RefusedWrites();
+  private final TransactionGuard transactionGuard = new TransactionGuard();
 
   RedisHandler(
       ConnectionGuard guard,
@@ -64,7 +65,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   private CompletableFuture<Reply> submitCommand(
       List<byte[]> words, long sequence, ResultBudget results) {
-    Command command = commands.getCommand(words.getFirst());
+    String keyword = Call.toKeyword(words.getFirst());
+    transactionGuard.checkCommand(keyword);
+    Command command = commands.getCommand(keyword);
     if (!command.acceptsWordCount(words.size())) {
       throw Call.createArityError(command.name());
     }

@@ -44,6 +44,21 @@ final class RedisCommandsTest {
   }
 
   @Test
+  void runsNoCommandOfATransaction() throws IOException {
+    assertTranscript(
+        """
+        multi      => -ERR transactions are not supported
+        HSET a x 1 => -ERR transactions are not supported
+        EXEC       => -ERR transactions are not supported
+        EXISTS a   => :0
+        MULTI      => -ERR transactions are not supported
+        HSET a x 1 => -ERR transactions are not supported
+        DISCARD    => -ERR transactions are not supported
+        HSET a x 1 => :1
+        """);
+  }
+
+  @Test
   void behavesLikeARedisHash() throws IOException {
     assertTranscript(
         """
