@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
     description = "Print the writes of all sites as JSON Lines, in version order per key.")
 final class WatchCommand extends ClientCommand {
   private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
 
   @Option(
       names = "--position-file",
@@ -41,6 +42,9 @@ final class WatchCommand extends ClientCommand {
       description = "Exit once every write before the start of the command has been printed.")
   private boolean untilCurrent;
 
+  // Unlike System.out, this stream reports a full disk or a closed pipe.
+  private final FileOutputStream output = new FileOutputStream(FileDescriptor.out);
+
   private String savedPosition = "";
   private long savedNanos;
 
@@ -48,9 +52,7 @@ final class WatchCommand extends ClientCommand {
   int runWith(LinealClient client) throws IOException, InterruptedException {
     ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
     savePosition(feed);
-    // Unlike System.out, this stream reports a full disk or a closed pipe.
-    EventPrinter printer =
-        new EventPrinter(new FileOutputStream(FileDescriptor.out), client.getSiteNames());
+    EventPrinter printer = new EventPrinter(output, client.getSiteNames());
     long endMillis = Long.MAX_VALUE;
     while (feed.getWatermark().toEpochMilli() < endMillis) {
       ChangeBatch batch = feed.nextBatch();
@@ -82,6 +84,10 @@ final class WatchCommand extends ClientCommand {
     savedNanos = System.nanoTime();
     String position = feed.getPosition().encode();
     if (positionFile != null && !position.equals(savedPosition)) {
+      // A power loss must not leave the position ahead of the events. A pipe cannot be synced.
+      if (Files.isRegularFile(STANDARD_OUTPUT)) {
+        output.getFD().sync();
+      }
       AtomicFiles.writeString(positionFile, position + "\n");
       savedPosition = position;
     }
