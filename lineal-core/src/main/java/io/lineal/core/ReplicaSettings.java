@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param incarnation a random number, drawn anew each time the replica starts
  * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1)
  * @param suspicionTimeout the silence after which a standby fences its leader
- * @param leaseDuration R2; must be equal on all nodes of a site
+ * @param leaseDuration R2; a leader logs it, so the nodes of a site may differ
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
  * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites

@@ -53,7 +53,7 @@ record Configuration(
   }
 
   /** The only partition is 0, so site 0 is the default insert site. */
-  ReplicaSettings createSettings(int site, int node, long incarnation) {
+  ReplicaSettings createSettings(int site, int node, long incarnation, Duration nodeLease) {
     return new ReplicaSettings(
         site,
         getSiteCount(),
@@ -63,7 +63,7 @@ record Configuration(
         incarnation,
         importsByValue,
         suspicionTimeout,
-        leaseDuration,
+        nodeLease,
         APPEND_INTERVAL,
         historyBytes,
         COPY_BYTES_PER_SECOND,

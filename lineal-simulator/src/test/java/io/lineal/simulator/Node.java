@@ -8,6 +8,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.spi.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -28,6 +29,7 @@ final class Node {
   private Replica replica;
   private final SequenceVector lostCheckpointCursor;
   private List<Integer> localPlacement;
+  private Duration leaseDuration;
   private boolean stopping;
 
   Node(Cluster cluster, int id, int site) {
@@ -37,6 +39,7 @@ final class Node {
     this.site = site;
     this.lostCheckpointCursor = new SequenceVector(cluster.getSiteCount());
     this.localPlacement = cluster.getNodeIds(site);
+    this.leaseDuration = cluster.configuration.leaseDuration();
     start();
   }
 
@@ -54,7 +57,8 @@ final class Node {
     process.setOnTaskEnd(store::endTask);
     Replica started =
         new PartitionReplica(
-            cluster.configuration.createSettings(site, id, environment.random.nextLong()),
+            cluster.configuration.createSettings(
+                site, id, environment.random.nextLong(), leaseDuration),
             process,
             new NodeTransport(),
             cluster.getLog(site).connect(process),
@@ -145,6 +149,11 @@ final class Node {
   /** Sets this node's view of its site's replicas, which may differ from its peers' views. */
   void setLocalPlacement(List<Integer> nodeIds) {
     localPlacement = nodeIds;
+  }
+
+  /** Takes effect at the next start. */
+  void setLeaseDuration(Duration duration) {
+    leaseDuration = duration;
   }
 
   private void handleRoutingChange() {

@@ -14,9 +14,10 @@ import java.util.stream.Stream;
  * two values merge in any order.
  *
  * @param members indexed by site
+ * @param leaseNanos F3: no leader of this log holds a longer lease. It is never merged
  */
 public record Membership(
-    List<Member> members, InsertRecord insertRecord, List<LostRange> lostRanges) {
+    List<Member> members, InsertRecord insertRecord, List<LostRange> lostRanges, long leaseNanos) {
 
   /**
    * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
@@ -29,7 +30,8 @@ public record Membership(
         Collections.nCopies(siteCount, Member.UNKNOWN),
         new InsertRecord(
             0, Slots.getDefaultInsertSite(partition, siteCount), new SequenceVector(siteCount)),
-        List.of());
+        List.of(),
+        /* leaseNanos= */ 0);
   }
 
   public static Membership read(ByteBuffer input) {
@@ -42,7 +44,7 @@ public record Membership(
     for (int index = 0; index < lostRanges.length; index++) {
       lostRanges[index] = LostRange.read(input);
     }
-    return new Membership(List.of(members), insertRecord, List.of(lostRanges));
+    return new Membership(List.of(members), insertRecord, List.of(lostRanges), input.getLong());
   }
 
   public void write(ByteSink output) {
@@ -51,6 +53,7 @@ public record Membership(
     insertRecord.write(output);
     output.putInt(lostRanges.size());
     lostRanges.forEach(range -> range.write(output));
+    output.putLong(leaseNanos);
   }
 
   public Member getMember(int site) {
@@ -92,7 +95,8 @@ public record Membership(
             .mapToObj(site -> (adoptsMember(other, site, ownSite) ? other : this).getMember(site))
             .toList(),
         other.insertRecord.version() > insertRecord.version() ? other.insertRecord : insertRecord,
-        Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList());
+        Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
+        leaseNanos);
   }
 
   private boolean adoptsMember(Membership other, int site, int ownSite) {
@@ -102,15 +106,22 @@ public record Membership(
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
     changed.set(site, member);
-    return new Membership(List.copyOf(changed), insertRecord, lostRanges);
+    return new Membership(List.copyOf(changed), insertRecord, lostRanges, leaseNanos);
   }
 
   public Membership withInsertRecord(InsertRecord moved) {
-    return new Membership(members, moved, lostRanges);
+    return new Membership(members, moved, lostRanges, leaseNanos);
   }
 
   public Membership withLostRange(LostRange range) {
     return new Membership(
-        members, insertRecord, Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
+        members,
+        insertRecord,
+        Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
+        leaseNanos);
+  }
+
+  public Membership withLeaseNanos(long newLeaseNanos) {
+    return new Membership(members, insertRecord, lostRanges, newLeaseNanos);
   }
 }

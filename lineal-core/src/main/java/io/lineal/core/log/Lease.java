@@ -19,9 +19,13 @@ public final class Lease {
     this.expiryNanos = host.getNanos();
   }
 
-  /** Returns how long after fencing a new leader waits for its predecessor's lease to expire. */
-  public static long getTakeoverWaitNanos(Host host) {
-    return (long) (host.settings().leaseDuration().toNanos() * DRIFT_FACTOR);
+  /** Returns how long after fencing a new leader waits for a lease of {@code leaseNanos} to end. */
+  public static long getTakeoverWaitNanos(long leaseNanos) {
+    return (long) (leaseNanos * DRIFT_FACTOR);
+  }
+
+  public long getDurationNanos() {
+    return durationNanos;
   }
 
   /** Returns true from the end of the takeover wait until the leader starts to hand over. */

@@ -76,6 +76,8 @@ public final class Leader implements Role, Appender.Listener {
         writer.getEpoch(),
         writer.getRecoveredPosition());
     writer.setListener(appender);
+    // The predecessor's lease stays in the log until it has expired.
+    logLeaseDuration(Math.max(lease.getDurationNanos(), appender.getMembership().leaseNanos()));
     replication.initializeSites(context.statusInbox());
     partition.applier().setChangeListener(router::handleRecordChange);
     host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::activate);
@@ -87,9 +89,17 @@ public final class Leader implements Role, Appender.Listener {
       return;
     }
     leaseWaitEnded = true;
+    logLeaseDuration(lease.getDurationNanos());
     lease.setActive(successor == null);
     replication.importChanges();
     router.routeAll();
+  }
+
+  /** F3: tells a later leader how long to wait. */
+  private void logLeaseDuration(long leaseNanos) {
+    if (appender.getMembership().leaseNanos() != leaseNanos) {
+      appender.setMembership(appender.getMembership().withLeaseNanos(leaseNanos));
+    }
   }
 
   @Override

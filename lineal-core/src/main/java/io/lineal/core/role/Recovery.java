@@ -22,7 +22,8 @@ public final class Recovery implements Role {
   private final Applier applier;
   private final PartitionLog.Writer writer;
   private final Map<Long, LogEntry> pushedEntries;
-  private final long activationNanos;
+  private final long fenceNanos;
+  private final boolean skipsLeaseWait;
   private boolean promoted;
   private boolean closed;
 
@@ -36,8 +37,8 @@ public final class Recovery implements Role {
     this.applier = context.partition().applier();
     this.writer = writer;
     this.pushedEntries = pushedEntries;
-    this.activationNanos =
-        host.getNanos() + (skipsLeaseWait ? 0 : Lease.getTakeoverWaitNanos(host));
+    this.fenceNanos = host.getNanos();
+    this.skipsLeaseWait = skipsLeaseWait;
   }
 
   @Override
@@ -116,6 +117,10 @@ public final class Recovery implements Role {
   private void lead() {
     if (!closed) {
       promoted = true;
+      // F3: the fenced leader may have another failover.lease than this node.
+      long leaseNanos =
+          skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
+      long activationNanos = fenceNanos + Lease.getTakeoverWaitNanos(leaseNanos);
       context.transition().accept(new Leader(context, writer, activationNanos));
     }
   }

@@ -18,7 +18,8 @@ class StoredFormatTest {
           + ("00000000" + "2b00000000000000" + "02000000" + "02" + "00")
           + ("0500000000000000" + "01" + VECTOR) // insert record
           + "01000000" // lost ranges
-          + ("00" + "0700000000000000" + "0000000000000100" + "e803000000000000");
+          + ("00" + "0700000000000000" + "0000000000000100" + "e803000000000000")
+          + "d007000000000000"; // lease
   private static final String MUTATION =
       "55000000"
           + "01"
@@ -108,7 +109,8 @@ class StoredFormatTest {
             new Member(1, 42, 3, Member.Phase.SERVING, true),
             new Member(0, 43, 2, Member.Phase.EXPORTING, false)),
         new InsertRecord(5, 1, createVector()),
-        List.of(new LostRange(0, 7, 1L << 48, 1000)));
+        List.of(new LostRange(0, 7, 1L << 48, 1000)),
+        2000);
   }
 
   private static SequenceVector createVector() {

@@ -51,7 +51,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3677180860L);
+        .isEqualTo(3159358619L);
   }
 
   private List<Message> createMessages() {
@@ -157,7 +157,8 @@ class MessageCodecTest {
         new InsertRecord(drawLong(), drawSite(), drawVector()),
         Stream.generate(() -> new LostRange(drawSite(), drawLong(), drawLong(), drawLong()))
             .limit(random.nextInt(3))
-            .toList());
+            .toList(),
+        drawLong());
   }
 
   private ScanPosition drawPosition() {
