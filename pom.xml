@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>lineal-files</module>
     <module>lineal-protocol</module>
     <module>lineal-client</module>
     <module>lineal-transfer</module>
@@ -124,6 +125,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-queue</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

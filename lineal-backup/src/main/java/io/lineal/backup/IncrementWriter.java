@@ -2,6 +2,7 @@ package io.lineal.backup;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.protocol.ChangePage;
 import java.io.Closeable;
 import java.io.IOException;
@@ -64,7 +65,7 @@ final class IncrementWriter implements Closeable {
     Checksums checksums = new Checksums();
     for (PartitionFile file : files) {
       file.writer().close();
-      syncPath(file.path());
+      DurableFiles.sync(file.path());
       checksums.addFile(file.path(), file.digest());
     }
     byte[] json = manifest.encode();
@@ -72,11 +73,9 @@ final class IncrementWriter implements Closeable {
     digest.update(json);
     Path manifestFile = Files.write(partialDirectory.resolve(Manifest.FILE_NAME), json);
     checksums.addFile(manifestFile, digest);
-    syncPath(manifestFile);
-    syncPath(Files.write(partialDirectory.resolve(Checksums.FILE_NAME), checksums.encode()));
-    syncPath(partialDirectory);
-    Files.move(partialDirectory, directory, ATOMIC_MOVE);
-    syncPath(directory.resolve(".."));
+    DurableFiles.sync(manifestFile);
+    DurableFiles.sync(Files.write(partialDirectory.resolve(Checksums.FILE_NAME), checksums.encode()));
+    DurableFiles.move(partialDirectory, directory);
     return new Increment(directory, manifest);
   }
 
@@ -97,12 +96,6 @@ final class IncrementWriter implements Closeable {
         }
       }
       Files.delete(partialDirectory);
-    }
-  }
-
-  private static void syncPath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.lineal.cli;
 
-import io.lineal.config.AtomicFiles;
+import io.lineal.files.DurableFiles;
 import io.lineal.verify.PartitionReport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -44,7 +44,7 @@ final class VerifyMetrics {
         "When the comparison ended",
         result -> result.time.getEpochSecond());
     try {
-      AtomicFiles.writeString(file, registry.scrape());
+      DurableFiles.writeString(file, registry.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

@@ -1,5 +1,6 @@
 package io.lineal.config;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -78,7 +79,7 @@ public record ClusterConfig(
 
   /** Replaces {@code file} atomically. */
   public void write(Path file) throws IOException {
-    AtomicFiles.writeString(file, ConfigWriter.formatConfig(this, file));
+    DurableFiles.writeString(file, ConfigWriter.formatConfig(this, file));
   }
 
   /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */

@@ -1,6 +1,6 @@
 package io.lineal.queue;
 
-import io.lineal.queue.journal.DurableFiles;
+import io.lineal.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

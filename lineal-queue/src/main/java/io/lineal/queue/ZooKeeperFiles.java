@@ -1,9 +1,9 @@
 package io.lineal.queue;
 
+import io.lineal.files.DurableFiles;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.lineal.queue.ZooKeeperImage.ImageFile;
-import io.lineal.queue.journal.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

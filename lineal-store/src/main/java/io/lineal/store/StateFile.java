@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,7 +58,7 @@ record StateFile(SlotRanges ranges, RangeDatabase.Progress progress, byte @Nulla
         .put((byte) (metadata == null ? 0 : 1))
         .put(payload);
     Bytes.putInt(bytes, 0, computeChecksum(bytes));
-    DurableFiles.replace(file, bytes);
+    DurableFiles.write(file, bytes);
   }
 
   private static ByteBuffer wrapAfterChecksum(byte[] bytes) {

@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.lineal.files.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +49,7 @@ record StoreDirectory(Path path) {
   void destroy() throws IOException {
     deleteTrash();
     if (Files.exists(path)) {
-      DurableFiles.rename(path, getTrashDirectory());
+      DurableFiles.move(path, getTrashDirectory());
       deleteTrash();
     }
   }

@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.core.spi.Scheduler;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.lineal.cluster.wan;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.cluster.Json;
-import io.lineal.config.AtomicFiles;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ final class LinkTable {
             LinkReport.FORMAT_VERSION,
             links.stream().map(Link::getStatus).filter(link -> link.from() != link.to()).toList());
     if (!changes.isEmpty()) {
-      AtomicFiles.writeString(stateFile, Json.format(report));
+      DurableFiles.writeString(stateFile, Json.format(report));
     }
     return report;
   }

@@ -2,6 +2,7 @@ package io.lineal.queue.journal;
 
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
+import io.lineal.files.DurableFiles;
 import io.lineal.queue.journal.SegmentFormat.Header;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.lineal.server.replica;
 
-import io.lineal.config.AtomicFiles;
+import io.lineal.files.DurableFiles;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
@@ -156,11 +156,7 @@ public final class DataDirectory implements AutoCloseable {
   private void saveIdentity() throws IOException {
     StringWriter text = new StringWriter();
     identity.store(text, "Written by Lineal. Do not edit.");
-    AtomicFiles.writeString(getIdentityFile(), text.toString());
-    // The rename must be durable before any record is, or a power loss would separate them.
-    try (FileChannel directory = FileChannel.open(root)) {
-      directory.force(true);
-    }
+    DurableFiles.writeString(getIdentityFile(), text.toString());
   }
 
   private Path getIdentityFile() {
