@@ -1,5 +1,7 @@
 package io.lineal.protocol.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Status;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +21,11 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
 
   public static ReplyFrame createRefusal(long requestId, Status status) {
     return new ReplyFrame(requestId, status, 0, Bytes.EMPTY);
+  }
+
+  /** Only {@link Status#INVALID} and {@link Status#FORBIDDEN} have a {@code cause}. */
+  public static ReplyFrame createRefusal(long requestId, Status status, String cause) {
+    return new ReplyFrame(requestId, status, 0, cause.getBytes(UTF_8));
   }
 
   /** Appends a whole frame, taking the record from the start of a reused array. */

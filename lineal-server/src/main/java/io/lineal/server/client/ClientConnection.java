@@ -46,11 +46,12 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_UNSENT_BYTES = 32 << 20;
   private static final long MAX_HAND_OFF_BYTES = 16 << 20;
-  private static final int MAX_PENDING_STATUS_COUNT = 16;
 
   private final ClientService service;
   private final ClientConnections connections;
   private final int siteCount;
+  private final PageRequests pageRequests;
+  private final ControlRequests controlRequests;
   private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
 
   /** Null if nothing is restricted, so that requests then pay for no check. */
@@ -59,7 +60,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private long batchStartNanos;
   private long bytesToSkip;
   private long handOffBytes;
-  private int pendingStatusCount;
   private boolean subscribedToTopology;
 
   ClientConnection(
@@ -74,6 +74,8 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
     this.connections = connections;
     this.siteCount = service.getTopology().siteNames().size();
+    this.pageRequests = new PageRequests(service, new RequestAuthorizer(principal), frame -> shard.dispatch(() -> send(frame)));
+    this.controlRequests = new ControlRequests(shard, service, principal, this::send);
   }
 
   @Override
@@ -143,11 +145,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     }
     switch (frame) {
       case WriteFrame write -> handleWrite(write.request());
-      case ScanFrame scan -> handleScan(scan);
-      case PullFrame pull -> handlePull(pull);
+      case ScanFrame scan -> pageRequests.handleScan(scan);
+      case PullFrame pull -> pageRequests.handlePull(pull);
       case PingFrame ping -> sendPong(ping.token());
-      case StatusRequestFrame request -> handleStatusRequest(request.requestId());
-      case AdminFrame command -> handleAdminCommand(command);
+      case StatusRequestFrame request -> controlRequests.handleStatusRequest(request.requestId());
+      case AdminFrame command -> controlRequests.handleAdminCommand(command);
       case TopologyRequestFrame _ -> {
         subscribedToTopology = true;
         pushTopology();
@@ -225,100 +227,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     replica.getShard().execute(() -> replica.handleRequest(request, relay));
   }
 
-  private void handleScan(ScanFrame scan) {
-    Consumer<Frame> sender = scan.digestsOnly() ? this::sendDigests : this::sendFromAnyThread;
-    try {
-      RequestValidator.validateScan(scan);
-      if (authorizer != null) {
-        sender = authorizer.authorizeScan(sender);
-      }
-    } catch (IllegalArgumentException | AccessException e) {
-      refuseWithCause(scan.requestId(), e);
-      return;
-    }
-    ReplicaRunner replica = service.findReplica(scan.from().slot());
-    if (replica == null) {
-      refuse(scan.requestId(), Status.NOT_LEADER);
-    } else {
-      replica.submitScan(scan, sender);
-    }
-  }
-
-  private void handlePull(PullFrame pull) {
-    int partitionCount = service.getTopology().getPartitionCount();
-    Consumer<Frame> sender = this::sendFromAnyThread;
-    FeedCursor position;
-    try {
-      position = RequestValidator.validatePull(pull.request(), siteCount, partitionCount);
-      if (authorizer != null) {
-        sender = authorizer.authorizePull(pull.request(), sender);
-      }
-    } catch (IllegalArgumentException | AccessException e) {
-      refuseWithCause(pull.requestId(), e);
-      return;
-    }
-    ReplicaRunner replica =
-        service.findReplica(Slots.getFirstSlot(pull.request().partition(), partitionCount));
-    if (replica == null) {
-      refuse(pull.requestId(), Status.NOT_LEADER);
-    } else {
-      replica.submitPull(pull, position, sender);
-    }
-  }
-
-  private void sendDigests(Frame answer) {
-    sendFromAnyThread(
-        answer instanceof ScanPageFrame reply
-            ? new ScanPageFrame(reply.requestId(), reply.page().toDigests())
-            : answer);
-  }
-
-  private void handleStatusRequest(long requestId) {
-    try {
-      if (authorizer != null) {
-        authorizer.authorizeStatus();
-      }
-    } catch (AccessException e) {
-      refuseWithCause(requestId, e);
-      return;
-    }
-    if (pendingStatusCount == MAX_PENDING_STATUS_COUNT) {
-      refuse(requestId, Status.OVERLOADED);
-      return;
-    }
-    pendingStatusCount++;
-    var _ =
-        service
-            .collectStatusJson()
-            .whenCompleteAsync(
-                (json, failure) -> {
-                  pendingStatusCount--;
-                  send(
-                      failure == null
-                          ? new StatusFrame(requestId, json)
-                          : ReplyFrame.createRefusal(requestId, Status.OVERLOADED));
-                },
-                shard);
-  }
-
-  private void handleAdminCommand(AdminFrame command) {
-    if (pendingStatusCount == MAX_PENDING_STATUS_COUNT) {
-      refuse(command.requestId(), Status.OVERLOADED);
-      return;
-    }
-    pendingStatusCount++;
-    Principal principal = authorizer == null ? Principal.UNRESTRICTED : authorizer.principal();
-    Thread.startVirtualThread(
-        () -> {
-          Frame reply = new AdminRequest(service, principal, command).computeReply();
-          shard.executeUnlessShutDown(
-              () -> {
-                pendingStatusCount--;
-                send(reply);
-              });
-        });
-  }
-
   void pushTopology() {
     if (subscribedToTopology) {
       send(service.getTopology());
@@ -352,12 +260,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   private void refuseWithCause(long requestId, RuntimeException cause) {
-    Status status = cause instanceof AccessException ? Status.FORBIDDEN : Status.INVALID;
-    send(new ReplyFrame(requestId, status, 0, requireNonNull(cause.getMessage()).getBytes(UTF_8)));
-  }
-
-  private void sendFromAnyThread(Frame frame) {
-    shard.dispatch(() -> send(frame));
+    send(Refusals.createForException(requestId, cause));
   }
 
   private void send(Frame frame) {

@@ -66,11 +66,6 @@ record RequestAuthorizer(Principal principal) {
     principal.getPolicy().checkWrite(write);
   }
 
-  /** Any valid identity may read a node's status. */
-  void authorizeStatus() {
-    var _ = principal.getPolicy();
-  }
-
   private AccessPolicy getReadPolicy() {
     AccessPolicy policy = principal.getPolicy();
     policy.checkRight(Right.READ);

@@ -151,11 +151,9 @@ public final class ReplicaRunner {
   }
 
   private static Frame createPullRefusal(long requestId, Status status) {
-    String cause =
-        status == Status.INVALID
-            ? "the feed position was issued by another cluster of the same name"
-            : "";
-    return new ReplyFrame(requestId, status, 0, cause.getBytes(UTF_8));
+    return status == Status.INVALID
+        ? ReplyFrame.createRefusal(requestId, status, "the feed position was issued by another cluster of the same name")
+        : ReplyFrame.createRefusal(requestId, status);
   }
 
   private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {

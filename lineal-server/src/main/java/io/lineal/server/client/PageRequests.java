@@ -1,0 +1,68 @@
+package io.lineal.server.client;
+
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.PullFrame;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.security.AccessException;
+import io.lineal.server.replica.ReplicaRunner;
+import java.util.function.Consumer;
+
+/**
+ * Checks one connection's scans and pulls, and passes them to replicas.
+ *
+ * @param sender may be called on any thread
+ */
+record PageRequests(ClientService service, RequestAuthorizer authorizer, Consumer<Frame> sender) {
+  void handleScan(ScanFrame scan) {
+    Consumer<Frame> onAnswer;
+    try {
+      RequestValidator.validateScan(scan);
+      // A digest is computed last, so that it reveals nothing about excluded fields.
+      onAnswer = authorizer.authorizeScan(scan.digestsOnly() ? this::sendDigests : sender);
+    } catch (IllegalArgumentException | AccessException e) {
+      sender.accept(Refusals.createForException(scan.requestId(), e));
+      return;
+    }
+    submitToReplica(scan.requestId(), scan.from().slot(), replica -> replica.submitScan(scan, onAnswer));
+  }
+
+  void handlePull(PullFrame pull) {
+    Topology topology = service.getTopology();
+    int partitionCount = topology.getPartitionCount();
+    FeedCursor position;
+    Consumer<Frame> onAnswer;
+    try {
+      position = RequestValidator.validatePull(pull.request(), topology.siteNames().size(), partitionCount);
+      onAnswer = authorizer.authorizePull(pull.request(), sender);
+    } catch (IllegalArgumentException | AccessException e) {
+      sender.accept(Refusals.createForException(pull.requestId(), e));
+      return;
+    }
+    submitToReplica(
+        pull.requestId(),
+        Slots.getFirstSlot(pull.request().partition(), partitionCount),
+        replica -> replica.submitPull(pull, position, onAnswer));
+  }
+
+  private void submitToReplica(long requestId, int slot, Consumer<ReplicaRunner> submission) {
+    ReplicaRunner replica = service.findReplica(slot);
+    if (replica == null) {
+      sender.accept(ReplyFrame.createRefusal(requestId, Status.NOT_LEADER));
+    } else {
+      submission.accept(replica);
+    }
+  }
+
+  private void sendDigests(Frame answer) {
+    sender.accept(
+        answer instanceof ScanPageFrame reply
+            ? new ScanPageFrame(reply.requestId(), reply.page().toDigests())
+            : answer);
+  }
+}
