@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
     name = "preflight",
     description = {
       "Checks that a node can be restarted on this build now.",
-      "Its site must have every node ready, every leader in place with current standbys, and this build's formats."
+      "Its site must have every node ready, every partition led by its preferred node with current standbys, and this build's formats."
     })
 final class PreflightCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;

@@ -79,7 +79,7 @@ final class SiteCommand {
   @Command(
       name = "rebuild",
       description =
-          "Refills a site that has lost its data from the other sites, and gives up the writes"
+          "Refills a site that has lost its data from the other sites, and discards the writes"
               + " that only it had.")
   static final class Rebuild extends Order {
     @Override

@@ -35,10 +35,6 @@ public final class ClientBuilder {
     return this;
   }
 
-  public ClientBuilder seedAddresses(List<InetSocketAddress> addresses) {
-    return seeds(addresses.stream().map(NetUtil::toSocketAddressString).toList());
-  }
-
   /**
    * Connects with TLS, and trusts only the CAs in the PEM file {@code caFile}. New connections
    * follow changes of the file.

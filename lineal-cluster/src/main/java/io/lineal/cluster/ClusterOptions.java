@@ -43,19 +43,6 @@ public record ClusterOptions(
     return new ClusterOptions(null, true, null, null, null, null, null, Map.of(), false);
   }
 
-  public ClusterOptions withOwned(boolean value) {
-    return new ClusterOptions(
-        directory,
-        value,
-        siteCount,
-        storageNodeCount,
-        queueNodeCount,
-        partitionCount,
-        basePort,
-        settings,
-        secure);
-  }
-
   public ClusterOptions withSiteCount(int value) {
     return new ClusterOptions(
         directory,

@@ -28,7 +28,7 @@ public final class Leader implements Role, Appender.Listener {
   private final Standbys standbys;
   private final Replication replication;
   private final Router router;
-  private final Rebalancer rebalancer;
+  private final HandoverPolicy handoverPolicy;
   private final FeedSource feedSource;
   private boolean leaseWaitEnded;
   private @Nullable Integer successor;
@@ -48,7 +48,7 @@ public final class Leader implements Role, Appender.Listener {
     this.router =
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
-    this.rebalancer = new Rebalancer(partition, standbys, writer.getRecoveredPosition());
+    this.handoverPolicy = new HandoverPolicy(partition, standbys, writer.getRecoveredPosition());
     this.feedSource = new FeedSource(partition, writer, appender, replication);
   }
 
@@ -210,7 +210,7 @@ public final class Leader implements Role, Appender.Listener {
 
   private void rebalance() {
     if (successor == null) {
-      successor = rebalancer.selectSuccessor();
+      successor = handoverPolicy.selectSuccessor();
       if (successor != null) {
         startHandover();
       }

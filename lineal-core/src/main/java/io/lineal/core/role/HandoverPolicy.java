@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a healthy leader hands over, and to whom. */
-final class Rebalancer {
+final class HandoverPolicy {
   // Lets a returning node warm its cache and code before it takes its partitions back.
   private static final long DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -19,7 +19,7 @@ final class Rebalancer {
   private final long recoveredPosition;
   private long balancedNanos;
 
-  Rebalancer(Partition partition, Standbys standbys, long recoveredPosition) {
+  HandoverPolicy(Partition partition, Standbys standbys, long recoveredPosition) {
     this.partition = partition;
     this.host = partition.host();
     this.standbys = standbys;
