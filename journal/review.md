@@ -1,0 +1,46 @@
+# Review of the operations features
+
+A reader who had written none of it read the site rebuild and drain, the change feed, backup and restore,
+verify, placement, queue ensembles, copy throttling and the journal's write path. The method was to follow one
+feature's values (a version, a position, a setting) into the code of the others. Every fault below was found by
+reading; the last three came from the review of the documents.
+
+## Faults fixed
+
+| Fault | Why no test saw it | Fix, and its test |
+| --- | --- | --- |
+| `RecentWrites` kept 48 bits of a version. From `restore.generation` 282, a retried write was acknowledged with a wrong version | Tests used generations 0 and 1 | A slot of its own. Lowering the limit to 281 would have left a hidden coupling. `RecentWritesTest` |
+| A cluster created again from the same file accepted the old one's feed position. Its cursor covered the new sequences, so `watch` and `backup` omitted those writes and reported success | Local clusters have random names, and the cluster ID is a hash of the name | A position names the issuing site's log ID, which every site has logged (F8). Refusing a cursor that is ahead works only until the new cluster passes it. `FeedScenarioTest` |
+| `restore --resume` after a finished restore deleted keys that clients had inserted over the backup's tombstones. It also let another cluster reuse the generation | The test resumed a finished restore, and expected success | The note records the end, and the command refuses. `WatchAndBackupTest` |
+| A key that was set and deleted in the new cluster was silently not restored | The check for an empty cluster scans without tombstones, and the insert required version 0 | The insert requires an absent key. `WatchAndBackupTest` |
+| An admin command that threw an unexpected exception got no reply, and kept one of 16 slots | No command is known to throw one | It shares the completion of status requests. No test |
+| Commands between a refused Redis `MULTI` and `EXEC` or `DISCARD` were run | It was documented | All of them are refused. `RedisCommandsTest` |
+| `watch` synced its position but not its output file | It needs a power loss | It syncs the output first. No test of the power loss |
+| A new leader waited out its own `failover.lease`, not its predecessor's. Shortening it by a rolling restart allowed a stale `MONOTONIC` read | All simulated nodes had one lease | Leaders log it. A check in the peers' Hello would not do: nodes that refuse each other still fence each other through the queue. `LeaseScenarioTest` |
+
+## Suspected, and found sound by reading
+
+- Digests and feed pages are computed after excluded fields are removed. All admin frames need the right.
+- The journal write on the I/O thread keeps adds before a fence, because both pass through one queue.
+- A log's move waits until the staying nodes hold the closed ledgers, and a returning node copies all fences.
+- A rebuild is refused with one site by the replica too, not only by the command.
+
+The libraries' sources were not read again for this review.
+
+## Clean-ups
+
+Five modules each had their own write, rename and directory sync; they now use `lineal-files`.
+`ClientConnection` lost scans, pulls and admin requests to two classes. One of two classes named `Rebalancer` is
+now `HandoverPolicy`. No source file has more than 400 lines. The 30 longest repeats that a duplicate search
+found were mostly constructors, options and `with` methods.
+
+## Left
+
+- A backup that holds an insert which a rebuild lost restores it, because no event removes it. The rebuild
+  cannot name that key. The documents say to start a new backup directory.
+- Rebuild n raises versions by n × 10^9. After 45 rebuilds of one site, or 20 of each of five, they reach the
+  next generation's range. Nothing checks that; a restore can skip a generation.
+- An old feed position is still accepted by a new cluster of the same name whose issuing site was rebuilt.
+- `export` by an identity with excluded fields omits them without a warning.
+- `lineal-bench` and `lineal-cluster` each have a polling loop, with different exceptions. Many private methods
+  are named by a verb alone.
