@@ -1,12 +1,9 @@
 package io.lineal.backup;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.ChangePage;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -74,7 +71,8 @@ final class IncrementWriter implements Closeable {
     Path manifestFile = Files.write(partialDirectory.resolve(Manifest.FILE_NAME), json);
     checksums.addFile(manifestFile, digest);
     DurableFiles.sync(manifestFile);
-    DurableFiles.sync(Files.write(partialDirectory.resolve(Checksums.FILE_NAME), checksums.encode()));
+    DurableFiles.sync(
+        Files.write(partialDirectory.resolve(Checksums.FILE_NAME), checksums.encode()));
     DurableFiles.move(partialDirectory, directory);
     return new Increment(directory, manifest);
   }

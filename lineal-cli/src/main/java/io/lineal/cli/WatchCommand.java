@@ -2,11 +2,11 @@ package io.lineal.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.lineal.files.DurableFiles;
 import io.lineal.client.ChangeBatch;
 import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
+import io.lineal.files.DurableFiles;
 import io.lineal.transfer.EventPrinter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

@@ -2,10 +2,8 @@ package io.lineal.client;
 
 import io.lineal.protocol.Limits;
 import io.netty.channel.IoEventLoop;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.lineal.queue;
 
-import io.lineal.files.DurableFiles;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.lineal.files.DurableFiles;
 import io.lineal.queue.ZooKeeperImage.ImageFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package io.lineal.store;
 
-import io.lineal.files.DurableFiles;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

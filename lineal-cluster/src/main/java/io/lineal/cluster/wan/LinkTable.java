@@ -1,8 +1,8 @@
 package io.lineal.cluster.wan;
 
-import io.lineal.files.DurableFiles;
 import io.lineal.cluster.Json;
 import io.lineal.config.ClusterConfig;
+import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

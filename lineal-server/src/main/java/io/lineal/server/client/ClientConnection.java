@@ -1,16 +1,11 @@
 package io.lineal.server.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.RecordTooLargeException;
 import io.lineal.protocol.Request;
-import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.AdminFrame;
@@ -22,8 +17,6 @@ import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
-import io.lineal.protocol.wire.ScanPageFrame;
-import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
@@ -38,7 +31,6 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
@@ -74,7 +66,9 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
     this.connections = connections;
     this.siteCount = service.getTopology().siteNames().size();
-    this.pageRequests = new PageRequests(service, new RequestAuthorizer(principal), frame -> shard.dispatch(() -> send(frame)));
+    this.pageRequests =
+        new PageRequests(
+            service, new RequestAuthorizer(principal), frame -> shard.dispatch(() -> send(frame)));
     this.controlRequests = new ControlRequests(shard, service, principal, this::send);
   }
 

@@ -29,7 +29,8 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
       sender.accept(Refusals.createForException(scan.requestId(), e));
       return;
     }
-    submitToReplica(scan.requestId(), scan.from().slot(), replica -> replica.submitScan(scan, onAnswer));
+    submitToReplica(
+        scan.requestId(), scan.from().slot(), replica -> replica.submitScan(scan, onAnswer));
   }
 
   void handlePull(PullFrame pull) {
@@ -38,7 +39,9 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
     FeedCursor position;
     Consumer<Frame> onAnswer;
     try {
-      position = RequestValidator.validatePull(pull.request(), topology.siteNames().size(), partitionCount);
+      position =
+          RequestValidator.validatePull(
+              pull.request(), topology.siteNames().size(), partitionCount);
       onAnswer = authorizer.authorizePull(pull.request(), sender);
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(pull.requestId(), e));

@@ -1,10 +1,10 @@
 package io.lineal.server.replica;
 
-import io.lineal.files.DurableFiles;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Bytes;
 import java.io.IOException;
 import java.io.Reader;

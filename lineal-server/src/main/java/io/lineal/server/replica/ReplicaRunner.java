@@ -1,7 +1,5 @@
 package io.lineal.server.replica;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
@@ -152,7 +150,8 @@ public final class ReplicaRunner {
 
   private static Frame createPullRefusal(long requestId, Status status) {
     return status == Status.INVALID
-        ? ReplyFrame.createRefusal(requestId, status, "the feed position was issued by another cluster of the same name")
+        ? ReplyFrame.createRefusal(
+            requestId, status, "the feed position was issued by another cluster of the same name")
         : ReplyFrame.createRefusal(requestId, status);
   }
 
