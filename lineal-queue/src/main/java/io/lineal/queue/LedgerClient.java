@@ -6,6 +6,7 @@ import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
@@ -28,13 +29,15 @@ final class LedgerClient implements AutoCloseable {
   private static final int MAX_READ_ENTRY_COUNT = 4096;
   private static final int REQUEST_TIMEOUT_SECONDS = 3;
 
+  private final BookieClientLoop loop = new BookieClientLoop();
   private final BookKeeper bookKeeper;
 
   LedgerClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
-
     try {
-      bookKeeper = new BookKeeper(createConfiguration(nodes, tls));
+      bookKeeper =
+          BookKeeper.forConfig(createConfiguration(nodes, tls)).eventLoopGroup(loop).build();
     } catch (BKException | InterruptedException e) {
+      var _ = loop.shutdownGracefully();
       throw new IOException("cannot start the BookKeeper client", e);
     }
   }
@@ -47,7 +50,6 @@ final class LedgerClient implements AutoCloseable {
     // The V2 protocol costs less CPU than V3, and only it has batch reads.
     configuration.setUseV2WireProtocol(true);
     configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
-    configuration.setNumIOThreads(1);
     configuration.setNumWorkerThreads(1);
     configuration.setThrottleValue(0);
     // An append succeeds with a majority, instead of asking for a replacement bookie.
@@ -110,7 +112,7 @@ final class LedgerClient implements AutoCloseable {
     int size = Math.clamp(maxBytes / 2, 1, LedgerStore.MAX_PAYLOAD_BYTES / 2);
     List<byte[]> entries = new ArrayList<>();
     try (LedgerEntries batch =
-        deadline.await(ledger.batchReadUnconfirmedAsync(first.entryId(), count, size))) {
+        awaitBatch(ledger.batchReadUnconfirmedAsync(first.entryId(), count, size), deadline)) {
       long totalBytes = 0;
       for (LedgerEntry stored : batch) {
         byte[] entry = EntryCodec.decode(stored.getEntryBytes());
@@ -123,6 +125,17 @@ final class LedgerClient implements AutoCloseable {
       }
     }
     return entries;
+  }
+
+  /** Releases a batch that arrives after {@code deadline}. */
+  private static LedgerEntries awaitBatch(CompletableFuture<LedgerEntries> batch, Deadline deadline)
+      throws IOException {
+    try {
+      return deadline.await(batch);
+    } catch (IOException e) {
+      var _ = batch.thenAccept(LedgerEntries::close);
+      throw e;
+    }
   }
 
   private ReadHandle openLedger(
@@ -147,6 +160,8 @@ final class LedgerClient implements AutoCloseable {
       Thread.currentThread().interrupt();
     } catch (BKException e) {
       throw new IllegalStateException("cannot close the BookKeeper client", e);
+    } finally {
+      var _ = loop.shutdownGracefully();
     }
   }
 }

@@ -1,7 +1,9 @@
 package io.lineal.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -107,6 +109,32 @@ final class ProcessFaultTest {
     site.awaitRepair();
     largeEntries.verify(site.open(standbyClient, partition), 250);
     site.open(client, partition).getWriter().trim(251);
+  }
+
+  /** The frozen node's reads are answered by another node, and then by itself. */
+  @Test
+  void freesTheLateAnswersOfAResumedNode() throws IOException {
+    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
+    BlockingWriter writer = site.open(client, partition);
+    largeEntries.commit(writer, 27);
+    site.awaitRepair();
+    int victim = (site.findZooKeeperLeader() + 1) % 3;
+    long initialBytes = PooledByteBufAllocator.DEFAULT.pinnedDirectMemory();
+
+    for (int round = 0; round < 4; round++) {
+      site.freezeNode(victim);
+      largeEntries.verify(writer, 27);
+      site.resumeNode(victim);
+      largeEntries.verify(writer, 27);
+    }
+
+    await()
+        .atMost(TaskQueue.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() - initialBytes)
+                    .isLessThan(30 << 20));
+    writer.getWriter().trim(28);
   }
 
   private static long getDirectMemoryBytes() {
