@@ -2,6 +2,7 @@ package io.lineal.bench.fault;
 
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
+import io.lineal.cluster.ClientCredentials;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
@@ -21,7 +22,7 @@ final class Probes implements AutoCloseable {
 
   Probes(ClusterConfig config) {
     this.config = config;
-    clients = config.sites().stream().map(Probes::connectClient).toList();
+    clients = config.sites().stream().map(site -> connectClient(config, site)).toList();
   }
 
   LinealClient getClient(int site) {
@@ -94,8 +95,8 @@ final class Probes implements AutoCloseable {
         .orElseThrow();
   }
 
-  private static LinealClient connectClient(SiteConfig site) {
-    return LinealClient.builder()
+  private static LinealClient connectClient(ClusterConfig config, SiteConfig site) {
+    return ClientCredentials.createBuilder(config)
         .seeds(
             site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList())
         .connect();
