@@ -158,3 +158,95 @@ I read the changes to `lineal-core` from `c12201a` to `ec7959e` against the rule
 One limit: `Candidacy` gained a field under the same format version, so builds from before and after
 `e0730ec` cannot share a cluster. Bugs planted in the copy code are in
 [the simulator's entry](simulator.md#review-of-the-checks).
+
+## Third check
+
+It follows the change feed, backup, verify, rolling restart, site drain and rebuild, and node changes,
+and is the first with security. Its author wrote none of the server.
+
+### Security
+
+`--secure` uses TLS and a token on every interface. The relay must read frames, so it terminates TLS
+with a temporary CA of its own. A plaintext relay that adds the token was simpler, but would have been
+an unauthenticated port into a secured cluster. A second identity, which may read all but the password,
+probes P21. Its writes stay out of the history, so one that was denied and yet applied would break P9.
+
+### Review of the new scenarios
+
+| Check | Finding | Change |
+| --- | --- | --- |
+| P1 after a rebuild | Exempted the destroyed site's writes, and all `LATEST` reads, even after the rebuild | Only calls that began before the destruction; `detectsLossOfWriteAfterTheRebuild` |
+| `resize`, `interrupted-resize` | Trusted the site's own word that it had settled, so they passed if nothing moved | An added node must hold a replica or a log |
+| `feed-resume` | A feed of snapshots alone passed, and so did one that never skipped | Both kinds must occur |
+| `feed-resume` | Compares fields only in the final state. A wrong value that is overwritten later goes unseen | None |
+| `rolling-restart` | Accepts any `MOVED`, without following it | None; only the ratio of successes bounds that |
+| `backup-restore`, `altered-record`, `site-drain` | Each compares with the history or a known answer | None |
+
+`site-drain` had been changed to accept `MOVED` and to warm up for 20 s. Neither loosens M6: a redirect
+applies nothing, which T3 checks, and the warm-up precedes the outage that M6 covers.
+
+Two changes to the queue's tests were read for loosening, and both stand. `awaitQuorumOfAll` only makes
+the setup wait for what the test already assumed, a single fault. It does leave a product limit
+untested: a second freeze right after a resume can delay a failover by ZooKeeper's 3 s `initLimit`. The
+retry of `joinCluster` covers only `IOException` in the setup, as `StorageNode` does; a
+`QueueMismatchException` still fails at once.
+
+### First runs
+
+At `355ba91` with the new checker, on 8-core machines, with `-XX:TieredStopAtLevel=1` as before. That
+option was a mistake with TLS: AES and GHASH have intrinsics only in the optimizing compiler. Five
+secured sites were overloaded, and failed over up to 229 times in a run. It also exposed a bug.
+
+| Runs | Result |
+| --- | --- |
+| Plain, seed 2002: `random`, `interrupted-resize`, `site-rebuild`, `storage-rebuild` | Passed |
+| Secured, seed 2001: `frozen-leader`, `crash-before-publication`, `site-cut-off`, `site-rebuild` | Passed |
+| Secured `interrupted-resize`, seed 2001 | **Failed**: the leak below. It passed with the optimizing compiler, and without it after the fix |
+| Plain `rolling-restart`, seed 2002 | **Failed**, see below |
+| Secured `empty-disk` and `feed-resume`, seed 2001 | **Did not recover** within their timeouts; stopped before their histories were checked |
+| Secured `rolling-restart`, `resize`, `backup-restore`, `storage-rebuild`, `altered-record`, `interrupted-copy` and two of `random`; plain `failover-scaling` and one of `random` | Stopped unfinished, for their cost |
+| Three secured sites with the optimizing compiler: `feed-resume`, `backup-restore`, `site-drain` | Passed |
+
+**A storage node leaked direct memory whenever a log read was slow.** Two minutes after the traffic had
+ended, every site still lacked about 1,000 writes of one origin (reported as P1, P11 and P13). I first
+took it for overload, since thread dumps of a similar run showed only AES. But the logs had been quiet
+for 76 s, and then one node had run out of its 1.1 GB of direct memory. BookKeeper 4.18.2's decoder
+retains each response to a batch read once too often. The reader frees the entries of the response
+that it uses, which hides that. A second, speculative response (after 15 ms) or a late one is never
+freed. TLS only made reads slow; a busy disk would do the same.
+
+| Option | Verdict |
+| --- | --- |
+| No speculative reads | A frozen queue node would stall every read for 3 s, and late responses still leak |
+| Release in our own callback | A response that arrives after its timeout reaches no callback |
+| A second client for reads | A failover would wait for its connections |
+| A handler after the decoder | Chosen. Only an event loop group can reach the pipeline, and BookKeeper uses epoll only with a final class, so its client now uses NIO. That cost was not measured separately |
+
+A batch that completed after our own deadline was not closed either. After the fix the same run passed,
+with 234 failovers. The regression test, `ProcessFaultTest.freesTheLateAnswersOfAResumedNode`, leaked
+25 MB a round without the fix. Its first form passed without the fix: it froze the node again before
+that had answered. What
+remains: a slow read is still sent to all three queue nodes, and every new leader searches its log
+again, so a cluster that is short of CPU catches up slowly.
+
+**`rolling-restart` reported 81 failed calls of 842,530.** 76 were HTTP connections that timed out
+inside the checker, before the first restart (below). The other five were deletes of absent keys, whose
+outcome became unknown in an unplanned failover at another site, when the saturated machine stalled for
+a second. P20 cannot hold there, and the guarantees now say so. A run on a busy 32-core machine
+had 108 such connection timeouts in its first 12 s, and no other failure. The scenario now warms up for
+20 s, and P20 ignores calls that ended before the first restart.
+
+### A flaky test of the checker
+
+`CheckCommandTest` failed on two shared cores with too few successful HTTP calls. In a reproduced
+history, calls with a connect timeout of 2 s had taken 66 s: they had waited in the checker itself,
+which kept starting up to 4,000 reads. Each row adds to the one above, on two cores with 0 to 12 busy
+loops beside the check. The thresholds, 10 writes and 25% for each interface, did not change.
+
+| Change | Result |
+| --- | --- |
+| None | Failed 2 of 2 under load; 5 HTTP writes in one |
+| Skip starts while the checker has a backlog; no separate connect timeout | Failed 1 of 4, with 8 relayed writes |
+| Three sites in this test | Passed 5 of 5 |
+| Skip only the background traffic; print the counts | 1 of 4 had only 8 relayed writes, of 40 calls. A count depends on the machine's speed |
+| More rounds of faults until each interface has *sent* 80 writes | 5 of 5 had at least 77 writes and 59% |

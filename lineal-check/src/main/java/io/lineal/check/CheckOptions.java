@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /**
  * The parameters of a run.
  *
- * @param duration no round of faults starts after it
+ * @param duration rounds of faults repeat for at least this long
  * @param backgroundRate background writes per second, over all sites
  * @param outputDirectory where a failed run keeps its history and node logs, in a new directory
  */

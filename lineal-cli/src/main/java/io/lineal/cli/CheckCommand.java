@@ -74,7 +74,7 @@ final class CheckCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "SECONDS",
       defaultValue = "30",
-      description = "No round of faults starts after this time. Default: 30.")
+      description = "Rounds of faults repeat for at least this long. Default: 30.")
   private int durationSeconds;
 
   @Option(

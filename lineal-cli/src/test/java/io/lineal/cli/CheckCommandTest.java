@@ -32,6 +32,8 @@ final class CheckCommandTest {
             "check",
             "--scenario",
             scenario,
+            "--sites",
+            3,
             "--duration",
             10,
             "--rate",

@@ -1,5 +1,6 @@
 package io.lineal.check.fault;
 
+import io.lineal.check.verify.HistoryChecker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -64,6 +65,10 @@ public enum Scenario {
   RANDOM("Overlapping random faults of nodes, disks, links and sites", RandomScenario::runRound);
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final Duration MAX_OVERRUN = Duration.ofMinutes(5);
+
+  /** For scenarios in which no call may fail: at first the traffic can stall while it compiles. */
+  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
 
   private interface Round {
     void runRound(FaultContext context) throws IOException, InterruptedException;
@@ -118,6 +123,9 @@ public enum Scenario {
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
   public void injectFaults(FaultContext context, Duration duration)
       throws IOException, InterruptedException {
+    if (this == ROLLING_RESTART || this == SITE_DRAIN) {
+      Thread.sleep(WARM_UP_DURATION);
+    }
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     if (this == FEED_RESUME || this == BACKUP_RESTORE) {
       round.runRound(context);
@@ -133,7 +141,15 @@ public enum Scenario {
       Thread.sleep(PAUSE);
       round.runRound(context);
       context.waitUntilReady();
-    } while (!loadsRecords() && System.nanoTime() - deadlineNanos < 0);
+    } while (!loadsRecords() && needsAnotherRound(context, deadlineNanos));
+  }
+
+  /** A slow machine sends too few calls within the duration, so it gets more rounds. */
+  private static boolean needsAnotherRound(FaultContext context, long deadlineNanos) {
+    long overrunNanos = System.nanoTime() - deadlineNanos;
+    return overrunNanos < 0
+        || (overrunNanos < MAX_OVERRUN.toNanos()
+            && !HistoryChecker.hasEnoughWrites(context.log.recorder().getCalls()));
   }
 
   private boolean loadsRecords() {

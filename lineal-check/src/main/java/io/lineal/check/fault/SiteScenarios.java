@@ -14,9 +14,6 @@ final class SiteScenarios {
   /** Several times as long as it takes the other sites to refuse requests for an absent one. */
   private static final Duration SWITCH_OFF_DURATION = Duration.ofSeconds(10);
 
-  /** No write may fail, and in its first seconds the traffic itself can stall while it compiles. */
-  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
-
   private SiteScenarios() {}
 
   /** Site 0 is the insert site of partition 0, so every drain of it moves an insert record. */
@@ -24,7 +21,6 @@ final class SiteScenarios {
     SiteConfig site = context.config.sites().getFirst();
     SiteAdmin admin = createAdmin(context, site);
     List<NodeConfig> nodes = context.nodes.listNodes(site.id());
-    Thread.sleep(WARM_UP_DURATION);
     context.log.recordFault(Fault.Kind.DRAIN_SITE, site.name(), site.id(), admin::drainSite);
     context.log.recordFault(
         Fault.Kind.SWITCH_OFF_SITE,

@@ -45,7 +45,7 @@ public final class AccessProbe implements AutoCloseable {
     waitUntilAccepted(config, connector);
     endpoints = new Endpoints(config, connector, seed);
     scheduler = new TaskScheduler(seed);
-    scheduler.scheduleTask(CALLS_PER_SECOND, CALLS_PER_SECOND, this::sendCall);
+    scheduler.scheduleLowPriorityTask(CALLS_PER_SECOND, CALLS_PER_SECOND, this::sendCall);
   }
 
   @Override

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections of every interface: with TLS and a token if the cluster is secured. */
 final class Connector {
-  private static final Duration HTTP_CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RELAY_CERTIFICATE_VALIDITY = Duration.ofDays(1);
 
   private final @Nullable SSLContext tls;
@@ -88,12 +87,13 @@ final class Connector {
     return tls == null ? LinealClient.builder() : LinealClient.builder().tls(tls).token(token);
   }
 
+  /** Its work shares the threads of the calls, so {@link TaskScheduler} notices its backlog. */
   HttpClient createHttpClient() {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(HTTP_CONNECT_TIMEOUT);
+            .executor(Thread::startVirtualThread);
     return (tls == null ? builder : builder.sslContext(tls)).build();
   }
 

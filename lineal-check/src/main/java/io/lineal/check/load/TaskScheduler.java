@@ -17,6 +17,8 @@ final class TaskScheduler {
     void run(RandomGenerator random) throws InterruptedException;
   }
 
+  private static final double MAX_BACKLOG_SECONDS = 0.05;
+
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
@@ -28,13 +30,33 @@ final class TaskScheduler {
 
   /** Skips a start while {@code maxConcurrency} runs of {@code task} are unfinished. */
   void scheduleTask(double startsPerSecond, int maxConcurrency, Task task) {
-    Semaphore permits = new Semaphore(maxConcurrency);
+    schedule(startsPerSecond, maxConcurrency, maxConcurrency, task);
+  }
+
+  /**
+   * Also skips a start while this process is so short of CPU that earlier runs have not begun.
+   * Otherwise all calls would time out in the checker's own queue (journal/fault-check.md).
+   */
+  void scheduleLowPriorityTask(double startsPerSecond, int maxConcurrency, Task task) {
+    int maxBacklog = (int) Math.ceil(startsPerSecond * MAX_BACKLOG_SECONDS);
+    schedule(startsPerSecond, maxConcurrency, maxBacklog, task);
+  }
+
+  private void schedule(double startsPerSecond, int maxConcurrency, int maxBacklog, Task task) {
+    Semaphore runPermits = new Semaphore(maxConcurrency);
+    Semaphore backlogPermits = new Semaphore(maxBacklog);
     SplittableRandom taskSeeds = seeds.split();
     Runnable starter =
         () -> {
           RandomGenerator random = taskSeeds.split();
-          if (permits.tryAcquire()) {
-            executor.execute(() -> runTask(task, random, permits));
+          if (backlogPermits.tryAcquire()) {
+            executor.execute(
+                () -> {
+                  backlogPermits.release();
+                  if (runPermits.tryAcquire()) {
+                    runTask(task, random, runPermits);
+                  }
+                });
           }
         };
     var _ =

@@ -50,13 +50,14 @@ public final class Workload {
         100 * scale,
         (int) (100 * scale),
         random -> visitKey(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
-    scheduler.scheduleTask(30 * scale, 100, this::insertRecord);
+    scheduler.scheduleLowPriorityTask(30 * scale, 100, this::insertRecord);
     for (StorageNodeConfig node : config.getStorageNodes()) {
-      scheduler.scheduleTask(60 * scale, 400, random -> readAtNode(random, node));
+      scheduler.scheduleLowPriorityTask(
+          60 * scale, (int) (400 * scale), random -> readAtNode(random, node));
     }
     for (int site = 0; site < siteCount; site++) {
       Endpoint endpoint = endpoints.getJavaEndpoint(site);
-      scheduler.scheduleTask(
+      scheduler.scheduleLowPriorityTask(
           (double) backgroundRate / siteCount,
           1000,
           random -> writeBackgroundRecord(random, endpoint));

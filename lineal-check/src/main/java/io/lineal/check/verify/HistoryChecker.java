@@ -5,12 +5,17 @@ import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks a history against every promise in docs/guarantees.md. */
 public final class HistoryChecker {
   private static final int MIN_SUCCESS_COUNT = 10;
   private static final double MIN_SUCCESS_RATIO = 0.25;
+
+  /** About half of all writes are acknowledged, because many have a condition that fails. */
+  private static final int MIN_SENT_WRITE_COUNT = 80;
 
   private HistoryChecker() {}
 
@@ -35,6 +40,18 @@ public final class HistoryChecker {
     mastership.checkMoves();
     mastership.checkFailoverScaling();
     return violations;
+  }
+
+  /**
+   * Returns true if each interface has sent enough writes to be judged, whatever their outcomes.
+   */
+  public static boolean hasEnoughWrites(List<Call> calls) {
+    Map<Call.Protocol, Long> writeCounts =
+        calls.stream()
+            .filter(call -> !call.request().isRead() && KeyClass.HOT.containsKey(call.getKey()))
+            .collect(Collectors.groupingBy(Call::protocol, Collectors.counting()));
+    return Stream.of(Call.Protocol.values())
+        .allMatch(protocol -> writeCounts.getOrDefault(protocol, 0L) >= MIN_SENT_WRITE_COUNT);
   }
 
   /** Returns the reasons why the absence of violations in {@code history} would prove nothing. */

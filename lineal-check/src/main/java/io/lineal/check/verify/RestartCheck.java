@@ -40,9 +40,13 @@ final class RestartCheck {
     return !call.hasVersion() && !response.detail().equals("MOVED");
   }
 
-  /** The relay injects faults of its own, and a {@code REPLICA} read is for one node only. */
+  /**
+   * A call that ended before the first restart was not affected. The relay injects faults of its
+   * own, and a {@code REPLICA} read is for one node only.
+   */
   private boolean mustSucceed(Call call) {
-    return call.protocol() != Call.Protocol.RELAYED
+    return call.endNanos() >= restarts.getFirst().startNanos()
+        && call.protocol() != Call.Protocol.RELAYED
         && call.request().level() != Request.Level.REPLICA
         && call.request().minVersion() != Request.UNREACHED_VERSION
         && restarts.stream().noneMatch(restart -> isSentToRemovedNode(call, restart));
