@@ -107,3 +107,12 @@ that wait for each other's checkpoints, so I left it and documented it.
 A copy's lag does not shrink until its last entry, so the remaining time was always unknown during one. It is
 now extrapolated from the copied slots. A new leader also reported 1.4 s of lag for 344,000 messages, because its
 meter started at the current time.
+
+## Five sites on 32 cores
+
+Before copies had a bandwidth limit, on a 32-core virtual machine, five sites started with `--set queue.retention_size=1GB` ran `write-heavy.toml`
+with `--rate 200000 --warmup 20 --duration 150 --fault cut-site --fault-duration 85s` and the default heaps, once.
+The site fell 10.7 million messages behind, copied 275,000 records, replayed, and was current 24 s after the
+heal, over uncapped links. The slowest refusal took 74 ms. During the catch-up, p99 at the other sites was
+**46 ms** for local reads and **90 ms** for writes, and the slowest request of an arriving user took **586 ms**
+against a goal of 290.

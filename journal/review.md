@@ -1,6 +1,6 @@
 # Review of the operations features
 
-A reader who had written none of it read the site rebuild and drain, the change feed, backup and restore,
+A model that had written none of it read the site rebuild and drain, the change feed, backup and restore,
 verify, placement, queue ensembles, copy throttling and the journal's write path. The method was to follow one
 feature's values (a version, a position, a setting) into the code of the others. Every fault below was found by
 reading; the last three came from the review of the documents.

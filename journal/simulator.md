@@ -144,7 +144,7 @@ handover, 30,972 trimmed a log, and 28,846 had an empty disk.
 
 ## Review of the checks
 
-By a reader who wrote neither the simulator nor the core, at `163d950`. The question for each row of
+By a model that wrote neither the simulator nor the core, at `163d950`. The question for each row of
 "Where the checks were wrong" was whether the replacement is as strict as the promise.
 
 | Correction | Verdict |
