@@ -135,7 +135,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected Encoded encode(RedisRequest request, Result result) {
-    ByteBuf output = RespWriter.encodeReply(result.reply(), result.resp3());
+    RespWriter writer = new RespWriter(result.resp3());
+    result.reply().writeTo(writer);
+    ByteBuf output = writer.toBuffer();
     return new Encoded(output, output.readableBytes());
   }
 
