@@ -55,6 +55,77 @@ of warm-up, at a load average of 120 to 190:
 | 32 | 2.8, 2.8, 2.4 | 11.5, 9.9, 9.6 | 4.1, 3.5, 4.0 | 101, 84, 88 | 36, 30, 37 |
 
 So the target of twice a native read is borderline without pipelining, and missed with it: the earlier native figure
-at depth 32 was three times too high. No profile was taken. By the code, a native read copies the stored bytes once on the
+at depth 32 was three times too high. Before the profile below, and by the code, a native read copies the stored bytes once on the
 replica's thread, while `HGETALL` changes threads for half of the keys, encodes 40 strings, and passes through several
 futures and a timer. HTTP gains little from pipelining, because it runs one request at a time.
+
+## Profile of pipelined `HGETALL`
+
+The target is still missed at depth 32, and no change below was kept. A second run of the unchanged code, at a load
+average of 50 to 80, shows how much the figures depend on the machine's other work:
+
+| Depth | Native | `HGETALL` | Ratio | HTTP |
+| --- | --- | --- | --- | --- |
+| 1 | 24.8, 38.4, 29.1 | 23.1, 44.2, 37.7 | 0.9, 1.2, 1.3 | 44, 56, 69 |
+| 32 | 1.5, 1.5, 1.5 | 6.2, 5.0, 4.2 | 4.1, 3.3, 2.8 | 106, 56, 49 |
+
+async-profiler took 3,940 samples of the replicas' threads at depth 32, just after rounds of 5.3 µs for `HGETALL` and
+1.6 µs for a native read. The profile is flat:
+
+| Part | Share |
+| --- | --- |
+| System calls, mostly `writev` | 30% (67% of a native read) |
+| Encoding the fields | 14% |
+| The replica's lookup and copy | about 10% |
+| The latency timer | 5%, and 3% in clock reads |
+| Netty's write path, with its copy to a direct buffer | 5% |
+| Decoding | 3% |
+| The rest: futures, task queues, the key queue, the memory budget | about a third, in pieces of 3% or less |
+
+No read goes through the embedded client, and Netty's Redis codec is not used. The system calls alone cost as much as
+a whole native read, so a ratio of 2 leaves 1.6 µs for work that takes 3.7 µs.
+
+### Options
+
+The driver is the benchmark's, with rounds of 1.5 s and no HTTP. Variants in one table ran at the same time, in separate
+clusters, at a load average of 20 to 35. Each cell is three rounds of `HGETALL` in µs; native reads cost 2.3 to 3.2 µs,
+and 2.2 in one round.
+
+| Variant | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Unchanged | 12.8, 10.9, 15.2 | 8.1, 12.3, 9.2 | 10.1, 11.6, 9.7 |
+| A: encode in a reused array, then copy to a direct buffer | 12.1, 9.4, 14.3 | | |
+| B: A, with length headers from a table | 12.0, 9.6, 10.8 | | |
+| C: B, flushing only when no request is running (unsafe: it delays replies behind a slow write) | 11.7, 9.1, 10.5 | 8.8, 8.6, 8.3 | 8.9, 9.4, 7.3 |
+| D: C, encoding on the replica's thread | | 8.3, 8.4, 10.1 | |
+| D without the timer, the result budget and the record's copy (incorrect; a bound only) | | 7.3, 7.2, 7.9 | |
+| E: C, running all futures on the connection's thread | | | 9.3, 9.7, 7.3 |
+| E without the timer and the result budget | | | 8.8, 9.6, 7.2 |
+
+Run 1 suggested 17% for B, so B was finished and tested. Longer comparisons did not confirm it:
+
+| Nine rounds each, mean (range) | Unchanged | A | B |
+| --- | --- | --- | --- |
+| Alternately, three runs | 8.2 (6.3-10.4) | 8.3 (6.2-11.0) | 8.0 (6.6-9.3) |
+| At the same time, three runs | 9.8 (6.8-12.6) | | 9.6 (6.1-12.9) |
+
+3% is within the noise, so B was reverted. It is the commit "Encode Redis replies in a reused array, with precomputed
+headers". With it, the encoder's share stayed at 13 to 18%. My guess that allocation and division made it slow was wrong.
+D and E tested the guess that the threads contend for the futures, the timer and the budget; they gained nothing over C.
+
+### The hand-off is the largest cost
+
+The unchanged code with the benchmark's `SHARD_COUNT` at 1, so that no read changes threads, against 2. Nine rounds
+each, at the same time, at a load average of 70 to 80:
+
+| Threads | Native | `HGETALL` | Median ratio (range) |
+| --- | --- | --- | --- |
+| 2 | 2.1-3.4 | 9.2-10.0 | 3.7 (2.7-4.6) |
+| 1 | 2.3-4.4 | 5.2-8.4 | 2.0 (1.6-3.1) |
+
+The hand-off has no frame of its own in the profile. It probably appears as cache misses wherever a request or a record
+is first touched on the other core; hardware counters were not read.
+
+The remaining option is to avoid it as the native client does: one Redis port for each thread, each listed in
+`CLUSTER SLOTS` as a master of its own. That changes the configuration's ports and what clients see as a node, and it
+was not built. By the last table it would bring the ratio to about 2, not safely below.
