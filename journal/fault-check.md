@@ -250,3 +250,6 @@ loops beside the check. The thresholds, 10 writes and 25% for each interface, di
 | Three sites in this test | Passed 5 of 5 |
 | Skip only the background traffic; print the counts | 1 of 4 had only 8 relayed writes, of 40 calls. A count depends on the machine's speed |
 | More rounds of faults until each interface has *sent* 80 writes | 5 of 5 had at least 77 writes and 59% |
+
+The second reader accepted these and the change to P20, except the three sites: that made the test's
+workload smaller, and the last row removes the cause. The test has five sites again.

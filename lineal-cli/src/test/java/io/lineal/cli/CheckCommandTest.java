@@ -32,8 +32,6 @@ final class CheckCommandTest {
             "check",
             "--scenario",
             scenario,
-            "--sites",
-            3,
             "--duration",
             10,
             "--rate",
