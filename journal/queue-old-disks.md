@@ -46,3 +46,10 @@ once: a snapshot rollback, the other holder of an entry down, and no running pee
 
 `DiskFaultTest` replays the experiment above with an empty, an old and a corrupt disk, and then stops
 B. Real power loss has not been tested for this entry; SIGKILL of all nodes has.
+
+## A peer that stopped voting
+
+`DiskFaultTest.catchesUpAnEmptyDisk` once failed with a `NullPointerException` on ZooKeeper's `WorkerSender`
+thread, which sends a peer's votes and is never restarted. `QuorumCnxManager.connectOne` looks a connection up
+twice, and it had closed in between. That branch belongs to the multiple-address feature. ZooKeeper's launcher
+turns it off, but a `QuorumPeer` that is built in code has it on. It is now off, so the branch cannot run.

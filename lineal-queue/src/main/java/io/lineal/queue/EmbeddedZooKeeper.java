@@ -138,6 +138,9 @@ final class EmbeddedZooKeeper implements Closeable {
     peer.setZKDatabase(database);
     peer.setCnxnFactory(connections);
     peer.setSslQuorum(secure);
+    // Off in ZooKeeper's launcher, but on in a new QuorumPeer. Its reachability check races with a
+    // closing connection, and the exception ends the thread that sends this peer's votes.
+    peer.setMultiAddressEnabled(false);
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setTickTime(TICK_MILLIS);
     peer.setInitLimit(INIT_LIMIT_TICKS);
