@@ -34,4 +34,16 @@ Three alternating runs each at 1 million operations/s, 200,000 records and 20 s:
 
 The medians differ by a factor of 1.22, and that is not evidence of a gain: the host withheld a quarter
 to two fifths of the machine, and less as the runs went on. On a quiet host both commits serve the
-whole million. The comparison needs repeating.
+whole million. The comparison was repeated.
+
+Three alternating runs each at 1 million operations/s on 2 million records, after 45 s of warm-up. The
+baseline ran for 120 s and the later commit for 600 s, so the later one saw more checkpoints and hot-set shifts.
+
+| | Operations/s per server core | Local read p99, ms | Windows within the limits | vCPU wait, s |
+| --- | --- | --- | --- | --- |
+| `baseline` | 69,000, 63,200, 65,100 | 1,024, 324, 15.9 | 0, 0 and 2 of 12 | 2,240, 18, 17 |
+| `9bd0bf6` | 72,100, 71,600, 75,000 | 3.7, 3.9, 3.3 | 53, 53 and 54 of 60 | 20, 33, 5 |
+
+The ratio of the medians per core is 1.11. The baseline's first run met a busy host, and does not count
+against it. The queue fell from 2.9 cores to 2.0: to 2.5 by writing the journal on the I/O thread, and the
+rest, by subtraction, from an append interval of 8 ms instead of 6.

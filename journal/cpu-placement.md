@@ -108,6 +108,14 @@ Both halves then see the same host and the same traffic.
 Storage cores did not fall in the alternating runs (11.4 to 11.6 before, 11.6 to 12.6 after). Shards that
 wait less for a CPU run more passes with smaller batches, which is the likely reason.
 
+The append interval then went from 6 to 8 ms, because writes were 8 ms inside their limit and reads at theirs.
+It delays a closed loop of 13 or more writers per partition by up to 2 ms per write; that was not measured.
+
+At 1 million/s, three runs of 10 minutes then held every limit, but in only 53 or 54 of 60 windows. The
+report does not say which limit a window missed, and I had kept only every fourth progress line. The
+count is close to that of the checkpoints, which all replicas end at about the same time, every two minutes.
+That is a guess, and the first thing to test.
+
 To try next, by expected gain:
 
 1. Run the queue client on the shard's own event loop. It saves two wake-ups each way per append, and

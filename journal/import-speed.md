@@ -56,3 +56,7 @@ each delimiter is still refused, because the spaces could be data.
 On that machine, 400,000 rows into five sites took 37 s before and 25 s after, one run each, with the
 cluster starved of CPU in both. An export of them, imported into a new cluster and exported at another
 site, had the same SHA-256.
+
+With nothing else running, a million rows into five new sites took 41 s: 25,000 rows/s while the JVMs were
+cold and 35,000 after. `bench` loaded 39,000 a second that hour, so the cluster sets the limit, not the
+importer. The goal of 50,000 is met at one site and missed at five.

@@ -104,3 +104,10 @@ With a wait for a committed session at every node, the longest of 152 rounds too
 - Logs are balanced by count, and a dead queue node is replaced only when an operator drains it.
 - Two sites that each replace all their storage nodes while cut off from each other do not find each other again.
 - The simulator covers the leader's handover to itself, but not the moves or the voters.
+
+## On 14 CPUs of their own
+
+Two sites, `peak.toml` at 30,000 operations/s on 400,000 records, one run each, while a fault check used the
+other 18 CPUs. Resizing from 3 to 6 nodes and back refused 1,111 requests as `OVERLOADED`, with a longest write
+gap of 1.4 s and a read p99 of 55 ms. Replacing a queue node failed no request, and missed only the multi-read
+bound (21.6 ms against 20). So the resize's misses are not just those of a machine shared with other work.
