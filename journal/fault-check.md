@@ -253,3 +253,41 @@ loops beside the check. The thresholds, 10 writes and 25% for each interface, di
 
 The second reader accepted these and the change to P20, except the three sites: that made the test's
 workload smaller, and the last row removes the cause. The test has five sites again.
+
+The second reader accepted these changes except the three sites, which are a smaller workload. With five
+sites again and the real thresholds, both scenarios passed 6 of 6 on two cores, twice beside four busy loops.
+
+### Final runs
+
+`56f7da7` replaced `7e3ee83` while they ran; it differs in one ZooKeeper setting. Each run had 8 cores
+and one build. Plain runs had five sites and only the first-tier compiler. Secured runs had three sites,
+the optimizing compiler and `--rate` 300 to 600. Exceptions: plain `rolling-restart` and `site-drain`,
+and secured seed 3031, had five sites, the optimizing compiler and `--rate 300`; `failover-scaling` had
+three sites and `--rate 300`, and no secured run. Named scenarios used seeds 3001, 3002, 4001 and 4002,
+and the two commits together cover all 21. Random runs lasted 110 to 150 s.
+
+| Commit | Runs | Operations | Acknowledged writes | Commits | Moves | Faults | Failovers | Copies |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `7e3ee83` | 11 named, plain; **one failed** | 3,309,244 | 2,051,676 | 5,048,657 | 2,219,493 | 68 | 32 | 96 |
+| `7e3ee83` | 12 named, secured | 1,825,559 | 999,093 | 1,991,735 | 128,200 | 56 | 40 | 74 |
+| `7e3ee83` | `random`, plain, seeds 3011 to 3016 | 1,986,655 | 1,244,631 | 1,246,702 | 116,772 | 114 | 119 | 204 |
+| `7e3ee83` | `random`, secured, seeds 3021 to 3025 and 3031 | 1,115,490 | 618,581 | 619,440 | 66,258 | 65 | 111 | 73 |
+| `56f7da7` | 14 named, plain | 1,365,934 | 854,895 | 853,605 | 185,055 | 45 | 58 | 72 |
+| `56f7da7` | 10 named, secured | 569,037 | 288,863 | 289,764 | 63,953 | 31 | 16 | 26 |
+| `56f7da7` | `random`, plain, seeds 4011 and 4012 | 624,057 | 408,731 | 408,828 | 38,069 | 26 | 22 | 49 |
+| `56f7da7` | `random`, secured, seed 4022 | 172,017 | 89,072 | 89,215 | 9,548 | 10 | 10 | 14 |
+
+Commits and moves include bulk loads. The restricted identity made 37,144 reads, and 42,410 of its
+writes were denied. Secured `random` seed 4021 was stopped unchecked during its last fault, when the
+time was up. These ran only at `7e3ee83`: `altered-record`, `backup-restore`, `failover-scaling`,
+`feed-resume`, `interrupted-copy`, `rolling-restart`, `site-cut-off` and `storage-rebuild`.
+
+**The failure: `rolling-restart` at five sites broke P20.** 23 of 651,130 calls timed out, all begun
+within two seconds, at two sites, while a queue node of a third was starting. There was no failover and
+no wrong answer. Writes at the other sites slowed down too, the checker started only half its calls,
+and one 2 s timeout took 2.9 s. So the likely cause is that the whole machine was short of CPU, but no
+scheduler trace proves it. It was not rerun. P20 held twice at three secured sites (seeds 2021 and
+3002); **at five sites it has no passing run**, and needs one on a machine with idle cores.
+
+The run with one machine per node was not repeated, so real power loss, clock steps and cuts inside a
+site have not been checked on this code.
