@@ -180,3 +180,8 @@ both limits on cache misses.
 
 Since `55e186f` the simulator is that of the fourth column, and requires `OK`. Its first 1,000 seeds
 find both bugs that were missed.
+
+## With feeds, drains and rebuilds
+
+At `56f7da7`, `SeedRunner 500000 100000` ran 100,000 seeds that had not been used before, in 44 CPU minutes.
+None failed.
