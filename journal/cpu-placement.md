@@ -116,6 +116,12 @@ report does not say which limit a window missed, and I had kept only every fourt
 count is close to that of the checkpoints, which all replicas end at about the same time, every two minutes.
 That is a guess, and the first thing to test.
 
+A lower rate did not help. At 750,000/s (`56f7da7`, 159 s of vCPU wait) 42 of 60 windows passed. In 20 of the first 25
+bad 5 s intervals, reads were within their limit while writes took 15 to 136 ms. So commits stall, and the
+disk that the journals share with the checkpoints and other tenants is the suspect. I have not excluded the
+queue client's change from epoll to NIO, which came between the two commits; in two runs of 20 s at 1 million/s
+it had a write p99 of 13 and 14 ms, and 78,800 and 76,800 operations/s per core against the baseline's 72,700 and 70,900.
+
 To try next, by expected gain:
 
 1. Run the queue client on the shard's own event loop. It saves two wake-ups each way per append, and
