@@ -1,12 +1,15 @@
 package io.lineal.bench.report;
 
 import io.lineal.bench.generator.Counter;
+import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.verify.Audit;
+import java.util.List;
 import java.util.Locale;
 
 /** Formats a {@link Report} for a terminal. */
 public final class TextReport {
   private static final double BYTES_PER_GIB = 1L << 30;
+  private static final int MAX_LISTED_WINDOW_COUNT = 10;
 
   private final Report report;
   private final StringBuilder text = new StringBuilder();
@@ -112,14 +115,22 @@ public final class TextReport {
     } else {
       appendLine("Flatness   not judged: it needs a run of %d s", Flatness.MIN_JUDGED_SECONDS);
     }
-    appendLine(
-        "Windows    %d of %d met every limit",
-        report.windows().stream().filter(window -> window.failedLimits().isEmpty()).count(),
-        report.windows().size());
+    appendWindows();
     Audit.Summary audit = report.audit();
     appendLine(
         "Checks     every answer; %,d keys at %d replicas; full histories of %,d keys (1 in %,d)",
         audit.keyCount(), audit.replicaCount(), audit.historyKeyCount(), audit.historyInterval());
+  }
+
+  private void appendWindows() {
+    List<Window> failedWindows =
+        report.windows().stream().filter(window -> !window.failedLimits().isEmpty()).toList();
+    appendLine(
+        "Windows    %d of %d met every limit",
+        report.windows().size() - failedWindows.size(), report.windows().size());
+    for (Window window : failedWindows.stream().limit(MAX_LISTED_WINDOW_COUNT).toList()) {
+      appendLine("  at %d s: %s", window.startSecond(), String.join("; ", window.failedLimits()));
+    }
   }
 
   private void appendVerdict() {

@@ -26,6 +26,13 @@ class RunRecordTest {
   }
 
   @Test
+  void textReportNamesTheLimitThatEachWindowMissed() throws IOException {
+    assertThat(TextReport.format(createReport(30, second -> second / 10 == 1, second -> 1000)))
+        .contains("2 of 3 met every limit", "at 10 s: local_read p99: 6.0 ms > 5 ms")
+        .doesNotContain("at 0 s", "at 20 s");
+  }
+
+  @Test
   void growingDiskFailsOnlyLongRun() throws IOException {
     assertThat(createReport(600, second -> false, second -> 1000L + 2L * second).failedLimits())
         .singleElement()
