@@ -1,6 +1,5 @@
 package io.lineal.queue;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,16 +35,17 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
   static final ScopedValue<Ensemble> ENSEMBLE = ScopedValue.newInstance();
 
   private static final String SCHEME = "fixed";
-  private static final String BOOKIES_KEY = "fixedEnsembleBookies";
 
-  private List<BookieId> bookies = List.of();
-
-  static void configure(ClientConfiguration configuration, List<QueueNodeAddress> nodes) {
+  static void configure(ClientConfiguration configuration) {
     MetadataDrivers.registerClientDriver(SCHEME, FixedEnsembleDriver.class, true);
     configuration.setMetadataServiceUri(SCHEME + "://ensemble/ledgers");
     configuration.setBookieAddressResolverEnabled(false);
-    configuration.setProperty(
-        BOOKIES_KEY, nodes.stream().map(QueueNodeAddress::getBookieId).toList());
+    configuration.setEnsemblePlacementPolicy(FixedEnsemblePolicy.class);
+  }
+
+  /** Returns the bookies of {@link #ENSEMBLE}. */
+  static List<BookieId> getBoundBookies() {
+    return ENSEMBLE.get().bookieIds().stream().map(BookieId::parse).toList();
   }
 
   @Override
@@ -54,8 +54,6 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
       ScheduledExecutorService scheduler,
       StatsLogger statsLogger,
       Optional<Object> context) {
-    bookies =
-        Arrays.stream(configuration.getStringArray(BOOKIES_KEY)).map(BookieId::parse).toList();
     return this;
   }
 
@@ -66,7 +64,7 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
 
   @Override
   public RegistrationClient getRegistrationClient() {
-    return new FixedRegistration();
+    return new EmptyRegistration();
   }
 
   @Override
@@ -90,53 +88,43 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
   @Override
   public void close() {}
 
-  private static <T> Versioned<T> toVersioned(T value) {
-    return new Versioned<>(value, new LongVersion(0));
+  private static <T> CompletableFuture<Versioned<T>> completeWith(T value) {
+    return CompletableFuture.completedFuture(new Versioned<>(value, new LongVersion(0)));
   }
 
   /** Reports every ledger as open, so that opening one with recovery always fences it. */
   private static final class FixedLedgerManager extends NullLedgerManager {
     @Override
     public CompletableFuture<Versioned<LedgerMetadata>> readLedgerMetadata(long ledgerId) {
-      return completeMetadata(LedgerMetadataBuilder.create().withId(ledgerId));
-    }
-
-    /** Replaces the ensemble that BookKeeper drew from the registration. */
-    @Override
-    public CompletableFuture<Versioned<LedgerMetadata>> createLedgerMetadata(
-        long ledgerId, LedgerMetadata drawn) {
-      return completeMetadata(
+      List<BookieId> ensemble = getBoundBookies();
+      return completeWith(
           LedgerMetadataBuilder.create()
               .withId(ledgerId)
-              .withDigestType(drawn.getDigestType())
-              .withPassword(drawn.getPassword()));
-    }
-
-    private CompletableFuture<Versioned<LedgerMetadata>> completeMetadata(
-        LedgerMetadataBuilder builder) {
-      List<BookieId> ensemble = ENSEMBLE.get().bookieIds().stream().map(BookieId::parse).toList();
-      LedgerMetadata metadata =
-          builder
               .withEnsembleSize(ensemble.size())
               .withWriteQuorumSize(ensemble.size())
               .withAckQuorumSize(Quorums.getMajority(ensemble.size()))
               .newEnsembleEntry(0, ensemble)
-              .build();
-      return CompletableFuture.completedFuture(toVersioned(metadata));
+              .build());
+    }
+
+    @Override
+    public CompletableFuture<Versioned<LedgerMetadata>> createLedgerMetadata(
+        long ledgerId, LedgerMetadata metadata) {
+      return completeWith(metadata);
     }
 
     @Override
     public CompletableFuture<Versioned<LedgerMetadata>> writeLedgerMetadata(
         long ledgerId, LedgerMetadata metadata, Version version) {
-      return CompletableFuture.completedFuture(toVersioned(metadata));
+      return completeWith(metadata);
     }
   }
 
-  /** Reports every bookie as writable, so that a ledger can be created while a minority is down. */
-  private final class FixedRegistration implements RegistrationClient {
+  /** {@link FixedEnsemblePolicy} selects no bookie, so it needs no list of them. */
+  private static final class EmptyRegistration implements RegistrationClient {
     @Override
     public CompletableFuture<Versioned<Set<BookieId>>> getAllBookies() {
-      return CompletableFuture.completedFuture(toVersioned(Set.copyOf(bookies)));
+      return completeWith(Set.of());
     }
 
     @Override
@@ -146,7 +134,7 @@ public final class FixedEnsembleDriver implements MetadataClientDriver {
 
     @Override
     public CompletableFuture<Versioned<Set<BookieId>>> getReadOnlyBookies() {
-      return CompletableFuture.completedFuture(toVersioned(Set.of()));
+      return getAllBookies();
     }
 
     @Override

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BookKeeper;
-import org.apache.bookkeeper.client.DefaultEnsemblePlacementPolicy;
 import org.apache.bookkeeper.client.api.DigestType;
 import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerEntry;
@@ -26,27 +25,30 @@ final class LedgerClient implements AutoCloseable {
   /** The largest frame of BookKeeper's protocol, in either direction. */
   static final int MAX_FRAME_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + 4096;
 
+  /**
+   * The entries after which a ledger is replaced. BookKeeper casts an entry ID to an int to select
+   * its bookies, so it can neither write nor recover the IDs from 2^31 - 4.
+   */
+  static final long MAX_ENTRY_COUNT = 1L << 30;
+
   private static final int MAX_READ_ENTRY_COUNT = 4096;
   private static final int REQUEST_TIMEOUT_SECONDS = 3;
 
   private final BookieClientLoop loop = new BookieClientLoop();
   private final BookKeeper bookKeeper;
 
-  LedgerClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
+  LedgerClient(@Nullable NodeTls tls) throws IOException {
     try {
-      bookKeeper =
-          BookKeeper.forConfig(createConfiguration(nodes, tls)).eventLoopGroup(loop).build();
+      bookKeeper = BookKeeper.forConfig(createConfiguration(tls)).eventLoopGroup(loop).build();
     } catch (BKException | InterruptedException e) {
       var _ = loop.shutdownGracefully();
       throw new IOException("cannot start the BookKeeper client", e);
     }
   }
 
-  private static ClientConfiguration createConfiguration(
-      List<QueueNodeAddress> nodes, @Nullable NodeTls tls) {
+  private static ClientConfiguration createConfiguration(@Nullable NodeTls tls) {
     ClientConfiguration configuration = new ClientConfiguration();
-    FixedEnsembleDriver.configure(configuration, nodes);
-    configuration.setEnsemblePlacementPolicy(DefaultEnsemblePlacementPolicy.class);
+    FixedEnsembleDriver.configure(configuration);
     // The V2 protocol costs less CPU than V3, and only it has batch reads.
     configuration.setUseV2WireProtocol(true);
     configuration.setNettyMaxFrameSizeBytes(MAX_FRAME_BYTES);
@@ -76,13 +78,13 @@ final class LedgerClient implements AutoCloseable {
 
   WriteAdvHandle createLedger(long ledgerId, Ensemble ensemble, byte[] password, Deadline deadline)
       throws IOException {
-    // The driver supplies the real ensemble and quorums.
+    int size = ensemble.bookieIds().size();
     var operation =
         bookKeeper
             .newCreateLedgerOp()
-            .withEnsembleSize(1)
-            .withWriteQuorumSize(1)
-            .withAckQuorumSize(1)
+            .withEnsembleSize(size)
+            .withWriteQuorumSize(size)
+            .withAckQuorumSize(Quorums.getMajority(size))
             .withDigestType(DigestType.CRC32C)
             .withPassword(password)
             .makeAdv()

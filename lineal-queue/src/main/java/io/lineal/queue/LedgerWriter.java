@@ -27,6 +27,7 @@ final class LedgerWriter implements PartitionLog.Writer {
   private final OwnerThread owner;
   private final WriteAdvHandle ledger;
   private final long recoveredPosition;
+  private final long maxEntryCount;
   private final Queue<PendingAppend> pendingAppends = new ArrayDeque<>();
   private LedgerChain chain;
   private PartitionLog.@Nullable Listener listener;
@@ -44,8 +45,13 @@ final class LedgerWriter implements PartitionLog.Writer {
   private long requestedTrimPosition;
   private boolean trimming;
 
-  LedgerWriter(PartitionLedgers ledgers, PartitionLedgers.Epoch epoch, OwnerThread owner) {
+  LedgerWriter(
+      PartitionLedgers ledgers,
+      PartitionLedgers.Epoch epoch,
+      long maxEntryCount,
+      OwnerThread owner) {
     this.ledgers = ledgers;
+    this.maxEntryCount = maxEntryCount;
     this.owner = owner;
     ledger = epoch.ledger();
     chain = epoch.chain();
@@ -71,7 +77,8 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public boolean needsNewEpoch() {
-    return ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
+    return committedPosition - recoveredPosition >= maxEntryCount
+        || ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
   }
 
   @Override

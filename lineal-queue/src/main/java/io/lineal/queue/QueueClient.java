@@ -39,7 +39,7 @@ public final class QueueClient implements AutoCloseable {
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
    */
   public QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
-    ledgers = new LedgerClient(nodes, tls);
+    ledgers = new LedgerClient(tls);
     metadata = new MetadataStore(nodes, tls);
     configuredNodes = List.copyOf(nodes);
     membership =
@@ -164,7 +164,8 @@ public final class QueueClient implements AutoCloseable {
     }
     PartitionLedgers log =
         new PartitionLedgers(metadata, ledgers, membership::getCached, joinedSite, partition);
-    return new LedgerWriter(log, log.openNextEpoch(firstNeededPosition), owner);
+    return new LedgerWriter(
+        log, log.openNextEpoch(firstNeededPosition), LedgerClient.MAX_ENTRY_COUNT, owner);
   }
 
   @Override

@@ -37,6 +37,25 @@ final class QueueNodeTest {
   }
 
   @Test
+  void commitsNothingOnANodeOutsideTheEnsemble() throws Exception {
+    try (TestSite site = new TestSite(directory, 4)) {
+      site.startAll();
+      QueueClient client = site.joinClient();
+      assertThat(client.refreshMembership().ensembles().getFirst()).containsExactly(1, 2, 3);
+      BlockingWriter writer = site.open(client, 0);
+      writer.commit("a");
+      site.awaitQuorumOfAll();
+
+      site.stopNode(1);
+      site.stopNode(2);
+      writer.send(new byte[1], 1);
+
+      // The stopped nodes are a majority, with which another writer could end the ledger at "a".
+      assertThat(writer.awaitOutcome()).isFalse();
+    }
+  }
+
+  @Test
   void survivesTheLossOfTwoOfFiveDisks() throws Exception {
     try (TestSite site = new TestSite(directory, 5)) {
       site.startAll();
