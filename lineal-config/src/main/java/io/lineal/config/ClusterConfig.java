@@ -127,7 +127,7 @@ public record ClusterConfig(
 
   /** Returns the replicas of {@code partition} at a new site, the preferred leader first. */
   public List<StorageNodeConfig> getReplicas(int site, int partition) {
-    return HostSpread.selectNodes(
+    return HostSpread.selectReplicas(
         sites.get(site).storageNodes(), StorageNodeConfig::host, partition, replicaCount);
   }
 

@@ -36,9 +36,31 @@ public final class HostSpread {
   /** Selects {@code copyCount} nodes within the limit, in rotation from {@code firstIndex}. */
   public static <T> List<T> selectNodes(
       List<T> nodes, Function<T, String> getHost, int firstIndex, int copyCount) {
-    int limit = computeLimit(nodes.stream().map(getHost).toList(), copyCount);
     List<T> candidates = interleaveHosts(nodes, getHost);
     Collections.rotate(candidates, -firstIndex);
+    return selectWithinLimit(candidates, getHost, copyCount);
+  }
+
+  /**
+   * Selects the leader of {@code partition} in rotation, then its standbys. Their distance from the
+   * leader grows with each full rotation, so a node's partitions fail over to different nodes.
+   */
+  static <T> List<T> selectReplicas(
+      List<T> nodes, Function<T, String> getHost, int partition, int copyCount) {
+    List<T> candidates = interleaveHosts(nodes, getHost);
+    Collections.rotate(candidates, -partition);
+    String leaderHost = getHost.apply(candidates.getFirst());
+    List<T> standbys = candidates.subList(1, candidates.size());
+    if (computeLimit(nodes.stream().map(getHost).toList(), copyCount) == 1) {
+      standbys.removeIf(node -> getHost.apply(node).equals(leaderHost));
+    }
+    Collections.rotate(standbys, -(partition / nodes.size()));
+    return selectWithinLimit(candidates, getHost, copyCount);
+  }
+
+  private static <T> List<T> selectWithinLimit(
+      List<T> candidates, Function<T, String> getHost, int copyCount) {
+    int limit = computeLimit(candidates.stream().map(getHost).toList(), copyCount);
     Map<String, Integer> copyCounts = new HashMap<>();
     List<T> selected = new ArrayList<>();
     for (T node : candidates) {

@@ -1,5 +1,7 @@
 package io.lineal.server.placement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.lineal.server.replica.ReplicaReport;
 import io.lineal.store.StoreStatistics;
 import java.util.ArrayList;
@@ -11,7 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Turns the counters of this node's leaders into loads, and averages the loads of the site. */
 final class LoadMeter {
   /** The weight of a sample. With one every two seconds, traffic is averaged over two minutes. */
-  private static final double SAMPLE_WEIGHT = 1.0 / 60;
+  private static final double TRAFFIC_WEIGHT = 1.0 / 60;
+
+  /** Half an hour: keys are hashed, so sizes differ mostly during a bulk load or a compaction. */
+  private static final double SIZE_WEIGHT = 1.0 / 900;
 
   private final Map<Integer, PartitionLoad> averages = new ConcurrentHashMap<>();
   private Map<Integer, Long> previousRequestCounts = Map.of();
@@ -43,17 +48,21 @@ final class LoadMeter {
     return loads;
   }
 
-  /** May be called on any thread. */
+  /**
+   * Averages start at 0, so that a new coordinator does not act on its first samples. May be called
+   * on any thread.
+   */
   void addSample(PartitionLoad sample) {
-    averages.merge(
+    averages.compute(
         sample.partition(),
-        sample,
-        (average, _) ->
-            new PartitionLoad(
-                sample.partition(),
-                sample.bytes(),
-                average.requestsPerSecond()
-                    + SAMPLE_WEIGHT * (sample.requestsPerSecond() - average.requestsPerSecond())));
+        (partition, previous) -> {
+          PartitionLoad average = requireNonNullElse(previous, new PartitionLoad(partition, 0, 0));
+          return new PartitionLoad(
+              partition,
+              average.bytes() + Math.round(SIZE_WEIGHT * (sample.bytes() - average.bytes())),
+              average.requestsPerSecond()
+                  + TRAFFIC_WEIGHT * (sample.requestsPerSecond() - average.requestsPerSecond()));
+        });
   }
 
   Map<Integer, PartitionLoad> getAverages() {

@@ -21,9 +21,15 @@ final class LoadModel {
   /** The difference that a move must leave between its nodes; it keeps noise from undoing it. */
   private static final double MARGIN = 0.1;
 
+  /** The margin at a stable site, whose requests must not pause for a small or brief gain. */
+  private static final double STABLE_MARGIN = 0.25;
+
   private record Shard(int node, int index) {}
 
   private final int threadCount;
+  private final double margin;
+  private final double meanTraffic;
+  private final Map<List<Integer>, Integer> partitionCountByFailover = new HashMap<>();
   private final Map<Shard, Double> trafficByShard = new HashMap<>();
   private final double[] sizes;
   private final double[] traffic;
@@ -35,7 +41,10 @@ final class LoadModel {
       List<Assignment> assignments,
       Map<Integer, PartitionLoad> loads,
       int nodeCount,
+      boolean isStable,
       ClusterConfig config) {
+    margin = isStable ? STABLE_MARGIN : MARGIN;
+    meanTraffic = (double) nodeCount / assignments.size();
     threadCount = config.settings().storageThreads();
     List<PartitionLoad> all =
         IntStream.range(0, assignments.size())
@@ -54,6 +63,7 @@ final class LoadModel {
             nodeCount);
     for (int partition = 0; partition < assignments.size(); partition++) {
       List<Integer> nodes = assignments.get(partition).listFinalNodes();
+      partitionCountByFailover.merge(getFailover(nodes), 1, Integer::sum);
       trafficByNode.merge(nodes.getFirst(), traffic[partition], Double::sum);
       trafficByShard.merge(
           getShard(assignments.get(partition), nodes.getFirst()), traffic[partition], Double::sum);
@@ -74,6 +84,24 @@ final class LoadModel {
   }
 
   /**
+   * Returns what changing a partition's nodes gains when a leader fails; positive if fewer of that
+   * node's partitions then go to the same standby.
+   */
+  double computeSpreadGain(List<Integer> nodes, List<Integer> nextNodes) {
+    List<Integer> current = getFailover(nodes);
+    List<Integer> next = getFailover(nextNodes);
+    int countDifference =
+        partitionCountByFailover.getOrDefault(current, 0)
+            - partitionCountByFailover.getOrDefault(next, 0);
+    return current.equals(next) ? 0 : meanTraffic * meanTraffic * (countDifference - 1);
+  }
+
+  /** Returns the leader, and the standby that would replace it. */
+  private static List<Integer> getFailover(List<Integer> nodes) {
+    return nodes.subList(0, Math.min(nodes.size(), 2));
+  }
+
+  /**
    * Returns true if the handover would leave the target's thread clearly busier than the source's
    * is.
    */
@@ -89,13 +117,13 @@ final class LoadModel {
             % threadCount);
   }
 
-  private static double computeGain(
+  private double computeGain(
       Map<Integer, Double> loadByNode, double weight, int source, int target) {
     return weight
         * (loadByNode.getOrDefault(source, 0.0)
             - loadByNode.getOrDefault(target, 0.0)
             - weight
-            - MARGIN);
+            - margin);
   }
 
   private static double[] scaleToSum(double[] values, double sum) {

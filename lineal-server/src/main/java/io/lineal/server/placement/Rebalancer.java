@@ -22,9 +22,11 @@ import java.util.stream.Stream;
  * at most one copy at a time. Each instance is used once.
  */
 final class Rebalancer {
-  private record Step(int partition, int source, int target, double gain) {}
+  /** {@code gain} decides whether a step is taken; {@code spreadGain} only which is first. */
+  private record Step(int partition, int source, int target, double gain, double spreadGain) {}
 
-  private static final Comparator<Step> BY_GAIN = Comparator.comparingDouble(Step::gain);
+  private static final Comparator<Step> BY_GAIN =
+      Comparator.comparingDouble(step -> step.gain() + step.spreadGain());
 
   private final ClusterConfig config;
   private final SitePlacement site;
@@ -157,7 +159,8 @@ final class Rebalancer {
                     partition,
                     leader,
                     target,
-                    model.computeTrafficGain(partition, leader, target)));
+                    model.computeTrafficGain(partition, leader, target),
+                    model.computeSpreadGain(nodes, List.of(target, leader))));
   }
 
   private Stream<Step> streamMoves(LoadModel model, int partition, int source) {
@@ -173,7 +176,10 @@ final class Rebalancer {
                     source,
                     target,
                     model.computeSizeGain(partition, source, target)
-                        + (isLeader ? model.computeTrafficGain(partition, source, target) : 0)));
+                        + (isLeader ? model.computeTrafficGain(partition, source, target) : 0),
+                    model.computeSpreadGain(
+                        nodes,
+                        nodes.stream().map(node -> node == source ? target : node).toList())));
   }
 
   /** The copy comes from the leader, whichever replica it replaces. */
@@ -244,7 +250,7 @@ final class Rebalancer {
   }
 
   private LoadModel createModel() {
-    return new LoadModel(assignments, loads, Math.max(1, targets.size()), config);
+    return new LoadModel(assignments, loads, Math.max(1, targets.size()), site.stable(), config);
   }
 
   private long countOnHost(List<Integer> nodes, int reference) {

@@ -3,8 +3,11 @@ package io.lineal.server.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.config.Assignment;
 import io.lineal.config.Units;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,11 +31,35 @@ class RebalancerTest {
   }
 
   @Test
+  void spreadsTheStandbysOfEachLeaderAfterGrowingAndShrinking() {
+    ModelSite site = new ModelSite(20, ModelSite.listHosts(5));
+    assertThat(site.placement.partitions()).map(Assignment::listNodes).doesNotHaveDuplicates();
+
+    List.of("f", "g", "h", "i", "j").forEach(site::addNode);
+    site.runUntilStable();
+    assertThat(site.placement.partitions()).map(Assignment::listNodes).doesNotHaveDuplicates();
+
+    IntStream.range(5, 10).forEach(site::drainNode);
+    site.runUntilStable();
+    assertThat(site.placement.partitions()).map(Assignment::listNodes).doesNotHaveDuplicates();
+  }
+
+  @Test
   void leavesANewSiteAloneDespiteOneHotKey() {
     for (int[] shape : new int[][] {{2, 4}, {3, 6}, {5, 16}, {40, 256}}) {
       ModelSite site = new ModelSite(shape[1], ModelSite.listHosts(shape[0]));
       site.loads.put(0, new PartitionLoad(0, Units.GIB, 35_000));
       site.runUntilStable();
+      assertThat(site.placement.version()).as("version with %d nodes", shape[0]).isEqualTo(1);
+    }
+  }
+
+  /** The peak of the busiest site for an hour: its hottest keys move every minute. */
+  @Test
+  void leavesASiteAloneWhileHotKeysMoveAndSizesFluctuate() {
+    for (int[] shape : new int[][] {{2, 4}, {3, 6}, {3, 24}, {10, 40}}) {
+      ModelSite site = new ModelSite(shape[1], ModelSite.listHosts(shape[0]));
+      runPeakHour(site, shape[1]);
       assertThat(site.placement.version()).as("version with %d nodes", shape[0]).isEqualTo(1);
     }
   }
@@ -110,5 +137,28 @@ class RebalancerTest {
     ModelSite site = new ModelSite(2, ModelSite.listHosts(2));
 
     assertThatThrownBy(() -> site.drainNode(0)).hasMessageContaining("fewer than replicas = 2");
+  }
+
+  private static void runPeakHour(ModelSite site, int partitionCount) {
+    int samplesPerMinute = 30;
+    double siteRate = 650_000;
+    Random random = new Random(1);
+    LoadMeter meter = new LoadMeter();
+    for (int minute = 0; minute < 60; minute++) {
+      double[] rates = new double[partitionCount];
+      Arrays.fill(rates, 0.75 * siteRate / partitionCount);
+      for (int rank = 1; rank <= 100; rank++) {
+        rates[random.nextInt(partitionCount)] += 0.05 * siteRate / rank;
+      }
+      for (int sample = 0; sample < samplesPerMinute; sample++) {
+        for (int partition = 0; partition < partitionCount; partition++) {
+          boolean isRewriting = minute > 0 && random.nextInt(10) == 0;
+          meter.addSample(
+              new PartitionLoad(partition, (isRewriting ? 2 : 1) * Units.GIB, rates[partition]));
+        }
+        site.loads.putAll(meter.getAverages());
+        site.runRound();
+      }
+    }
   }
 }
