@@ -46,7 +46,7 @@ record BackupDirectory(Path root) {
     return findMaxNumber(INCREMENT_NAME, "");
   }
 
-  /** Reads every manifest, and checks that each increment continues the one before. */
+  /** Reads every manifest, and checks that each increment is full or continues the one before. */
   List<Increment> readIncrements() throws IOException {
     List<Increment> increments = new ArrayList<>();
     int lastNumber = findLastNumber();
@@ -56,8 +56,10 @@ record BackupDirectory(Path root) {
         throw new IOException(directory + " is missing, and the later increments depend on it");
       }
       Increment increment = Increment.read(directory);
-      String expectedStart = number == 1 ? "" : increments.getLast().manifest().endPosition();
-      if (!increment.manifest().startPosition().equals(expectedStart)) {
+      Manifest manifest = increment.manifest();
+      if (!manifest.isFull()
+          && (number == 1
+              || !manifest.startPosition().equals(increments.getLast().manifest().endPosition()))) {
         throw new IOException(directory + " does not continue the increments before it");
       }
       increments.add(increment);

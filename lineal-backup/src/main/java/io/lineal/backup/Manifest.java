@@ -12,7 +12,8 @@ import java.util.List;
  * Describes one increment.
  *
  * @param generation that of the cluster that was backed up
- * @param startPosition the feed position at which it starts, which is the previous one's end
+ * @param startPosition the feed position at which it starts, which is the previous one's end; empty
+ *     if it is full
  * @param restorableFromMillis the end of the last snapshot or of the previous increment
  * @param restorableUntilMillis the feed's watermark. It is below {@code restorableFromMillis} if a
  *     site was unreachable since before then.
@@ -31,7 +32,7 @@ public record Manifest(
     long byteCount,
     int skippedPartitionCount) {
   /** Covers every file of an increment. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   static final String FILE_NAME = "manifest.json";
 
@@ -50,6 +51,10 @@ public record Manifest(
 
   byte[] encode() throws IOException {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+  }
+
+  boolean isFull() {
+    return startPosition.isEmpty();
   }
 
   boolean coversTime(Instant time) {

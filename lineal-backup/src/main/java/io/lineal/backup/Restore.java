@@ -50,7 +50,7 @@ public final class Restore {
   public Result restoreRecords(Path temporaryDirectory, boolean resume) throws IOException {
     int generation = ClusterGeneration.fetchGeneration(client.getAdmin());
     String description =
-        "cluster %016x, restored to %s".formatted(client.getClusterId(), point.describePoint());
+        "cluster %016x, restored to %s".formatted(client.awaitClusterId(), point.describePoint());
     if (resume) {
       checkResumable(generation, description);
     } else {

@@ -33,7 +33,7 @@ public final class RestorePoint {
   }
 
   /**
-   * Selects the increments that {@code time} needs, or all of them if it is null.
+   * Selects the increments that {@code time} needs, or those of the backup's end if it is null.
    *
    * @throws IOException if the chain is broken, or does not cover {@code time}
    */
@@ -44,16 +44,26 @@ public final class RestorePoint {
       throw new IOException(root + " holds no finished backup");
     }
     if (time == null) {
-      return new RestorePoint(directory, increments, null);
+      return new RestorePoint(directory, selectFromLastFull(increments), null);
     }
     for (int index = 0; index < increments.size(); index++) {
       if (increments.get(index).manifest().coversTime(time)) {
-        return new RestorePoint(directory, increments.subList(0, index + 1), time);
+        return new RestorePoint(
+            directory, selectFromLastFull(increments.subList(0, index + 1)), time);
       }
     }
     throw new IOException(
         "%s cannot be restored to %s; it covers %s"
             .formatted(root, time, formatRanges(increments)));
+  }
+
+  /** W5: the increments before a full one may hold inserts that a site rebuild has lost. */
+  private static List<Increment> selectFromLastFull(List<Increment> increments) {
+    int index = increments.size() - 1;
+    while (!increments.get(index).manifest().isFull()) {
+      index--;
+    }
+    return increments.subList(index, increments.size());
   }
 
   public void verifyChecksums() throws IOException {

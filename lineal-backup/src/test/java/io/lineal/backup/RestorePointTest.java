@@ -109,6 +109,16 @@ class RestorePointTest {
     assertThat(partial).doesNotExist();
   }
 
+  @Test
+  void fullIncrementReplacesTheEarlierOnesOnlyForItsOwnTimes() throws IOException {
+    writeIncrement(4, "", 700, 800, createEntry(SNAPSHOT, "a", 8, 700, "z"));
+    writeIncrement(5, 800, 900, createEntry(IMAGE, "d", 1, 850, "x"));
+
+    assertThat(readRecords(500L)).containsOnlyKeys("a", "b");
+    assertThat(readRecords(700L)).containsOnlyKeys("a");
+    assertThat(readRecords(null)).containsOnlyKeys("a", "d");
+  }
+
   /** Returns each key's version and field names. */
   private Map<String, String> readRecords(@Nullable Long millis) throws IOException {
     RestorePoint point =
@@ -129,6 +139,12 @@ class RestorePointTest {
 
   private void writeIncrement(int number, long fromMillis, long untilMillis, Entry... entries)
       throws IOException {
+    writeIncrement(number, "p".repeat(number - 1), fromMillis, untilMillis, entries);
+  }
+
+  private void writeIncrement(
+      int number, String startPosition, long fromMillis, long untilMillis, Entry... entries)
+      throws IOException {
     Path directory = new BackupDirectory(root).getIncrementDirectory(number);
     try (IncrementWriter writer = new IncrementWriter(directory, PARTITION_COUNT)) {
       for (Entry entry : entries) {
@@ -140,7 +156,7 @@ class RestorePointTest {
               0,
               List.of("west"),
               PARTITION_COUNT,
-              "p".repeat(number - 1),
+              startPosition,
               "p".repeat(number),
               fromMillis,
               untilMillis,

@@ -33,14 +33,18 @@ final class BackupCommand extends ClientCommand {
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
-    Report report =
-        createReport(
-            new Backup(
-                    client,
-                    backupDirectory,
-                    count -> printProgress(() -> "%,d events written".formatted(count)))
-                .writeIncrement());
+    Backup.Result result =
+        new Backup(
+                client,
+                backupDirectory,
+                count -> printProgress(() -> "%,d events written".formatted(count)))
+            .writeIncrement();
+    Report report = createReport(result);
     printResult(report, formatReport(report));
+    if (result.lostWrites()) {
+      printMessage(
+          "lineal: a site rebuild has lost writes that the backup had, so this increment is full, and the time since the previous one cannot be restored");
+    }
     if (report.skippedPartitionCount() > 0) {
       printMessage(
           "lineal: the logs of %d partitions no longer reached the previous increment, so the time between them cannot be restored"
@@ -57,7 +61,7 @@ final class BackupCommand extends ClientCommand {
     boolean hasRange = manifest.restorableFromMillis() <= manifest.restorableUntilMillis();
     return new Report(
         result.increment().directory().toString(),
-        result.full(),
+        result.isFull(),
         result.complete(),
         manifest.eventCount(),
         manifest.byteCount(),

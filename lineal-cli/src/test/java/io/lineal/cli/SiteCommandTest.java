@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.backup.RestorePoint;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
@@ -14,12 +15,14 @@ import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.SiteAdmin;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,10 @@ class SiteCommandTest {
   private static final int WEST = 0;
   private static final int EAST = 1;
   private static final String KEY = "user";
+
+  /** Its slot is 0, so the west is its insert site. */
+  private static final String LOST_KEY = "{3560}lost";
+
   private static final Map<String, String> FIELDS = Map.of("name", "Ada");
   private static final Write WRITE = Write.replace(FIELDS);
 
@@ -61,10 +68,12 @@ class SiteCommandTest {
   @Test
   void siteIsDrainedThenDestroyedAndRebuilt() throws IOException {
     checkRefusals();
-    StorageNodeConfig node = cluster.getConfig().sites().get(EAST).storageNodes().getFirst();
-    try (LinealClient east = secured.createBuilder(node, secured.readAdminToken()).connect()) {
+
+    try (LinealClient east =
+        secured.createBuilder(getStorageNode(EAST), secured.readAdminToken()).connect()) {
       checkDrain(east);
       checkRebuild(east);
+      checkNextBackupLacksTheLostInsert();
     }
     checkOldDisksRetire();
   }
@@ -102,10 +111,12 @@ class SiteCommandTest {
   private void checkRebuild(LinealClient east) throws IOException {
     long version =
         writeUntilAcknowledged(east, KEY, WRITE.withMasterSite(WEST).withSiteCount(2)).version();
+    backUpInsertThatOnlyWestHas();
     killWest();
     for (NodeConfig node : westNodes) {
       Files.move(node.dataDirectory(), getOldDirectory(node));
     }
+    cluster.startNode(getStorageNode(EAST).name());
     startWest();
     repeatCommand(result -> assertThat(result.output()).contains("LOST"), "status");
 
@@ -125,6 +136,45 @@ class SiteCommandTest {
                     .isInstanceOf(ConditionFailedException.class));
     assertThat(writeUntilAcknowledged(east, KEY, WRITE).version())
         .isGreaterThan(record.getVersion());
+  }
+
+  /** The east's storage node stays down, so that it imports nothing. */
+  private void backUpInsertThatOnlyWestHas() throws IOException {
+    try (LinealClient west = secured.createBuilder(secured.readAdminToken()).connect()) {
+      awaitIgnoringRefusals()
+          .until(
+              () -> new SiteAdmin(west).fetchReport().partitions().getFirst(),
+              partition -> "us-west".equals(partition.insertSite()));
+      writeUntilAcknowledged(west, "{3560}kept", WRITE.withSiteCount(2));
+      cluster.killNode(getStorageNode(EAST).name());
+      writeUntilAcknowledged(west, LOST_KEY, WRITE);
+    }
+    runBackup().assertFailure(1, "a site is unreachable");
+    assertThat(listRestoredKeys()).contains(LOST_KEY);
+  }
+
+  private void checkNextBackupLacksTheLostInsert() throws IOException {
+    assertThat(runBackup().output()).contains("000002: full");
+    assertThat(listRestoredKeys()).contains(KEY).doesNotContain(LOST_KEY);
+  }
+
+  private CommandResult runBackup() {
+    return secured.runCommand("backup", getBackupDirectory(), "--timeout", "10s");
+  }
+
+  private List<String> listRestoredKeys() throws IOException {
+    List<String> keys = new ArrayList<>();
+    RestorePoint.select(getBackupDirectory(), null)
+        .readRecords(cluster.getDirectory(), record -> keys.add(record.getKey().toString()));
+    return keys;
+  }
+
+  private Path getBackupDirectory() {
+    return cluster.getDirectory().resolve("backup");
+  }
+
+  private StorageNodeConfig getStorageNode(int site) {
+    return cluster.getConfig().sites().get(site).storageNodes().getFirst();
   }
 
   private void checkOldDisksRetire() throws IOException {

@@ -1,16 +1,13 @@
 package io.lineal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.lineal.client.ChangeFeed;
-import io.lineal.client.FeedPosition;
-import io.lineal.client.LinealClient;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.config.NodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.protocol.Generations;
 import java.io.IOException;
@@ -134,7 +131,7 @@ final class WatchAndBackupTest {
       assertThat(run(restored, "get", "erased").exitCode()).isNotZero();
 
       run(restored, "backup", backup).assertFailure(1, "the backup of another cluster");
-      checkOldPositionIsRefused(restored);
+      checkSuccessorOfTheSameName(restored);
     }
   }
 
@@ -156,14 +153,23 @@ final class WatchAndBackupTest {
         .assertFailure(2, "another cluster");
   }
 
-  private void checkOldPositionIsRefused(LocalCluster restored) {
-    try (LinealClient oldClient =
-            SiteClients.connectClient(cluster.getConfig().sites().getFirst());
-        LinealClient newClient =
-            SiteClients.connectClient(restored.getConfig().sites().getFirst())) {
-      assertThatThrownBy(() -> ChangeFeed.open(newClient, FeedPosition.createEmpty(oldClient)))
-          .hasMessageContaining("another cluster");
+  /** Creates {@code original} again on empty disks, with the same name, generation and ports. */
+  private void checkSuccessorOfTheSameName(LocalCluster original) throws IOException {
+    Path backup = directory.resolve("second-backup");
+    runUntilSuccess(original, "backup", backup);
+    String token = runUntilSuccess(original, "get", "user").parseJson().path("session").asText();
+    List<String> names = original.getConfig().getNodes().stream().map(NodeConfig::name).toList();
+    original.killNode(names.toArray(String[]::new));
+    for (String name : names) {
+      original.wipeNode(name);
     }
+    for (String name : names) {
+      original.startNode(name);
+    }
+    original.waitUntilReady(LocalCluster.START_TIMEOUT);
+
+    run(original, "get", "user", "--session", token).assertFailure(2, "another cluster");
+    run(original, "backup", backup).assertFailure(1, "the backup of another cluster");
   }
 
   private List<JsonNode> runWatch(String name, Object... options) throws Exception {

@@ -39,7 +39,7 @@ public final class ChangeFeed {
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
   private final Function<PullRequest, CompletableFuture<ChangePage>> source;
-  private final long clusterId;
+
   private final boolean withSnapshot;
   private final boolean forBackup;
   private final List<Partition> partitions = new ArrayList<>();
@@ -68,7 +68,7 @@ public final class ChangeFeed {
       boolean withSnapshot,
       boolean forBackup) {
     this.source = source;
-    this.clusterId = position.getClusterId();
+
     this.withSnapshot = withSnapshot;
     this.forBackup = forBackup;
     position
@@ -80,7 +80,7 @@ public final class ChangeFeed {
   /**
    * Opens a feed that continues from {@code position}.
    *
-   * @throws IllegalArgumentException if the position was issued by another cluster
+   * @throws IllegalArgumentException if the position has another partition count than the cluster
    */
   public static ChangeFeed open(LinealClient client, FeedPosition position) {
     return create(client, position, /* forBackup= */ false);
@@ -104,12 +104,11 @@ public final class ChangeFeed {
       ChangeBatch batch = feed.nextBatch();
       positions.set(batch.partition(), batch.page().position());
     }
-    return new FeedPosition(client.getClusterId(), positions);
+    return new FeedPosition(positions);
   }
 
   private static ChangeFeed create(LinealClient client, FeedPosition position, boolean forBackup) {
-    if (position.getClusterId() != client.getClusterId()
-        || position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
+    if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
       throw new IllegalArgumentException("the feed position was issued by another cluster");
     }
     return new ChangeFeed(
@@ -120,9 +119,11 @@ public final class ChangeFeed {
    * Waits for the next batch of any partition. An idle partition has an empty one every 50 ms.
    * Failovers and overload only cause a delay.
    *
-   * @throws RefusedException if the identity lacks a right, the position is that of an earlier
-   *     cluster of the same name, or a partition has been unavailable for two minutes. The position
-   *     stays valid, and the call may be repeated.
+   * @throws RefusedException with {@link Status#VERSION_NOT_FOUND} if a site rebuild has lost a
+   *     write that the position covers, and with {@link Status#INVALID} if another cluster issued
+   *     the position. The consumer must then discard its records, and start again with a snapshot.
+   *     After any other status the position stays valid, and the call may be repeated: the identity
+   *     lacks a right, or a partition has been unavailable for two minutes.
    */
   public ChangeBatch nextBatch() throws InterruptedException {
     IoThread.checkBlockingAllowed();
@@ -140,8 +141,7 @@ public final class ChangeFeed {
 
   /** Returns the position after the batches that {@link #nextBatch} has returned. */
   public FeedPosition getPosition() {
-    return new FeedPosition(
-        clusterId, partitions.stream().map(partition -> partition.position).toList());
+    return new FeedPosition(partitions.stream().map(partition -> partition.position).toList());
   }
 
   /**

@@ -11,21 +11,19 @@ import java.util.zip.CRC32C;
 
 /** Where a {@link ChangeFeed} resumes, in any process and at any site of one cluster. Immutable. */
 public final class FeedPosition {
-  private static final byte FORMAT_VERSION = 1;
-  private static final int FIXED_BYTES = 1 + Long.BYTES + Integer.BYTES;
+  private static final byte FORMAT_VERSION = 2;
+  private static final int FIXED_BYTES = 1 + Integer.BYTES;
 
-  private final long clusterId;
   private final List<byte[]> partitions;
 
-  FeedPosition(long clusterId, List<byte[]> partitions) {
-    this.clusterId = clusterId;
+  FeedPosition(List<byte[]> partitions) {
+
     this.partitions = List.copyOf(partitions);
   }
 
   /** Returns the position of a consumer that has nothing: its feed starts with a snapshot. */
   public static FeedPosition createEmpty(LinealClient client) {
     return new FeedPosition(
-        client.getClusterId(),
         Collections.nCopies(client.getAdmin().getPartitionCount(), Bytes.EMPTY));
   }
 
@@ -45,20 +43,16 @@ public final class FeedPosition {
   }
 
   /**
-   * Returns a text of URL-safe characters, about 11 for each partition and site, and 22 more for
+   * Returns a text of URL-safe characters, about 11 for each partition and site, and 16 more for
    * each partition.
    */
   public String encode() {
     int length = FIXED_BYTES + partitions.stream().mapToInt(p -> Short.BYTES + p.length).sum();
-    ByteBuffer output = ByteBuffer.allocate(length).put(FORMAT_VERSION).putLong(clusterId);
+    ByteBuffer output = ByteBuffer.allocate(length).put(FORMAT_VERSION);
     partitions.forEach(position -> output.putShort((short) position.length).put(position));
     byte[] bytes = output.array();
     output.putInt(computeChecksum(bytes));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
-  }
-
-  public long getClusterId() {
-    return clusterId;
   }
 
   List<byte[]> getPartitions() {
@@ -70,7 +64,7 @@ public final class FeedPosition {
     if (input.get() != FORMAT_VERSION) {
       throw new IllegalArgumentException("its format version is unsupported");
     }
-    long clusterId = input.getLong();
+
     List<byte[]> partitions = new ArrayList<>();
     while (input.remaining() > Integer.BYTES) {
       byte[] position = new byte[Short.toUnsignedInt(input.getShort())];
@@ -80,7 +74,7 @@ public final class FeedPosition {
     if (input.getInt() != computeChecksum(bytes)) {
       throw new IllegalArgumentException("its checksum does not match");
     }
-    return new FeedPosition(clusterId, partitions);
+    return new FeedPosition(partitions);
   }
 
   private static int computeChecksum(byte[] encoding) {

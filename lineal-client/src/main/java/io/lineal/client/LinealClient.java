@@ -81,7 +81,18 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
     return IoThread.awaitResult(() -> scanAsync(position, limit));
   }
 
+  /**
+   * Returns a random number that is equal at all sites, and new if the cluster is created again. It
+   * is 0 until a replica of this site has started, which precedes the result of any operation.
+   */
   long getClusterId();
+
+  /**
+   * Like {@link #getClusterId}, but waits until the ID is known.
+   *
+   * @throws RefusedException if the client's timeout expires first
+   */
+  long awaitClusterId();
 
   /** Returns the number of the site that this client is connected to. */
   int getSite();

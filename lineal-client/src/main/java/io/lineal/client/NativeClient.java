@@ -7,6 +7,7 @@ import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.Topology;
@@ -21,25 +22,21 @@ final class NativeClient implements LinealClient, Admin {
   private final SiteTransport transport;
   private final long defaultTimeoutNanos;
   private final int partitionCount;
-  private final SessionToken emptyToken;
 
-  private NativeClient(SiteTransport transport, ClientSettings settings, long clusterId) {
+  private NativeClient(SiteTransport transport, ClientSettings settings) {
     this.transport = transport;
     this.defaultTimeoutNanos = settings.timeout().toNanos();
     this.partitionCount = transport.router.getTopology().getPartitionCount();
-    this.emptyToken = SessionToken.createEmpty(clusterId);
   }
 
   static CompletableFuture<LinealClient> connect(ClientSettings settings) {
     SiteTransport transport = new SiteTransport(settings);
-    return transport
-        .start()
-        .thenApply(welcome -> new NativeClient(transport, settings, welcome.clusterId()));
+    return transport.start().thenApply(topology -> new NativeClient(transport, settings));
   }
 
   @Override
   public Session createSession() {
-    return new Session(this, emptyToken);
+    return new Session(this, transport.getEmptyToken());
   }
 
   @Override
@@ -65,7 +62,18 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public long getClusterId() {
-    return emptyToken.getClusterId();
+    return transport.getEmptyToken().getClusterId();
+  }
+
+  @Override
+  public long awaitClusterId() {
+    long clusterId = IoThread.awaitResult(transport::getClusterIdAsync);
+    if (clusterId == 0) {
+      throw new RefusedException(
+          Status.DEADLINE_EXCEEDED,
+          "the timeout expired before any replica of the site had started");
+    }
+    return clusterId;
   }
 
   @Override

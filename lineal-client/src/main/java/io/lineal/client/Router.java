@@ -30,10 +30,11 @@ final class Router {
   private final Map<Endpoint, Connection> connections = new HashMap<>();
   private final Map<Connection, Topology> views = new HashMap<>();
   private Map<Integer, String> nodeAddresses = Map.of();
+  private boolean clusterKnown;
 
   // Written by the I/O thread and read by any.
   private volatile List<Route> routes = List.of();
-  private volatile Topology topology = new Topology(List.of(), 0, List.of(), List.of());
+  private volatile Topology topology = new Topology(0, List.of(), 0, List.of(), List.of());
 
   Router(BiFunction<String, Integer, Connection> connectionFactory) {
     this.connectionFactory = connectionFactory;
@@ -69,7 +70,9 @@ final class Router {
   void updateView(Connection source, Topology view) {
     Topology previous = views.put(source, view);
     topology = view;
-    if (previous == null || !previous.nodes().equals(view.nodes())) {
+    boolean learnsCluster = !clusterKnown && view.clusterId() != 0;
+    clusterKnown |= learnsCluster;
+    if (learnsCluster || previous == null || !previous.nodes().equals(view.nodes())) {
       updateRoutes();
       return;
     }
@@ -154,6 +157,9 @@ final class Router {
   }
 
   private Route computeRoute(int partition) {
+    if (!clusterKnown) {
+      return new Route(NO_LEADER, List.of()); // F9: a session token could not name the cluster.
+    }
     Topology.Replica leader = null;
     Set<Connection> readable = new LinkedHashSet<>();
     for (Topology view : views.values()) {

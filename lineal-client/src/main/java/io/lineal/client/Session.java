@@ -15,7 +15,8 @@ public final class Session implements RecordOperations {
   private volatile SessionToken token;
 
   Session(LinealClient client, SessionToken token) {
-    if (token.getClusterId() != client.getClusterId()) {
+    long clusterId = client.getClusterId();
+    if (token.getClusterId() != clusterId && token.getClusterId() != 0 && clusterId != 0) {
       throw new InvalidTokenException("it was issued by another cluster");
     }
     this.client = client;
@@ -44,6 +45,10 @@ public final class Session implements RecordOperations {
    * @param initialToken the result of {@link #getToken} when the operation started
    */
   public synchronized void observeVersion(Key key, long version, SessionToken initialToken) {
+    if (token.getClusterId() != client.getClusterId()) {
+      // The session began before the client knew its cluster, in which it has seen nothing yet.
+      token = SessionToken.createEmpty(client.getClusterId());
+    }
     SessionToken current = token;
     // A concurrent operation may have listed a higher version, which was then evicted. Leaving the
     // key unlisted is safe, because an overflowed token reads it at LATEST.

@@ -1,6 +1,5 @@
 package io.lineal.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
@@ -51,7 +50,9 @@ final class SiteTransport implements Connection.Listener {
 
   private final ClientSettings settings;
   private final Promise<Boolean> terminated;
-  private final CompletableFuture<WelcomeFrame> connected = new GuardedFuture<>();
+  private final CompletableFuture<Topology> connected = new GuardedFuture<>();
+  private final CompletableFuture<Long> clusterId = new GuardedFuture<>();
+  private volatile SessionToken emptyToken = SessionToken.createEmpty(0);
   private @Nullable WelcomeFrame identity;
   private boolean closing;
 
@@ -81,13 +82,23 @@ final class SiteTransport implements Connection.Listener {
     this.terminated = eventLoop.newPromise();
   }
 
-  /** Connects to the seeds. The result is the first welcome, once a topology has arrived too. */
-  CompletableFuture<WelcomeFrame> start() {
+  /** Connects to the seeds. The result is the first topology. */
+  CompletableFuture<Topology> start() {
     eventLoop.execute(IoThread::markCurrentThread);
     eventLoop.execute(() -> settings.seeds().forEach(router::subscribe));
     eventLoop.execute(this::checkConnections);
     eventLoop.schedule(this::checkConnected, settings.connectTimeout().toMillis(), MILLISECONDS);
     return connected;
+  }
+
+  /** Returns a token whose cluster ID is 0 until a node has sent one. For any thread. */
+  SessionToken getEmptyToken() {
+    return emptyToken;
+  }
+
+  /** The result is 0 if no node sends a cluster ID within the timeout. */
+  CompletableFuture<Long> getClusterIdAsync() {
+    return clusterId.copy().completeOnTimeout(0L, settings.timeout().toMillis(), MILLISECONDS);
   }
 
   /** Refuses new calls, and stops the thread once all others have ended. */
@@ -107,16 +118,31 @@ final class SiteTransport implements Connection.Listener {
   public void checkWelcome(WelcomeFrame welcome) {
     if (identity == null) {
       identity = welcome;
-    } else if (welcome.clusterId() != identity.clusterId() || welcome.site() != identity.site()) {
+    } else if (welcome.nameHash() != identity.nameHash() || welcome.site() != identity.site()) {
       throw new IllegalStateException("node " + welcome.node() + " is of another cluster or site");
     }
   }
 
   @Override
   public void onTopology(Connection connection, Topology topology) {
+    if (topology.clusterId() != 0) {
+      checkClusterId(topology.clusterId());
+    }
     router.updateView(connection, topology);
     dispatcher.rerouteCalls();
-    connected.complete(requireNonNull(identity));
+    connected.complete(topology);
+  }
+
+  /**
+   * F9: a client stays with its first cluster, even if another one takes the name and addresses.
+   */
+  private void checkClusterId(long receivedId) {
+    if (!clusterId.isDone()) {
+      emptyToken = SessionToken.createEmpty(receivedId);
+      clusterId.complete(receivedId);
+    } else if (receivedId != emptyToken.getClusterId()) {
+      throw new IllegalStateException("the node is of another cluster of the same name");
+    }
   }
 
   @Override

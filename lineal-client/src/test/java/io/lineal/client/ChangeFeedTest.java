@@ -87,17 +87,15 @@ class ChangeFeedTest {
 
   @Property(seed = "1", tries = 300)
   void positionRoundTripsAndDetectsDamage(
-      @ForAll long clusterId,
       @ForAll @Size(min = 1, max = 8) List<@Size(max = 80) byte[]> partitions,
       @ForAll @IntRange(max = 1000) int offset) {
-    String text = new FeedPosition(clusterId, partitions).encode();
+    String text = new FeedPosition(partitions).encode();
     int index = offset % (text.length() - 1); // The last character has unused bits.
     StringBuilder damaged = new StringBuilder(text);
     damaged.setCharAt(index, text.charAt(index) == 'A' ? 'B' : 'A');
 
     FeedPosition parsed = FeedPosition.parse(text + "\r\n");
 
-    assertThat(parsed.getClusterId()).isEqualTo(clusterId);
     assertThat(parsed.getPartitions()).containsExactlyElementsOf(partitions);
     for (String invalid : List.of(damaged.toString(), text.substring(0, index))) {
       assertThatThrownBy(() -> FeedPosition.parse(invalid))
@@ -106,7 +104,7 @@ class ChangeFeedTest {
   }
 
   private ChangeFeed createFeed(int partitionCount) {
-    FeedPosition position = new FeedPosition(1, Collections.nCopies(partitionCount, new byte[1]));
+    FeedPosition position = new FeedPosition(Collections.nCopies(partitionCount, new byte[1]));
     return new ChangeFeed(
         this::answerPull, position, /* withSnapshot= */ true, /* forBackup= */ false);
   }

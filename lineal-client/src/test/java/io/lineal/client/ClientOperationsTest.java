@@ -146,6 +146,26 @@ final class ClientOperationsTest extends ScriptedSite {
   }
 
   @Test
+  void sessionThatPrecedesTheClusterIdWaitsForItAndNamesIt() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 8));
+    leader.publishTopology(createTopology(/* clusterId= */ 0, 0, 1));
+    standby.publishTopology(createTopology(/* clusterId= */ 0, 0, 1));
+    try (LinealClient early = createBuilder().connect()) {
+      Session session = early.createSession();
+      assertRefused(
+          session.getAsync(KEY, ReadOptions.ANY.withTimeout(Duration.ofMillis(300))),
+          Status.DEADLINE_EXCEEDED);
+
+      leader.publishTopology(createTopology(0, 1));
+      session.write(KEY, UPDATE);
+
+      assertThat(early.awaitClusterId()).isEqualTo(ScriptedNode.CLUSTER_ID);
+      assertThat(session.getToken().getClusterId()).isEqualTo(ScriptedNode.CLUSTER_ID);
+      assertThat(session.getToken().getVersion(KEY)).isEqualTo(8);
+    }
+  }
+
+  @Test
   void scanOmitsTombstonesHonoursLimitAndCrossesPartitions() {
     List<ScanPage.Entry> entries =
         List.of(

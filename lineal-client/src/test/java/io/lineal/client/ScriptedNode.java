@@ -87,7 +87,7 @@ final class ScriptedNode implements AutoCloseable {
   private final List<Runnable> heldPongs = new CopyOnWriteArrayList<>();
   private final AtomicInteger pingCount = new AtomicInteger();
   private volatile Consumer<Attempt> handler = attempts::add;
-  private volatile Topology topology = new Topology(List.of(), 0, List.of(), List.of());
+  private volatile Topology topology = new Topology(0, List.of(), 0, List.of(), List.of());
   private volatile boolean frozen;
   private volatile boolean holdingPongs;
 
@@ -194,7 +194,7 @@ final class ScriptedNode implements AutoCloseable {
         return;
       }
       if (frame instanceof HelloFrame) {
-        sendFrame(channel, new WelcomeFrame(CLUSTER_ID, 0, id, readClock()));
+        sendFrame(channel, new WelcomeFrame(/* nameHash= */ 1, 0, id, readClock()));
       } else if (frame instanceof PingFrame ping) {
         answerPing(channel, ping);
       } else if (frame instanceof TopologyRequestFrame) {

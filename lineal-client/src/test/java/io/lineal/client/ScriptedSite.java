@@ -40,12 +40,17 @@ abstract class ScriptedSite {
   }
 
   final Topology createTopology(int leaderNode, long epoch) {
+    return createTopology(ScriptedNode.CLUSTER_ID, leaderNode, epoch);
+  }
+
+  final Topology createTopology(long clusterId, int leaderNode, long epoch) {
     Topology.Partition partition =
         new Topology.Partition(
             List.of(
                 new Topology.Replica(0, 0, leaderNode == 0, epoch, true),
                 new Topology.Replica(1, 1, leaderNode == 1, epoch, true)));
     return new Topology(
+        clusterId,
         List.of("west", "east"),
         0,
         List.of(leader.describeNode(), standby.describeNode()),

@@ -124,6 +124,11 @@ public final class SiteAdmin {
       throw new IOException(
           "the disks of %s are from before its last rebuild".formatted(report.site()));
     }
+    if (states.contains(State.EXHAUSTED)) {
+      throw new IOException(
+          "%s cannot be rebuilt: earlier rebuilds have used up the versions of this restore.generation; back up another site, and restore into a new cluster"
+              .formatted(report.site()));
+    }
     if (states.stream().anyMatch(needsOrder)) {
       var _ = callAllNodes(node -> admin.runCommandAsync(node, List.of(command)));
     }

@@ -17,6 +17,7 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
     DRAINING,
     DRAINED,
     LOST,
+    EXHAUSTED,
     EXPORTING,
     REBUILDING,
     RETIRED,

@@ -167,6 +167,11 @@ public final class PartitionReplica implements Replica {
         condition);
   }
 
+  @Override
+  public long getClusterId() {
+    return partition.state().getMembership().clusterId();
+  }
+
   private SiteCondition getCondition() {
     if (role instanceof Leader leader) {
       return leader.getRouter().getCondition();

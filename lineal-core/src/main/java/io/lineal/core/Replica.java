@@ -46,6 +46,11 @@ public interface Replica {
   ReplicaStatus getStatus();
 
   /**
+   * F9: returns the ID of the cluster, or 0 if it is not known yet. A readable replica knows it.
+   */
+  long getClusterId();
+
+  /**
    * Hands leadership to a current standby, if it has both, then stops and runs {@code onStopped}.
    */
   void stop(Runnable onStopped);

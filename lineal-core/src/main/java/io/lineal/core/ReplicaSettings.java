@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param maxLogBytes S4: the log size at which writes are refused
  * @param feedRetention W2: how long the log is kept for feeds, within a part of the retention
  * @param versionBase C5: every version of this cluster's generation is above it
+ * @param queueId F9: a random number that is equal for all logs of the site's queue, and not 0
  */
 public record ReplicaSettings(
     int site,
@@ -34,7 +35,8 @@ public record ReplicaSettings(
     long retentionBytes,
     long maxLogBytes,
     Duration feedRetention,
-    long versionBase) {
+    long versionBase,
+    long queueId) {
 
   /** S2: returns the log that is kept during a copy, at its sources and at its receiver. */
   public long getExtendedRetentionBytes() {

@@ -33,6 +33,8 @@ public record SiteCondition(
     DRAINED,
     /** The log or the records are gone, and only {@link SiteCommand#REBUILD} helps. */
     LOST,
+    /** C5: like {@link #LOST}, but the cluster's generation has no versions left for a rebuild. */
+    EXHAUSTED,
     EXPORTING,
     REBUILDING,
     RETIRED
@@ -71,6 +73,8 @@ public record SiteCondition(
       case SERVING, DRAINING, DRAINED -> "";
       case JOINING -> "waiting for the first contact with every other site";
       case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
+      case EXHAUSTED ->
+          "this site has lost the partition's data, and no versions are left for a rebuild";
       case EXPORTING -> "sending the log to the other sites before the rebuild";
       case REBUILDING -> "rebuilding from the other sites";
       case RETIRED -> "these disks are from before a rebuild of this site";

@@ -151,6 +151,11 @@ public final class InMemorySite implements LinealClient {
   }
 
   @Override
+  public long awaitClusterId() {
+    return getClusterId();
+  }
+
+  @Override
   public long getClusterId() {
     return 42;
   }

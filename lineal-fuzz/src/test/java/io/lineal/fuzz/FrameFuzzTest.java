@@ -41,6 +41,7 @@ final class FrameFuzzTest {
             new WelcomeFrame(1, 2, 3, 4),
             new ErrorFrame("cause"),
             new Topology(
+                -7,
                 List.of("east"),
                 0,
                 List.of(new Topology.Node(0, "n", "h:1", "h:2", "h:3")),

@@ -8,7 +8,7 @@ public final class Generations {
   /** Keeps versions below 2^53, which every JSON parser reads exactly. */
   public static final int MAX_GENERATION = 9000;
 
-  private static final long VERSIONS_PER_GENERATION = 1_000_000_000_000L;
+  public static final long VERSIONS_PER_GENERATION = 1_000_000_000_000L;
 
   private Generations() {}
 

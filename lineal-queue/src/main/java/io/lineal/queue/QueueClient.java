@@ -87,6 +87,11 @@ public final class QueueClient implements AutoCloseable {
     return stored.incarnation();
   }
 
+  /** Returns the result of {@link #joinCluster}, which must have succeeded. */
+  public UUID getIncarnation() {
+    return requireNonNull(site).incarnation();
+  }
+
   /**
    * Returns the value at {@code path} of the site's ZooKeeper; {@code initial} until it is read.
    */

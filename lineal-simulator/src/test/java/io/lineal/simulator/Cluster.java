@@ -1,8 +1,12 @@
 package io.lineal.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.core.format.LogEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -20,6 +24,7 @@ final class Cluster {
 
   private final List<SimulatedLog> logs = new ArrayList<>();
   private final List<List<Integer>> nodeIdsBySite = new ArrayList<>();
+  private final Map<Integer, Long> queueIds = new HashMap<>();
   private Consumer<Node> transitionListener = _ -> {};
 
   Cluster(Environment environment, Configuration configuration) {
@@ -45,6 +50,7 @@ final class Cluster {
   }
 
   private SimulatedLog createLog(int site) {
+    queueIds.put(site, environment.random.nextLong() | 1);
     return new SimulatedLog(
         environment,
         configuration.rates(),
@@ -74,6 +80,10 @@ final class Cluster {
 
   SimulatedLog getLog(int site) {
     return logs.get(site);
+  }
+
+  long getQueueId(int site) {
+    return requireNonNull(queueIds.get(site));
   }
 
   /** Returns the site's node IDs, preferred leader first. */

@@ -53,7 +53,8 @@ record Configuration(
   }
 
   /** The only partition is 0, so site 0 is the default insert site. */
-  ReplicaSettings createSettings(int site, int node, long incarnation, Duration nodeLease) {
+  ReplicaSettings createSettings(
+      int site, int node, long incarnation, Duration nodeLease, long queueId) {
     return new ReplicaSettings(
         site,
         getSiteCount(),
@@ -70,6 +71,7 @@ record Configuration(
         retentionBytes,
         maxLogBytes,
         FEED_RETENTION,
-        /* versionBase= */ 0);
+        /* versionBase= */ 0,
+        queueId);
   }
 }

@@ -7,6 +7,7 @@ import static io.lineal.simulator.Violation.require;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
@@ -14,10 +15,11 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** W1 to W4: follows the feed with pauses and changes of site, and checks every entry. */
+/** W1 to W5: follows the feed with pauses and changes of site, and checks every entry. */
 final class FeedConsumer {
   private static final long PULL_TIMEOUT = 5 * SECOND;
   private static final long CATCH_UP_TIMEOUT = 120 * SECOND;
@@ -25,6 +27,10 @@ final class FeedConsumer {
   private final Cluster cluster;
   private final Environment environment;
   private final Map<Key, byte[]> records = new HashMap<>();
+
+  /** W4: the first cursor with which each watermark was reached. */
+  private final NavigableMap<Long, SequenceVector> cursorsByWatermark = new TreeMap<>();
+
   private @Nullable FeedCursor position;
   private int site;
   private long attempt;
@@ -60,13 +66,30 @@ final class FeedConsumer {
         (key, expected) ->
             require(
                 getVersion(key) >= expected
-                    && (expected == 0
-                        || !cluster.timelines.getTimeline(key).isLost(getVersion(key))),
+                    && !cluster.timelines.getTimeline(key).isLost(getVersion(key)),
                 "feed incomplete",
                 "%s has version %d; expected %d",
                 key,
                 getVersion(key),
                 expected));
+    expectedVersions.keySet().forEach(this::checkWatermarks);
+  }
+
+  /** W4: no watermark has passed a write that the feed had not delivered, unless it was lost. */
+  private void checkWatermarks(Key key) {
+    for (Commit commit = cluster.timelines.getTimeline(key).getLatest();
+        commit.previous != null;
+        commit = commit.previous) {
+      Map.Entry<Long, SequenceVector> passed = cursorsByWatermark.ceilingEntry(commit.commitMillis);
+      require(
+          passed == null || passed.getValue().covers(commit.origin, commit.sequence),
+          "watermark overstated",
+          "%s has %s at %d ms, but the feed had reported %s",
+          key,
+          commit,
+          commit.commitMillis,
+          String.valueOf(passed));
+    }
   }
 
   /** Cancels the previous schedule, and abandons any pull in progress. */
@@ -98,14 +121,24 @@ final class FeedConsumer {
               }
             },
             status -> {
-              require(
-                  status != Status.INVALID,
-                  "feed refused",
-                  "its position is %s",
-                  String.valueOf(position));
-              schedulePull();
+              if (attempt == sentAttempt) {
+                handleRefusal(status);
+              }
             });
     node.run(replica -> replica.handlePull(pull));
+  }
+
+  private void handleRefusal(Status status) {
+    require(
+        status != Status.INVALID, "feed refused", "its position is %s", String.valueOf(position));
+    if (status == Status.VERSION_NOT_FOUND) {
+      environment.count(Coverage.FEED_RESTART);
+      records.clear();
+      cursorsByWatermark.clear();
+      position = null;
+      watermarkMillis = 0;
+    }
+    schedulePull();
   }
 
   private void applyPage(Node node, ChangePage page) {
@@ -114,15 +147,16 @@ final class FeedConsumer {
     environment.trace("%s moves the feed to %s", node, position);
     environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
     current = page.current();
-    watermarkMillis = Math.max(watermarkMillis, page.watermarkMillis());
+    if (page.watermarkMillis() > watermarkMillis) {
+      watermarkMillis = page.watermarkMillis();
+      cursorsByWatermark.put(watermarkMillis, position.cursor());
+    }
     for (ChangePage.Entry entry : page.entries()) {
       long version = RecordFormat.getVersion(entry.record(), 0);
       long previous = getVersion(entry.key());
       boolean isSnapshot = entry.kind() == ChangePage.Kind.SNAPSHOT;
       require(
-          isSnapshot
-              ? inSnapshot && version >= previous
-              : isSuccessor(entry.key(), version, previous),
+          isSnapshot ? inSnapshot && version >= previous : isSuccessor(version, previous),
           "feed order",
           "%s of %s has version %d after %d",
           entry.kind(),
@@ -137,11 +171,8 @@ final class FeedConsumer {
     schedulePull();
   }
 
-  /** F8: a consumer may have an insert that a rebuild has lost. */
-  private boolean isSuccessor(Key key, long version, long previous) {
-    return version == previous + 1
-        || (version % Membership.VERSION_STEP == 1
-            && (previous == 0 || cluster.timelines.getTimeline(key).isLost(previous)));
+  private static boolean isSuccessor(long version, long previous) {
+    return previous == 0 ? version % Membership.VERSION_STEP == 1 : version == previous + 1;
   }
 
   private byte[] applyDelta(ChangePage.Entry delta) {

@@ -1,17 +1,21 @@
 package io.lineal.simulator;
 
+import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** W1: a position is valid at every site of its cluster, and in no other cluster. */
+/** W1, W4 and W5: where a position is valid, and what a watermark promises. */
 class FeedScenarioTest extends ScriptedScenario {
   private final List<ChangePage> pages = new ArrayList<>();
   private final List<Status> refusals = new ArrayList<>();
@@ -20,20 +24,106 @@ class FeedScenarioTest extends ScriptedScenario {
     super(/* importsByValue= */ false, /* retentionBytes= */ 1 << 20);
   }
 
-  @Test
-  void clusterThatWasCreatedAgainRefusesThePositionOfItsPredecessor() {
+  @BeforeEach
+  void waitUntilSitesServe() {
     liveness.checkConvergence();
-    pullPage(0, null);
-    FeedCursor position =
-        FeedCursor.parse(pages.getFirst().position(), cluster.getSiteCount(), 0, 1);
-    FeedCursor.Issuer issuer = position.issuer();
-    FeedCursor.Issuer predecessor = new FeedCursor.Issuer(issuer.site(), 0, ~issuer.logId());
+  }
+
+  @Test
+  void clusterRefusesOnlyThePositionOfItsPredecessorAfterTheIssuerWasRebuilt() {
+    FeedCursor position = fetchPosition(0);
+    destroySiteZero();
+    rebuildSiteZero();
+    liveness.checkConvergence();
 
     pullPage(1, position);
-    pullPage(1, new FeedCursor(predecessor, position.cursor(), null));
+    pullPage(1, new FeedCursor(~position.clusterId(), position.cursor(), null));
 
     assertThat(pages).hasSize(2);
     assertThat(refusals).containsExactly(Status.INVALID);
+    assertThat(cluster.nodes).map(Node::getClusterId).containsOnly(position.clusterId());
+  }
+
+  @Test
+  void everySiteRefusesOnlyThePositionThatCoversLostInsert() {
+    awaitVersion(update(0, KEY, "kept"));
+    liveness.checkConvergence();
+    FeedCursor before = fetchPosition(0);
+    Runnable heal = cluster.network.isolateSite(0);
+    awaitVersion(update(0, OTHER_KEY, "lost"));
+    FeedCursor after = fetchPosition(0);
+    destroySiteZero();
+    environment.loop.runFor(SECOND); // The cut drops what is in flight.
+    heal.run();
+    rebuildSiteZero();
+    liveness.checkConvergence();
+
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      pullPage(site, before);
+      pullPage(site, after);
+    }
+
+    assertThat(pages.subList(2, pages.size())).hasSize(3).allMatch(ChangePage::skipped);
+    assertThat(refusals).hasSize(3).containsOnly(Status.VERSION_NOT_FOUND);
+  }
+
+  /** The other sites hear only from the old leader, which has no write that could fail. */
+  @Test
+  void replacedLeaderDoesNotMoveTheWatermarkPastWriteOfItsSuccessor() {
+    Node replaced = cluster.selectLeader(0);
+    Node successor =
+        cluster.getNodes(0).stream().filter(node -> !node.isLeader()).findAny().orElseThrow();
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source == successor || target == successor,
+            /* buffersMessages= */ false);
+    waitUntil(successor::isLeader);
+    Write write =
+        createWrite(KEY, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
+    cluster.replyChecker.submitWrite(successor, write, _ -> {});
+    waitUntil(write::isCommitted);
+    Commit commit = cluster.timelines.getTimeline(KEY).getLatest();
+    environment.loop.runFor(SECOND);
+    assertThat(replaced.isLeader()).isTrue();
+
+    pollFeed(1);
+    heal.run();
+    liveness.checkConvergence();
+    pollFeed(1);
+
+    assertThat(pages)
+        .filteredOn(page -> page.watermarkMillis() >= commit.commitMillis)
+        .isNotEmpty()
+        .allMatch(page -> parsePosition(page).cursor().covers(commit.origin, commit.sequence));
+  }
+
+  @Test
+  void idleLogsStopGrowingWhenNoFeedIsRead() {
+    pollFeed(1);
+    assertThat(pages.getLast().watermarkMillis()).isPositive();
+    environment.loop.runFor(3 * SECOND);
+    long position = cluster.getLog(0).getLastPosition();
+
+    environment.loop.runFor(5 * SECOND);
+
+    assertThat(cluster.getLog(0).getLastPosition()).isEqualTo(position);
+  }
+
+  /** Polls for three simulated seconds. */
+  private void pollFeed(int site) {
+    for (int pollCount = 0; pollCount < 30; pollCount++) {
+      pullPage(site, null);
+      environment.loop.runFor(SECOND / 10);
+    }
+  }
+
+  private FeedCursor fetchPosition(int site) {
+    pullPage(site, null);
+    return parsePosition(pages.getLast());
+  }
+
+  private FeedCursor parsePosition(ChangePage page) {
+    return FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1);
   }
 
   private void pullPage(int site, @Nullable FeedCursor position) {

@@ -58,7 +58,7 @@ final class Node {
     Replica started =
         new PartitionReplica(
             cluster.configuration.createSettings(
-                site, id, environment.random.nextLong(), leaseDuration),
+                site, id, environment.random.nextLong(), leaseDuration, cluster.getQueueId(site)),
             process,
             new NodeTransport(),
             cluster.getLog(site).connect(process),
@@ -116,6 +116,10 @@ final class Node {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  long getClusterId() {
+    return replica.getClusterId();
   }
 
   SimulatedProcess getProcess() {

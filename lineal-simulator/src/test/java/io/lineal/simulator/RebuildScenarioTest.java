@@ -168,6 +168,24 @@ class RebuildScenarioTest extends ScriptedScenario {
     liveness.checkConvergence();
   }
 
+  /** C5: rebuild 32 would start versions at 528 steps, beyond half of a generation. */
+  @Test
+  void rebuildIsRefusedBeforeVersionsReachTheNextGeneration() {
+    for (int rebuildCount = 0; rebuildCount < 31; rebuildCount++) {
+      destroySiteZero();
+      rebuildSiteZero();
+      liveness.checkConvergence();
+    }
+    destroySiteZero();
+
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().state())
+        .isEqualTo(State.EXHAUSTED);
+    assertThat(awaitVersion(readAny(1, KEY))).isEqualTo(496 * VERSION_STEP + 3);
+  }
+
   /** T1: the retry is within its deadline, and the rebuilt site does not know its write ID. */
   @Test
   void retryOfSurvivingWriteIsNotAppliedAgain() {
@@ -237,24 +255,5 @@ class RebuildScenarioTest extends ScriptedScenario {
         encodeField("name"),
         /* siteCount= */ 2,
         WriteRequest.AUTOMATIC_MASTER);
-  }
-
-  private void destroySiteZero() {
-    cluster.getNodes(0).forEach(Node::crash);
-    cluster.replaceLog(0);
-    restartWithEmptyDisks(cluster.getNodes(0));
-  }
-
-  private void rebuildSiteZero() {
-    cluster.operator.rebuild(0);
-    liveness.checkSitesServing();
-  }
-
-  private static void restartWithEmptyDisks(List<Node> nodes) {
-    for (Node node : nodes) {
-      node.crash();
-      node.replaceDisk(new SimulatedDisk());
-      node.start();
-    }
   }
 }

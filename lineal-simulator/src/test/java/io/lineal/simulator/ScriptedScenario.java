@@ -83,6 +83,25 @@ abstract class ScriptedScenario {
     return reply.getVersion();
   }
 
+  void destroySiteZero() {
+    cluster.getNodes(0).forEach(Node::crash);
+    cluster.replaceLog(0);
+    restartWithEmptyDisks(cluster.getNodes(0));
+  }
+
+  void rebuildSiteZero() {
+    cluster.operator.rebuild(0);
+    liveness.checkSitesServing();
+  }
+
+  static void restartWithEmptyDisks(List<Node> nodes) {
+    for (Node node : nodes) {
+      node.crash();
+      node.replaceDisk(new SimulatedDisk());
+      node.start();
+    }
+  }
+
   void waitUntil(BooleanSupplier condition) {
     assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
   }

@@ -125,7 +125,7 @@ public final class Exporter {
     Checkpoint checkpoint =
         new Checkpoint(
             CHECKPOINT_FORMAT_VERSION,
-            client.getClusterId(),
+            client.awaitClusterId(),
             formatter.formatHeader(),
             byteCount,
             recordCount,
@@ -139,7 +139,7 @@ public final class Exporter {
     }
     Checkpoint checkpoint = JSON.readValue(file.toFile(), Checkpoint.class);
     if (checkpoint.formatVersion() != CHECKPOINT_FORMAT_VERSION
-        || checkpoint.clusterId() != client.getClusterId()
+        || checkpoint.clusterId() != client.awaitClusterId()
         || !Arrays.equals(checkpoint.header(), formatter.formatHeader())) {
       throw new IOException(file + " is of another version, cluster, format or list of fields");
     }

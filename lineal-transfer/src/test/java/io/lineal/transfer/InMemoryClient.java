@@ -90,6 +90,11 @@ final class InMemoryClient implements LinealClient {
   }
 
   @Override
+  public long awaitClusterId() {
+    return getClusterId();
+  }
+
+  @Override
   public long getClusterId() {
     return 1;
   }

@@ -24,7 +24,7 @@ final class LinealConnection implements Connection {
 
   LinealConnection(LinealClient client) {
     this.client = client;
-    emptyToken = SessionToken.createEmpty(client.getClusterId());
+    emptyToken = SessionToken.createEmpty(client.awaitClusterId());
   }
 
   @Override

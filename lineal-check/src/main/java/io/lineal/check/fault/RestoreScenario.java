@@ -71,7 +71,7 @@ final class RestoreScenario {
     Backup.Result result =
         new Backup(context.endpoints.getClient(site), backupDirectory, _ -> {}).writeIncrement();
     context.addCount(
-        result.full() ? "full_backup_events" : "incremental_backup_events",
+        result.isFull() ? "full_backup_events" : "incremental_backup_events",
         result.increment().manifest().eventCount());
   }
 

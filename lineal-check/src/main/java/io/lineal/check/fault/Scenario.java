@@ -59,6 +59,9 @@ public enum Scenario {
   FEED_RESUME(
       "Kills and resumes a feed's consumer through failovers, moves and a skip (one round)",
       FeedScenario::runRound),
+  FEED_REBUILD(
+      "Destroys a site whose last writes only a feed and a backup have, and rebuilds it (one round)",
+      FeedRebuildScenario::runRound),
   BACKUP_RESTORE(
       "Restores a backup to the moment before a mass delete, on 500 more ports (one round)",
       RestoreScenario::runRound),
@@ -132,7 +135,10 @@ public enum Scenario {
       context.waitUntilReady();
       return;
     }
-    if (this == SITE_DESTROYED || this == SITE_REBUILD || this == STORAGE_REBUILD) {
+    if (this == SITE_DESTROYED
+        || this == SITE_REBUILD
+        || this == STORAGE_REBUILD
+        || this == FEED_REBUILD) {
       Thread.sleep(duration);
       round.runRound(context);
       return;

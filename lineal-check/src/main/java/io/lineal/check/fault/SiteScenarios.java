@@ -55,8 +55,7 @@ final class SiteScenarios {
     rebuild(context, site, site.storageNodes());
   }
 
-  private static void rebuild(
-      FaultContext context, SiteConfig site, List<? extends NodeConfig> emptyNodes)
+  static void rebuild(FaultContext context, SiteConfig site, List<? extends NodeConfig> emptyNodes)
       throws IOException, InterruptedException {
     SiteAdmin admin = createAdmin(context, site);
     for (NodeConfig node : emptyNodes) {

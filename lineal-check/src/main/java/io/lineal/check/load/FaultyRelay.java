@@ -159,7 +159,8 @@ final class FaultyRelay implements AutoCloseable {
                         node.httpAddress(),
                         node.respAddress()))
             .toList();
-    return new Topology(topology.siteNames(), topology.site(), nodes, topology.partitions());
+    return new Topology(
+        topology.clusterId(), topology.siteNames(), topology.site(), nodes, topology.partitions());
   }
 
   private static Frame readFrame(DataInputStream input) throws IOException {

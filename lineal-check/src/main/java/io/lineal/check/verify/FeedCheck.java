@@ -53,15 +53,8 @@ public final class FeedCheck {
   public List<Violation> findViolations(Map<Key, VersionedRecord> storedRecords) {
     List<Violation> result = new ArrayList<>(violations);
     result.addAll(
-        RecordComparison.findDifferences(
-            PROPERTY,
-            "the store",
-            storedRecords,
-            "the feed's consumer",
-            records,
-            (stored, rebuilt) ->
-                stored.getVersion() == rebuilt.getVersion()
-                    && stored.getMasterSite() == rebuilt.getMasterSite()));
+        RecordComparison.findDifferencesFromStore(
+            PROPERTY, storedRecords, "the feed's consumer", records));
     return result;
   }
 
@@ -75,11 +68,18 @@ public final class FeedCheck {
     }
     if (event.isSnapshot()
         ? event.getVersion() >= previousVersion
-        : event.getVersion() == previousVersion + 1) {
+        : isSuccessor(event.getVersion(), previousVersion)) {
       records.put(event.getKey(), event.applyTo(previous));
     } else {
       violations.add(
           Violation.of(PROPERTY, "the %s follows version %d".formatted(event, previousVersion)));
     }
+  }
+
+  /** F8: a rebuild raises the version with which a new key starts. */
+  private static boolean isSuccessor(long version, long previousVersion) {
+    return previousVersion == 0
+        ? version % RebuiltTimeline.VERSION_STEP == 1
+        : version == previousVersion + 1;
   }
 }

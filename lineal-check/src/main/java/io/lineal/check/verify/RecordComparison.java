@@ -9,8 +9,25 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares two sets of records and tombstones. */
-final class RecordComparison {
+public final class RecordComparison {
   private RecordComparison() {}
+
+  /** Each key must be in both, at the same version and master, with equal fields. */
+  public static List<Violation> findDifferencesFromStore(
+      String property,
+      Map<Key, VersionedRecord> stored,
+      String copyName,
+      Map<Key, VersionedRecord> copy) {
+    return findDifferences(
+        property,
+        "the store",
+        stored,
+        copyName,
+        copy,
+        (expected, actual) ->
+            expected.getVersion() == actual.getVersion()
+                && expected.getMasterSite() == actual.getMasterSite());
+  }
 
   /** Each key must be in both, with equal fields and with headers that match. */
   static List<Violation> findDifferences(

@@ -14,17 +14,12 @@ import org.jspecify.annotations.Nullable;
  * W1: what a consumer has of one partition. It names no node, epoch or log position, so it is valid
  * at every site.
  *
+ * @param clusterId F9: the cluster that issued it
  * @param cursor the consumer has every record as of this vector, except those that {@code snapshot}
  *     has not reached
  */
-public record FeedCursor(Issuer issuer, SequenceVector cursor, @Nullable Snapshot snapshot) {
-  public static final int FORMAT_VERSION = 1;
-
-  /**
-   * F8: the log of the site that issued a position. That site was serving, so all other sites have
-   * logged this ID. A cluster that was created again under the same name has another one.
-   */
-  public record Issuer(int site, int incarnation, long logId) {}
+public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapshot snapshot) {
+  public static final int FORMAT_VERSION = 2;
 
   /** A snapshot in progress: the consumer has the records after {@code next} as of {@code base}. */
   public record Snapshot(SequenceVector base, ScanPosition next) {}
@@ -38,11 +33,10 @@ public record FeedCursor(Issuer issuer, SequenceVector cursor, @Nullable Snapsho
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     try {
       require(input.get() == FORMAT_VERSION, "its format version is unsupported");
-      Issuer issuer = new Issuer(input.get(), input.getInt(), input.getLong());
-      require(issuer.site() >= 0 && issuer.site() < siteCount, "it names an unknown site");
+      long clusterId = input.getLong();
       SequenceVector cursor = readVector(input, siteCount);
       if (!input.hasRemaining()) {
-        return new FeedCursor(issuer, cursor, null);
+        return new FeedCursor(clusterId, cursor, null);
       }
       SequenceVector base = readVector(input, siteCount);
       int slot = Short.toUnsignedInt(input.getShort());
@@ -50,15 +44,15 @@ public record FeedCursor(Issuer issuer, SequenceVector cursor, @Nullable Snapsho
       require(input.remaining() <= Limits.MAX_KEY_BYTES, "its key is too long");
       byte[] afterKey = new byte[input.remaining()];
       input.get(afterKey);
-      return new FeedCursor(issuer, cursor, new Snapshot(base, new ScanPosition(slot, afterKey)));
+      return new FeedCursor(
+          clusterId, cursor, new Snapshot(base, new ScanPosition(slot, afterKey)));
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("the feed position is invalid: it is truncated", e);
     }
   }
 
   public byte[] encode() {
-    ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION);
-    output.putByte(issuer.site()).putInt(issuer.incarnation()).putLong(issuer.logId());
+    ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION).putLong(clusterId);
     cursor.write(output);
     if (snapshot != null) {
       snapshot.base().write(output);

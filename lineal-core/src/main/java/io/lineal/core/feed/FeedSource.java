@@ -1,9 +1,7 @@
 package io.lineal.core.feed;
 
-import io.lineal.core.feed.FeedCursor.Issuer;
 import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
-import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.message.Message.MutationPage;
@@ -45,7 +43,8 @@ public final class FeedSource {
    *
    * @param position null to start a feed
    * @param withSnapshot true if a feed that starts delivers the existing records too
-   * @param onRefusal receives {@link Status#INVALID} if another cluster issued {@code position}
+   * @param onRefusal receives {@link Status#INVALID} if another cluster issued {@code position},
+   *     and {@link Status#VERSION_NOT_FOUND} if it covers a write that a rebuild has lost
    */
   public record Pull(
       @Nullable FeedCursor position,
@@ -65,16 +64,13 @@ public final class FeedSource {
 
   public void handlePull(Pull pull) {
     FeedCursor position = pull.position();
-    if (position == null) {
-      startFeed(pull);
-      return;
-    }
-    Issuer issuer = position.issuer();
-    Member known = state.getMembership().getMember(issuer.site());
-    if (known.incarnation() < issuer.incarnation()) {
-      // This leader may have been replaced before that rebuild.
+    replication.getWatermarkClock().requestReadings();
+    if (state.getMembership().endsInLostRange(state.getProgress().cursor())) {
+      // W5: until its next copy, this replica has lost writes itself.
       pull.onRefusal().accept(Status.NOT_LEADER);
-    } else if (known.incarnation() == issuer.incarnation() && known.logId() != issuer.logId()) {
+    } else if (position == null) {
+      startFeed(pull);
+    } else if (position.clusterId() != state.getMembership().clusterId()) {
       pull.onRefusal().accept(Status.INVALID);
     } else if (pendingPulls.size() == MAX_CONCURRENT_PULLS) {
       pull.onRefusal().accept(Status.OVERLOADED);
@@ -96,11 +92,6 @@ public final class FeedSource {
     pendingPulls.clear();
   }
 
-  private Issuer getIssuer() {
-    Member own = state.getMembership().getMember(host.getSite());
-    return new Issuer(host.getSite(), own.incarnation(), own.logId());
-  }
-
   private void startFeed(Pull pull) {
     SequenceVector empty = new SequenceVector(host.settings().siteCount());
     startAtCursor(pull, empty, pull.withSnapshot() ? empty : null, /* skipped= */ false);
@@ -120,7 +111,12 @@ public final class FeedSource {
     int firstSlot =
         Slots.getFirstSlot(host.settings().partition(), host.settings().partitionCount());
     Snapshot snapshot = base == null ? null : new Snapshot(base, ScanPosition.atSlot(firstSlot));
-    sendPage(pull, List.of(), new FeedCursor(getIssuer(), cursor, snapshot), skipped, getMark());
+    sendPage(
+        pull,
+        List.of(),
+        new FeedCursor(state.getMembership().clusterId(), cursor, snapshot),
+        skipped,
+        getMark());
   }
 
   /** The replica's cursor at one moment, and the time up to which that covers every commit. */
@@ -129,12 +125,15 @@ public final class FeedSource {
   private Mark getMark() {
     long watermarkMillis =
         computeWatermarkMillis(
-            host.getSite(), appender.getAppended(), host.scheduler().getWallMillis());
+            host.getSite(),
+            appender.getAppended(),
+            replication.getWatermarkClock().getConfirmedMillis());
     for (RemoteSite site : replication.getSites()) {
       watermarkMillis =
           Math.min(
               watermarkMillis,
-              computeWatermarkMillis(site.getSite(), site.getAppended(), site.getWallMillis()));
+              computeWatermarkMillis(
+                  site.getSite(), site.getAppended(), site.getConfirmedMillis()));
     }
     return new Mark(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
   }
@@ -228,6 +227,11 @@ public final class FeedSource {
     }
 
     private void answerPull(Mark mark) {
+      // W5: no event could remove a lost insert, because no site knows its key.
+      if (state.getMembership().endsInLostRange(from.cursor())) {
+        pull.onRefusal().accept(Status.VERSION_NOT_FOUND);
+        return;
+      }
       Snapshot snapshot = from.snapshot();
       if (trimmed) {
         SequenceVector base = snapshot == null ? from.cursor() : snapshot.base();
@@ -243,12 +247,7 @@ public final class FeedSource {
       if (snapshot != null && records != null) {
         builder.addRecords(records, snapshot.base(), host.scheduler().getWallMillis());
       }
-      sendPage(
-          pull,
-          builder.finishEntries(),
-          builder.getPosition(getIssuer()),
-          /* skipped= */ false,
-          mark);
+      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, mark);
     }
   }
 }

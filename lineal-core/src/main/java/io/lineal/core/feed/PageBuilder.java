@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PageBuilder {
   private static final int MAX_MUTATION_BYTES = 4 << 20;
 
+  private final long clusterId;
   private final SequenceVector cursor;
   private final List<Change> mutations = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
@@ -33,6 +34,7 @@ final class PageBuilder {
   private @Nullable Snapshot snapshot;
 
   PageBuilder(FeedCursor from) {
+    this.clusterId = from.clusterId();
     this.cursor = from.cursor().copy();
     this.snapshot = from.snapshot();
   }
@@ -77,8 +79,8 @@ final class PageBuilder {
     snapshot = page.next() == null ? null : new Snapshot(base, page.next());
   }
 
-  FeedCursor getPosition(FeedCursor.Issuer issuer) {
-    return new FeedCursor(issuer, cursor, snapshot);
+  FeedCursor getPosition() {
+    return new FeedCursor(clusterId, cursor, snapshot);
   }
 
   /** Returns the records, then the mutations that no snapshot, now or later, includes. */

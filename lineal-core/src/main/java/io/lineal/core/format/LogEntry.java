@@ -25,7 +25,7 @@ public record LogEntry(
     Membership membership,
     byte[] bytes,
     int changesOffset) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   public static LogEntry create(
       long epoch,

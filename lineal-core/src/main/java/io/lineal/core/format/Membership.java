@@ -1,5 +1,6 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.Generations;
 import io.lineal.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,11 +14,16 @@ import java.util.stream.Stream;
  * leaders exchange the committed one in their statuses. Each part has one writer and only grows, so
  * two values merge in any order.
  *
+ * @param clusterId F9: a random number that names the cluster for its lifetime, or 0 until known
  * @param members indexed by site
  * @param leaseNanos F3: no leader of this log holds a longer lease. It is never merged
  */
 public record Membership(
-    List<Member> members, InsertRecord insertRecord, List<LostRange> lostRanges, long leaseNanos) {
+    long clusterId,
+    List<Member> members,
+    InsertRecord insertRecord,
+    List<LostRange> lostRanges,
+    long leaseNanos) {
 
   /**
    * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
@@ -25,8 +31,12 @@ public record Membership(
    */
   public static final long VERSION_STEP = 1_000_000_000;
 
+  /** C5: rebuilds may use half of a generation's versions. The rest is for each record's writes. */
+  private static final long MAX_FIRST_VERSION = Generations.VERSIONS_PER_GENERATION / 2;
+
   public static Membership createInitial(int partition, int siteCount) {
     return new Membership(
+        /* clusterId= */ 0,
         Collections.nCopies(siteCount, Member.UNKNOWN),
         new InsertRecord(
             0, Slots.getDefaultInsertSite(partition, siteCount), new SequenceVector(siteCount)),
@@ -35,6 +45,7 @@ public record Membership(
   }
 
   public static Membership read(ByteBuffer input) {
+    long clusterId = input.getLong();
     Member[] members = new Member[input.get()];
     for (int site = 0; site < members.length; site++) {
       members[site] = Member.read(input);
@@ -44,11 +55,12 @@ public record Membership(
     for (int index = 0; index < lostRanges.length; index++) {
       lostRanges[index] = LostRange.read(input);
     }
-    return new Membership(List.of(members), insertRecord, List.of(lostRanges), input.getLong());
+    return new Membership(
+        clusterId, List.of(members), insertRecord, List.of(lostRanges), input.getLong());
   }
 
   public void write(ByteSink output) {
-    output.putByte(members.size());
+    output.putLong(clusterId).putByte(members.size());
     members.forEach(member -> member.write(output));
     insertRecord.write(output);
     output.putInt(lostRanges.size());
@@ -77,6 +89,17 @@ public record Membership(
     return stepCount * VERSION_STEP + 1;
   }
 
+  /** C5: returns false if {@code rebuilt} could raise a version into the next generation. */
+  public boolean hasVersionsFor(int site, Member rebuilt) {
+    return withMember(site, rebuilt).getFirstVersion() <= MAX_FIRST_VERSION;
+  }
+
+  /** W5: returns true if {@code cursor} ends at a mutation that a rebuild has given up. */
+  public boolean endsInLostRange(SequenceVector cursor) {
+    return lostRanges.stream()
+        .anyMatch(range -> range.contains(range.site(), cursor.get(range.site())));
+  }
+
   /** Returns true if {@code other} has anything newer, apart from the entry of {@code ownSite}. */
   public boolean isBehind(Membership other, int ownSite) {
     for (int site = 0; site < members.size(); site++) {
@@ -84,13 +107,15 @@ public record Membership(
         return true;
       }
     }
-    return other.insertRecord.version() > insertRecord.version()
+    return (clusterId == 0 && other.clusterId != 0)
+        || other.insertRecord.version() > insertRecord.version()
         || !lostRanges.containsAll(other.lostRanges);
   }
 
   /** Returns the newer of each part, and keeps the entry of {@code ownSite}. */
   public Membership merge(Membership other, int ownSite) {
     return new Membership(
+        clusterId == 0 ? other.clusterId : clusterId,
         IntStream.range(0, members.size())
             .mapToObj(site -> (adoptsMember(other, site, ownSite) ? other : this).getMember(site))
             .toList(),
@@ -103,18 +128,23 @@ public record Membership(
     return site != ownSite && other.getMember(site).supersedes(getMember(site));
   }
 
+  public Membership withClusterId(long newClusterId) {
+    return new Membership(newClusterId, members, insertRecord, lostRanges, leaseNanos);
+  }
+
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
     changed.set(site, member);
-    return new Membership(List.copyOf(changed), insertRecord, lostRanges, leaseNanos);
+    return new Membership(clusterId, List.copyOf(changed), insertRecord, lostRanges, leaseNanos);
   }
 
   public Membership withInsertRecord(InsertRecord moved) {
-    return new Membership(members, moved, lostRanges, leaseNanos);
+    return new Membership(clusterId, members, moved, lostRanges, leaseNanos);
   }
 
   public Membership withLostRange(LostRange range) {
     return new Membership(
+        clusterId,
         members,
         insertRecord,
         Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
@@ -122,6 +152,6 @@ public record Membership(
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
-    return new Membership(members, insertRecord, lostRanges, newLeaseNanos);
+    return new Membership(clusterId, members, insertRecord, lostRanges, newLeaseNanos);
   }
 }

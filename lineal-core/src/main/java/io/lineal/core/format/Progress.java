@@ -18,7 +18,7 @@ public record Progress(
     SequenceVector required,
     SequenceVector predecessors,
     Membership membership) {
-  public static final int CHECKPOINT_FORMAT_VERSION = 1;
+  public static final int CHECKPOINT_FORMAT_VERSION = 2;
 
   public static Progress createEmpty(int partition, int siteCount) {
     return new Progress(

@@ -78,13 +78,15 @@ public sealed interface Message {
    * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.
    *
    * @param clockNanos T2: the sender's monotonic clock
-   * @param wallMillis W4: the sender's wall clock
+   * @param confirmedMillis W4: a wall time before which the sender's site ordered nothing beyond
+   *     {@code appended}, or 0
    * @param receiving true if the sender has recently heard from the receiver's site
    * @param predecessors W1: {@link Progress#predecessors} of {@code cursor}
    * @param appended the sequences that the sender has imported, committed or not
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
+   * @param needsWatermark W4: true while a feed is read at the sender
    * @param membership as committed at {@code cursor}
    * @param lastCommitMillis F8: when the receiver's site committed a mutation that {@code cursor}
    *     covers, or 0
@@ -93,7 +95,7 @@ public sealed interface Message {
       int site,
       long epoch,
       long clockNanos,
-      long wallMillis,
+      long confirmedMillis,
       boolean receiving,
       SequenceVector cursor,
       SequenceVector predecessors,
@@ -102,6 +104,7 @@ public sealed interface Message {
       SequenceVector generations,
       boolean catchingUp,
       boolean needsCheckpoint,
+      boolean needsWatermark,
       Membership membership,
       long lastCommitMillis)
       implements Message {}

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
 public final class MessageCodec {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final int PUSH = 1;
   private static final int HEARTBEAT = 2;
@@ -190,13 +190,14 @@ public final class MessageCodec {
 
   private static void writeSiteStatus(ByteSink output, SiteStatus status) {
     output.putByte(status.site()).putLong(status.epoch()).putLong(status.clockNanos());
-    output.putLong(status.wallMillis()).putBoolean(status.receiving());
+    output.putLong(status.confirmedMillis()).putBoolean(status.receiving());
     status.cursor().write(output);
     status.predecessors().write(output);
     status.appended().write(output);
     status.checkpointed().write(output);
     status.generations().write(output);
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
+    output.putBoolean(status.needsWatermark());
     status.membership().write(output);
     output.putLong(status.lastCommitMillis());
   }
@@ -213,6 +214,7 @@ public final class MessageCodec {
         SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),
+        readBoolean(input),
         readBoolean(input),
         readBoolean(input),
         Membership.read(input),

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * F8: logs what the other sites say of themselves, and changes this site's own {@link Member}.
  *
  * <pre>
- * JOINING    --all other sites have logged this log's ID-->   SERVING
+ * JOINING    --all have logged this log's ID; F9-->           SERVING
  * JOINING    --one has another ID; the operator's order-->    REBUILDING
  * SERVING    --no replica can replay; the operator's order--> EXPORTING  (LogSalvage)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
@@ -63,7 +63,7 @@ final class MembershipExchange {
     switch (own.phase()) {
       case JOINING -> {
         if (own.incarnation() == 0 && listUninformedSites().isEmpty()) {
-          setOwnMember(own.withPhase(Phase.SERVING));
+          joinNewCluster(own);
         }
       }
       case SERVING -> retireIfReplaced();
@@ -81,6 +81,16 @@ final class MembershipExchange {
         }
       }
       case RETIRED -> {}
+    }
+  }
+
+  /** F9: site 0 names the cluster. It does so once, because only its first log gets here. */
+  private void joinNewCluster(Member own) {
+    if (host.getSite() == 0) {
+      appender.setMembership(appender.getMembership().withClusterId(host.settings().queueId()));
+    }
+    if (appender.getMembership().clusterId() != 0) {
+      setOwnMember(own.withPhase(Phase.SERVING));
     }
   }
 
@@ -104,6 +114,9 @@ final class MembershipExchange {
   SiteCondition getCondition() {
     SiteCondition condition =
         SiteCondition.describe(partition.state().getMembership(), host.getSite());
+    if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
+      return condition.withState(SiteCondition.State.EXHAUSTED);
+    }
     return switch (condition.state()) {
       case JOINING ->
           isLost()
@@ -174,14 +187,22 @@ final class MembershipExchange {
 
   /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
   private void startRebuild() {
-    if (listUnavailableSites().isEmpty()) {
-      Member own = getOwnMember();
-      int lastIncarnation =
-          sites.stream()
-              .mapToInt(site -> getViewAt(site).incarnation())
-              .reduce(own.incarnation(), Math::max);
-      setOwnMember(own.startRebuild(lastIncarnation + 1));
+    if (listUnavailableSites().isEmpty() && hasVersionsLeft()) {
+      setOwnMember(createNextIncarnation());
     }
+  }
+
+  private boolean hasVersionsLeft() {
+    return appender.getMembership().hasVersionsFor(host.getSite(), createNextIncarnation());
+  }
+
+  private Member createNextIncarnation() {
+    Member own = getOwnMember();
+    int lastIncarnation =
+        sites.stream()
+            .mapToInt(site -> getViewAt(site).incarnation())
+            .reduce(own.incarnation(), Math::max);
+    return own.startRebuild(lastIncarnation + 1);
   }
 
   private void setOwnMember(Member member) {

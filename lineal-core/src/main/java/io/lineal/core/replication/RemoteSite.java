@@ -41,6 +41,7 @@ public final class RemoteSite {
             zero,
             false,
             false,
+            false,
             Membership.createInitial(host.settings().partition(), host.settings().siteCount()),
             0);
     this.statusNanos = host.getNanos();
@@ -80,14 +81,14 @@ public final class RemoteSite {
     return getMembership().getMember(getSite());
   }
 
-  /** Returns what the site had ordered and imported at {@link #getWallMillis}. */
+  /** Returns what the site has ordered and imported, as of its last status. */
   public SequenceVector getAppended() {
     return status.appended();
   }
 
-  /** Returns the site's wall clock in its last status, or 0 before the first. */
-  public long getWallMillis() {
-    return status.wallMillis();
+  /** W4: returns the site's last reading of its {@link WatermarkClock}, or 0. */
+  public long getConfirmedMillis() {
+    return status.confirmedMillis();
   }
 
   /** T2: converts {@code localNanos} to the clock of the site's leader, rounding early. */

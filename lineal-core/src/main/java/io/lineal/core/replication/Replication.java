@@ -33,6 +33,7 @@ public final class Replication {
   private final Importer importer;
   private final LogTrimmer trimmer;
   private final MembershipExchange exchange;
+  private final WatermarkClock watermarkClock;
   private @Nullable Rebuilder rebuilder;
   private long confirmedMultiSiteCount;
 
@@ -59,6 +60,7 @@ public final class Replication {
         sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
     this.exchange = new MembershipExchange(partition, appender, sites);
+    this.watermarkClock = new WatermarkClock(partition, appender, lease, sites);
     this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
     this.importer =
         new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
@@ -124,6 +126,10 @@ public final class Replication {
         : condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
   }
 
+  public WatermarkClock getWatermarkClock() {
+    return watermarkClock;
+  }
+
   public long getLogBytes() {
     return trimmer.getLogBytes();
   }
@@ -137,6 +143,7 @@ public final class Replication {
     tickRebuilder();
     importer.tick();
     trimmer.tick();
+    watermarkClock.tick();
     lagMeters.forEach(LagMeter::tick);
     sites.forEach(this::sendStatus);
   }
@@ -217,7 +224,7 @@ public final class Replication {
             host.getSite(),
             getEpoch(),
             host.getNanos(),
-            host.scheduler().getWallMillis(),
+            watermarkClock.getConfirmedMillis(),
             site.isReceiving(),
             partition.state().getProgress().cursor(),
             partition.state().getProgress().predecessors(),
@@ -226,6 +233,7 @@ public final class Replication {
             importer.getGenerations(site),
             copyReceiver.isActive() || !partition.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
+            watermarkClock.isRequestedLocally(),
             partition.state().getMembership(),
             partition.state().getLastCommitTimeMillis(site.getSite())));
   }

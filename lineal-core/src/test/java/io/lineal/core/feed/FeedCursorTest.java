@@ -23,7 +23,7 @@ class FeedCursorTest {
       @ForAll @IntRange(max = 8191) int slot,
       @ForAll @Size(max = 1024) byte[] afterKey) {
     FeedCursor position = createPosition(sequence, new ScanPosition(slot, afterKey));
-    FeedCursor streaming = new FeedCursor(position.issuer(), position.cursor(), null);
+    FeedCursor streaming = new FeedCursor(position.clusterId(), position.cursor(), null);
 
     assertThat(parse(position.encode())).usingRecursiveComparison().isEqualTo(position);
     assertThat(parse(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
@@ -31,9 +31,9 @@ class FeedCursorTest {
 
   @Property(seed = "1", tries = 2000)
   void damagedPositionIsParsedOrRefused(
-      @ForAll @IntRange(max = 65) int offset,
+      @ForAll @IntRange(max = 60) int offset,
       @ForAll byte damage,
-      @ForAll @IntRange(max = 73) int length) {
+      @ForAll @IntRange(max = 68) int length) {
     byte[] encoding = createPosition(7, ScanPosition.atSlot(5)).encode();
     encoding[offset] = damage;
     byte[] damaged = Arrays.copyOf(encoding, length);
@@ -62,8 +62,6 @@ class FeedCursorTest {
     SequenceVector cursor = new SequenceVector(SITE_COUNT);
     cursor.set(1, sequence);
     return new FeedCursor(
-        new FeedCursor.Issuer(2, 1, -5),
-        cursor,
-        new FeedCursor.Snapshot(new SequenceVector(SITE_COUNT), next));
+        /* clusterId= */ -5, cursor, new FeedCursor.Snapshot(new SequenceVector(SITE_COUNT), next));
   }
 }

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class StoredFormatTest {
   private static final String VECTOR = "02" + "0700000000000000" + "0900000000000000";
   private static final String MEMBERSHIP =
-      "02" // members: incarnation, log ID, revision, phase, drained
+      "0d00000000000000" // cluster ID
+          + "02" // members: incarnation, log ID, revision, phase, drained
           + ("01000000" + "2a00000000000000" + "03000000" + "01" + "01")
           + ("00000000" + "2b00000000000000" + "02000000" + "02" + "00")
           + ("0500000000000000" + "01" + VECTOR) // insert record
@@ -40,7 +41,7 @@ class StoredFormatTest {
           + "0900000000000000"
           + "0100000000000000"; // record header
   private static final String ENTRY =
-      "01"
+      "02"
           + "0300000000000000"
           + "6400000000000000"
           + "e803000000000000"
@@ -48,10 +49,10 @@ class StoredFormatTest {
           + MEMBERSHIP
           + MUTATION;
   private static final String CHECKPOINT =
-      "01" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
+      "02" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
 
   @Test
-  void writesLogEntryVersion1() {
+  void writesLogEntryVersion2() {
     byte[] record = RecordFormat.createHeader(5, 0);
     RecordFormat.setLastMutation(record, 1, 9);
     ByteSink changes = new ByteSink(0);
@@ -68,7 +69,7 @@ class StoredFormatTest {
   }
 
   @Test
-  void readsLogEntryVersion1() {
+  void readsLogEntryVersion2() {
     LogEntry entry = LogEntry.parse(HexFormat.of().parseHex(ENTRY));
     ChangeReader changes = entry.readChanges();
     Change mutation = changes.next();
@@ -89,7 +90,7 @@ class StoredFormatTest {
   }
 
   @Test
-  void readsAndWritesCheckpointVersion1() {
+  void readsAndWritesCheckpointVersion2() {
     Progress progress = Progress.parseCheckpoint(HexFormat.of().parseHex(CHECKPOINT));
 
     assertThat(progress.position()).isEqualTo(11);
@@ -99,12 +100,13 @@ class StoredFormatTest {
 
   @Test
   void refusesALaterVersion() {
-    assertThatThrownBy(() -> LogEntry.parse(new byte[] {2}))
-        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {3}))
+        .hasMessageContaining("format version 3");
   }
 
   private static Membership createMembership() {
     return new Membership(
+        13,
         List.of(
             new Member(1, 42, 3, Member.Phase.SERVING, true),
             new Member(0, 43, 2, Member.Phase.EXPORTING, false)),

@@ -44,14 +44,14 @@ class MessageCodecTest {
 
   /** A rolling upgrade compares only the versions, so the encoding must not change without one. */
   @Test
-  void encodingOfVersion1IsUnchanged() {
+  void encodingOfVersion2IsUnchanged() {
     random.setSeed(1);
     CRC32C checksum = new CRC32C();
     createMessages().forEach(message -> checksum.update(MessageCodec.encode(message)));
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3159358619L);
+        .isEqualTo(3588156171L);
   }
 
   private List<Message> createMessages() {
@@ -94,6 +94,7 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             drawVector(),
+            random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
             drawMembership(),
@@ -144,6 +145,7 @@ class MessageCodecTest {
 
   private Membership drawMembership() {
     return new Membership(
+        drawLong(),
         Stream.generate(
                 () ->
                     new Member(

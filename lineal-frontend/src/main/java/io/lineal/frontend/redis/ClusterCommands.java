@@ -56,7 +56,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
 
   /** Returns 40 hexadecimal digits, the form of a Redis node ID. */
   private String getNodeId(StorageNodeConfig peer) {
-    return "%08x%032x".formatted(peer.id(), node.client().getClusterId());
+    return "%08x%032x".formatted(peer.id(), node.config().name().hashCode());
   }
 
   private static Stream<Range> selectRanges(List<Range> ranges, StorageNodeConfig peer) {

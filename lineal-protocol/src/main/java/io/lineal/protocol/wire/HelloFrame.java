@@ -14,7 +14,7 @@ import io.netty.buffer.ByteBuf;
  */
 public record HelloFrame(int shard, int node, String clusterIdentity, String token)
     implements Frame {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
   public static final int CLIENT = -1;
 
   /** The shard for messages between nodes that concern no partition. */

@@ -7,12 +7,14 @@ import java.util.List;
  * One storage node's view of its site. Views may differ briefly; the leader with the highest epoch
  * wins.
  *
+ * @param clusterId F9: a random number that session tokens name; 0 until a replica of the node
+ *     knows it
  * @param siteNames all sites, indexed by site number
  * @param nodes the storage nodes of {@code site}
  * @param partitions indexed by partition number
  */
 public record Topology(
-    List<String> siteNames, int site, List<Node> nodes, List<Partition> partitions)
+    long clusterId, List<String> siteNames, int site, List<Node> nodes, List<Partition> partitions)
     implements Frame {
   /** A storage node. Addresses have the form {@code host:port}. */
   public record Node(
@@ -83,6 +85,7 @@ public record Topology(
 
   @Override
   public void writeBody(ByteBuf out) {
+    out.writeLongLE(clusterId);
     Encoding.writeList(out, siteNames, Encoding::writeString);
     out.writeByte(site);
     Encoding.writeList(out, nodes, Node::write);
@@ -91,6 +94,7 @@ public record Topology(
 
   static Topology read(ByteBuf in) {
     return new Topology(
+        in.readLongLE(),
         Encoding.readList(in, Encoding::readString),
         in.readUnsignedByte(),
         Encoding.readList(in, Node::read),

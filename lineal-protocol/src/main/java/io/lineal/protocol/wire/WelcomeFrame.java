@@ -5,11 +5,12 @@ import io.netty.buffer.ByteBuf;
 /**
  * Accepts a connection.
  *
- * @param clusterId the same at every site of a cluster; session tokens name it
+ * @param nameHash of the cluster's name and generation. Unlike {@link Topology#clusterId}, a node
+ *     knows it from its start
  * @param node the server's cluster-wide ID
  * @param serverNanos T2: the server's monotonic clock
  */
-public record WelcomeFrame(long clusterId, int site, int node, long serverNanos) implements Frame {
+public record WelcomeFrame(long nameHash, int site, int node, long serverNanos) implements Frame {
   @Override
   public FrameType getType() {
     return FrameType.WELCOME;
@@ -17,7 +18,7 @@ public record WelcomeFrame(long clusterId, int site, int node, long serverNanos)
 
   @Override
   public void writeBody(ByteBuf out) {
-    out.writeLongLE(clusterId).writeByte(site).writeIntLE(node).writeLongLE(serverNanos);
+    out.writeLongLE(nameHash).writeByte(site).writeIntLE(node).writeLongLE(serverNanos);
   }
 
   static WelcomeFrame read(ByteBuf in) {

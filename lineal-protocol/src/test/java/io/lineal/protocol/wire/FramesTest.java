@@ -41,6 +41,7 @@ class FramesTest {
           new PongFrame(1, 2),
           new TopologyRequestFrame(),
           new Topology(
+              -7,
               List.of("east", "west"),
               1,
               List.of(new Topology.Node(3, "n", "h:1", "h:2", "h:3")),
@@ -116,7 +117,7 @@ class FramesTest {
   }
 
   @Test
-  void codesOfVersionOneAreStable() {
+  void codesOfVersionTwoAreStable() {
     assertThat(Arrays.toString(FrameType.values()))
         .startsWith(
             "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER, ADMIN");
@@ -126,16 +127,16 @@ class FramesTest {
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
     assertThat(Arrays.toString(Operation.values())).startsWith("[UPDATE, REPLACE, DELETE, MOVE");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))
-        .isEqualTo("15000000004c494e4c01000200ffffffff0000000000000000");
+        .isEqualTo("15000000004c494e4c02000200ffffffff0000000000000000");
   }
 
   @Test
   void otherVersionIsRefusedByNumber() {
     ByteBuf hello =
-        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 2);
+        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 3);
     assertThatThrownBy(() -> Frames.read(hello, Frames.MAX_LENGTH))
         .isInstanceOf(MalformedFrameException.class)
-        .hasMessageContaining("protocol version is 2; expected 1");
+        .hasMessageContaining("protocol version is 3; expected 2");
   }
 
   @Property(seed = "1", tries = 3000)

@@ -17,7 +17,7 @@ public abstract class AcceptedConnection extends FramedConnection {
   protected void handleAdopted() {
     output.write(
         new WelcomeFrame(
-            identity.getClusterId(), identity.site(), identity.node(), System.nanoTime()));
+            identity.computeNameHash(), identity.site(), identity.node(), System.nanoTime()));
   }
 
   protected final void sendPong(long token) {

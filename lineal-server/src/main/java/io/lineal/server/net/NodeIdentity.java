@@ -23,8 +23,7 @@ public record NodeIdentity(String cluster, String clusterName, int generation, i
     return new NodeIdentity(cluster, config.name(), generation, self.site(), self.id());
   }
 
-  /** A restored cluster refuses the session tokens of its predecessor, even of the same name. */
-  public long getClusterId() {
+  public long computeNameHash() {
     return UUID.nameUUIDFromBytes(clusterName.getBytes(UTF_8)).getMostSignificantBits()
         + generation;
   }

@@ -26,6 +26,7 @@ public final class SiteMonitor {
   private final PushPacer pushPacer;
   private final Announcements announcements;
   private Placement placement;
+  private long clusterId;
   private volatile SiteView view;
   private boolean announcementRequested;
   private boolean refreshRequested;
@@ -45,7 +46,8 @@ public final class SiteMonitor {
     this.pushPacer = new PushPacer(controlShard, onTopologyChange);
     this.announcements = new Announcements(config.settings().rebuildDelay());
     this.placement = Placement.createInitial(config);
-    this.view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
+    this.view =
+        SiteView.create(config, clusterId, self.site(), placement, announcements.createSnapshot());
   }
 
   public void start() {
@@ -55,6 +57,14 @@ public final class SiteMonitor {
   /** May be called on any thread. */
   public SiteView getView() {
     return view;
+  }
+
+  /** F9: keeps the first ID that a replica of this node reports. 0 stands for none. */
+  public void setClusterId(long reportedId) {
+    if (clusterId == 0) {
+      clusterId = reportedId;
+      refreshViewIf(reportedId != 0);
+    }
   }
 
   public void setLocalState(ReplicaState state) {
@@ -129,7 +139,8 @@ public final class SiteMonitor {
   private void refreshView() {
     refreshRequested = false;
     Topology previous = view.topology();
-    view = SiteView.create(config, self.site(), placement, announcements.createSnapshot());
+    view =
+        SiteView.create(config, clusterId, self.site(), placement, announcements.createSnapshot());
     if (localStatesChanged) {
       localStatesChanged = false;
       pushPacer.pushNow();

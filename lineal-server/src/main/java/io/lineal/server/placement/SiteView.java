@@ -28,7 +28,8 @@ public record SiteView(
     List<Integer> leaders) {
   public static final int NO_LEADER = -1;
 
-  static SiteView create(ClusterConfig config, int site, Placement placement, SiteHealth health) {
+  static SiteView create(
+      ClusterConfig config, long clusterId, int site, Placement placement, SiteHealth health) {
     List<List<List<Integer>>> replicaNodes = new ArrayList<>();
     placement
         .sites()
@@ -64,6 +65,7 @@ public record SiteView(
     replicaNodes.set(site, localNodes);
     Topology topology =
         new Topology(
+            clusterId,
             config.sites().stream().map(SiteConfig::name).toList(),
             site,
             placement.getSite(site).nodes().stream().map(SiteView::describeNode).toList(),

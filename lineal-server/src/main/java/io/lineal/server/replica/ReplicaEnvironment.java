@@ -80,7 +80,13 @@ public record ReplicaEnvironment(
         settings.retentionBytes() / config.partitionCount(),
         settings.maxLogBytes() / config.partitionCount(),
         settings.feedRetention(),
-        Generations.getVersionBase(settings.generation()));
+        Generations.getVersionBase(settings.generation()),
+        queue.getIncarnation().getLeastSignificantBits() | 1);
+  }
+
+  /** F9: the ID comes first, because a client uses no replica before it knows the ID. */
+  void publishClusterId(long clusterId) {
+    controlShard.executeUnlessShutDown(() -> monitor.setClusterId(clusterId));
   }
 
   void publishState(ReplicaState state) {

@@ -151,7 +151,7 @@ public final class ReplicaRunner {
   private static Frame createPullRefusal(long requestId, Status status) {
     return status == Status.INVALID
         ? ReplyFrame.createRefusal(
-            requestId, status, "the feed position was issued by another cluster of the same name")
+            requestId, status, "the feed position was issued by another cluster")
         : ReplyFrame.createRefusal(requestId, status);
   }
 
@@ -244,6 +244,7 @@ public final class ReplicaRunner {
         status.readable(),
         status.epoch(),
         status.position());
+    environment.publishClusterId(replica.getClusterId());
     environment.publishState(
         new ReplicaState(
             partition,

@@ -106,6 +106,10 @@ class SiteViewTest {
 
   private SiteView createView() {
     return SiteView.create(
-        config, 0, Placement.createInitial(config), announcements.createSnapshot());
+        config,
+        /* clusterId= */ 1,
+        0,
+        Placement.createInitial(config),
+        announcements.createSnapshot());
   }
 }

@@ -1,0 +1,72 @@
+# Four wrong answers at the edges of feeds, backups and rebuilds
+
+`review.md` and `change-feed.md` ended with four known wrong answers, each covered by a sentence in the
+documents. This entry replaces those sentences by rules. The rejected options were weighed on paper.
+
+## A consumer keeps an insert that a rebuild has lost (W5)
+
+A rebuild overwrites a lost update with a higher version, but no site knows the key of a lost insert.
+
+| Option | Verdict |
+| --- | --- |
+| A delete event for each lost insert | Impossible: only the consumer knows the keys |
+| A `reset` event: drop the partition, and take a snapshot | A consumer that ignores the new event is silently wrong, and each would need the key-to-partition function |
+| Refuse every position from before a rebuild | Right, but all consumers would copy everything after a rebuild that lost nothing |
+| **Refuse a position whose cursor ends inside a lost range** | Built |
+
+The test is exact because of W3: a consumer gets no version that its cursor does not cover, and a cursor
+leaves the range only by a skip, which is checked first. A consumer at a surviving site is normally not
+refused. The check is made when a pull is answered, not when it arrives, because the rebuild's end may be
+applied in between. A leader whose own cursor is in the range serves no feed until its copy.
+
+`backup` answers the refusal with a full increment in the same directory. A new directory would have needed an
+operator, and the older increments are still right for their times: they hold the only copy of the lost writes.
+
+The simulator's consumer had two exemptions for lost inserts. Both are gone.
+
+## A cluster that was created again accepts its predecessor's tokens (F9)
+
+The cluster ID was a hash of the name. Feed positions also named the issuing site's log, which a rebuild
+replaces. Session tokens, export checkpoints and `restore --resume` had only the hash.
+
+| Option | Verdict |
+| --- | --- |
+| An ID in the configuration file | The case in question is a cluster created again from the same file |
+| Name the logs of all sites in a position | Fails once all were rebuilt, and does nothing for tokens |
+| A random ID in partition 0, spread to the nodes and stored by them | A second protocol and a second stored value; every session would depend on partition 0 |
+| **The random ID of site 0's first queue, in every partition's membership** | Built |
+
+All partitions get the same number without talking to each other, and a rebuilt site learns it with the rest of
+the membership. It costs 8 bytes per log entry, and one more one-way delay at a cluster's first start.
+
+The price is that a node does not know the ID at its start, although its front ends connect to it then, and
+`site rebuild` must connect to a site that has no data. So the ID travels in the topology, and the client sends
+no record operation before it has one. A session that began earlier takes the ID with its first result. Making
+`connect` wait was simpler, but only with a timeout after which it goes on without the ID.
+
+## Rebuilds raise versions into the next generation
+
+Rebuild n adds n × 10^9, so 45 rebuilds of a site passed 10^12. A check in `restore` cannot work: clients may
+hold versions from after the backup. A rebuild is now refused if first versions would pass half of the
+generation, which allows 31. The other half is for writes, and is not checked: a key that takes 22,000 writes
+every second would need 263 days.
+
+## A replaced leader overstates the watermark (W4)
+
+An idle leader does not notice that it was fenced, and kept reporting "nothing new up to now" while its successor
+committed. While reading the code I found a second case: a site that is being rebuilt reported its new, empty log
+with the present time.
+
+| Option | Verdict |
+| --- | --- |
+| Report the clock only under a lease | An idle leader holds none, so the watermark would stand still |
+| A barrier per poll at every site | 20 entries/s per partition and consumer |
+| A barrier each second, always | Idle logs would grow, and use up the feed's retention |
+| **A barrier each second while any site is pulled** | Built: a flag in the site status |
+
+The watermark is now about a second behind, and `backup` and `watch --until-current` wait that much longer. On an
+otherwise idle cluster, a running consumer costs one entry per second and partition, which counts 1 KiB of retention.
+
+The simulator had checked the watermark only for progress. It now compares every watermark with every commit.
+My first script expected the watermark to stand still, and failed: the barrier makes the old leader notice
+the fence, lead again and deliver the write, after which the watermark rightly moves.

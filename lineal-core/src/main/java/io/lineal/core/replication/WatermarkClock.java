@@ -1,0 +1,68 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * W4: the wall time up to which this leader knows every mutation that its site has ordered. Its
+ * clock alone does not tell, because a successor may be ordering them. So a barrier confirms each
+ * reading, but only while a feed is read at some site: an idle log otherwise stays idle.
+ */
+public final class WatermarkClock {
+  private static final long BARRIER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long REQUEST_DURATION_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Lease lease;
+  private final List<RemoteSite> sites;
+  private long requestExpiryNanos;
+  private long nextBarrierNanos;
+  private long confirmedMillis;
+
+  WatermarkClock(Partition partition, Appender appender, Lease lease, List<RemoteSite> sites) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.lease = lease;
+    this.sites = sites;
+    this.requestExpiryNanos = host.getNanos();
+    this.nextBarrierNanos = host.getNanos();
+  }
+
+  /** Makes the clocks of all sites advance for a while. */
+  public void requestReadings() {
+    requestExpiryNanos = host.getNanos() + REQUEST_DURATION_NANOS;
+  }
+
+  /** Returns the last confirmed reading, or 0 before the first of this epoch. */
+  public long getConfirmedMillis() {
+    return confirmedMillis;
+  }
+
+  boolean isRequestedLocally() {
+    return !host.hasReached(requestExpiryNanos);
+  }
+
+  /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
+  void tick() {
+    if (isRequested()
+        && host.hasReached(nextBarrierNanos)
+        && lease.isActive()
+        && partition.state().isServing()) {
+      nextBarrierNanos = host.getNanos() + BARRIER_INTERVAL_NANOS;
+      long wallMillis = host.scheduler().getWallMillis();
+      appender.addBarrier(() -> confirmedMillis = wallMillis);
+    }
+  }
+
+  private boolean isRequested() {
+    return isRequestedLocally()
+        || sites.stream().anyMatch(site -> site.isReceiving() && site.getStatus().needsWatermark());
+  }
+}
