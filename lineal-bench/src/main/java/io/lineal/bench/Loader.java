@@ -116,7 +116,7 @@ final class Loader implements AutoCloseable {
 
   private CompletableFuture<WriteResult> writeUser(int user) {
     Key key = state.getKeySpace().createKey(user);
-    int version = state.getTable().getInt(user, KeyTable.SEEN_VERSION);
+    long version = state.toStoreVersion(user, state.getTable().getInt(user, KeyTable.SEEN_VERSION));
     int home = state.getHomes().getHome(user);
     Write write =
         Write.replace(codec.encodeFields(user, codec.createWriteId(), allFields))

@@ -38,9 +38,10 @@ class BenchmarkTest {
           OperationType.INSERT, 0.07,
           OperationType.DELETE, 0.03);
 
-  @Test
-  void correctStoreHasNoViolation() throws Exception {
-    Report report = runWorkload(new FakeStore(Bug.NONE), createWorkload(ALL_OPERATIONS));
+  @ParameterizedTest
+  @CsvSource({"NONE", "RAISED_VERSIONS"})
+  void correctStoreHasNoViolation(Bug variant) throws Exception {
+    Report report = runWorkload(new FakeStore(variant), createWorkload(ALL_OPERATIONS));
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.failedLimits()).noneMatch(limit -> limit.startsWith("mastership"));
@@ -69,6 +70,7 @@ class BenchmarkTest {
     "STALE_LATEST_READ, STALE_LATEST_READ",
     "STALE_SESSION_READ, STALE_SESSION_READ",
     "STALE_MONOTONIC_READ, STALE_MONOTONIC_READ",
+    "UNRAISED_READ, STALE_LATEST_READ",
     "FORKED_VERSION, FORKED_VERSION",
     "CORRUPT_FIELD, CORRUPT_FIELD",
     "FALSE_MISMATCH, WRONG_CONDITION_RESULT",

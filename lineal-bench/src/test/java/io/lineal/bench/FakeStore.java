@@ -7,6 +7,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -22,6 +23,7 @@ final class FakeStore {
   static final int INSERT_SITE = 0;
 
   private static final int BUG_PERIOD = 10;
+  private static final long VERSION_STEP = 1_000_000_000;
   private static final int WRITES_PER_MOVE = 3;
 
   private final Bug bug;
@@ -35,6 +37,10 @@ final class FakeStore {
     NONE,
     /** Not a bug: writes are refused, or time out with or without having been applied. */
     FAILING_WRITES,
+    /** Not a bug: keys start at different high versions, as after a restore and rebuilds. */
+    RAISED_VERSIONS,
+    /** Like {@link #RAISED_VERSIONS}, but some reads return the version from before a rebuild. */
+    UNRAISED_READ,
     LOST_WRITE,
     FORKED_VERSION,
     FALSE_MISMATCH,
@@ -67,6 +73,14 @@ final class FakeStore {
         };
     if (type == OperationType.READ_ANY ? ++anyReadCount % 2 == 0 : isTriggered(staleRead)) {
       record = previousRecords.getOrDefault(key, record);
+    }
+    if (RecordFormat.isPresent(record, 0) && isTriggered(Bug.UNRAISED_READ)) {
+      record = record.clone();
+      RecordFormat.setState(
+          record,
+          RecordFormat.getVersion(record, 0) - VERSION_STEP,
+          RecordFormat.getMasterSite(record, 0),
+          true);
     }
     if (RecordFormat.isPresent(record, 0) && isTriggered(Bug.CORRUPT_FIELD)) {
       record = record.clone();
@@ -127,6 +141,9 @@ final class FakeStore {
             || (writerCount >= WRITES_PER_MOVE && bug != Bug.NO_MOVES);
     int nextMaster = loading ? write.masterSite() : moving ? site : master;
     long nextVersion = !loading && isTriggered(Bug.FORKED_VERSION) ? version : version + 1;
+    if (version == 0 && (bug == Bug.RAISED_VERSIONS || bug == Bug.UNRAISED_READ)) {
+      nextVersion += Generations.getVersionBase(2) + write.key().getSlot() % 7 * VERSION_STEP;
+    }
     byte[] next = mergeFields(current, write);
     RecordFormat.setState(next, nextVersion, nextMaster, write.operation() != Operation.DELETE);
     RecordFormat.setWriter(next, site, writerCount);

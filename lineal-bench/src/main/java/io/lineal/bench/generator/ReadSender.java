@@ -23,6 +23,7 @@ final class ReadSender {
 
   private final Worker worker;
   private final MasterTracker masters;
+  private final ExpectedState state;
   private final KeySpace keySpace;
   private final ReadChecker checker;
   private final int multiReadKeyCount;
@@ -30,6 +31,7 @@ final class ReadSender {
   ReadSender(Worker worker, MasterTracker masters, ExpectedState state) {
     this.worker = worker;
     this.masters = masters;
+    this.state = state;
     keySpace = state.getKeySpace();
     checker = new ReadChecker(state);
     multiReadKeyCount = state.getWorkload().sizes().multiReadKeyCount();
@@ -40,7 +42,7 @@ final class ReadSender {
     int minVersion = checker.getMinVersion(keyId, type, worker.getSite());
     Route route = routeRead(type, keyId, key, minVersion, nowNanos);
     worker.trackRequest(
-        startRead(type, key, minVersion),
+        startRead(type, keyId, key, minVersion),
         new PendingRead(type, keyId, minVersion, route, scheduledNanos));
   }
 
@@ -101,9 +103,9 @@ final class ReadSender {
   }
 
   private CompletableFuture<VersionedRecord> startRead(
-      OperationType type, Key key, int minVersion) {
+      OperationType type, long keyId, Key key, int minVersion) {
     if (type == OperationType.READ_SESSION) {
-      return worker.getConnection().readInSession(key, minVersion);
+      return worker.getConnection().readInSession(key, state.toStoreVersion(keyId, minVersion));
     }
     ReadLevel level =
         switch (type) {
@@ -148,7 +150,8 @@ final class ReadSender {
         int user = (int) keyId;
         int masterSite = record.getMasterSite();
         finalRoute = masters.reviseRoute(route, user, scheduledNanos, masterSite, false);
-        masters.recordAnswer(user, (int) record.getVersion(), masterSite, nowNanos);
+        int version = (int) state.toRelativeVersion(user, record.getVersion());
+        masters.recordAnswer(user, version, masterSite, nowNanos);
       }
       Tally tally = worker.recordAnswer(finalRoute, scheduledNanos, nowNanos);
       checkRecord(type, keyId, minVersion, record, tally);

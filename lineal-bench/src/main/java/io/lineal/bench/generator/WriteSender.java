@@ -105,7 +105,9 @@ final class WriteSender {
     if (newKey) {
       return write.ifAbsent();
     }
-    return sent.conditional() ? write.ifVersion(sent.seenVersion()) : write;
+    return sent.conditional()
+        ? write.ifVersion(state.toStoreVersion(sent.keyId(), sent.seenVersion()))
+        : write;
   }
 
   private void scheduleReinsert(int user, long nowNanos) {
@@ -131,30 +133,34 @@ final class WriteSender {
     public void handleOutcome(
         @Nullable WriteResult result, @Nullable Throwable failure, long nowNanos) {
       if (result != null && result.changed()) {
-        checker.checkCommit(
-            sent, masters.getAcknowledgingSite(result.masterSite()), result.version());
-        recordCommit(result, nowNanos);
+        long version = toRelativeVersion(result.version());
+        checker.checkCommit(sent, masters.getAcknowledgingSite(result.masterSite()), version);
+        recordCommit(result, (int) version, nowNanos);
       } else if (result != null) {
-        checker.checkUnchanged(sent, result.version());
-        recordNoChange(Counter.UNCHANGED_WRITES, result.version(), result.masterSite(), nowNanos);
+        long version = toRelativeVersion(result.version());
+        checker.checkUnchanged(sent, version);
+        recordNoChange(Counter.UNCHANGED_WRITES, version, result.masterSite(), nowNanos);
       } else if (failure instanceof ConditionFailedException mismatch) {
-        checker.checkFailedCondition(sent, mismatch.getVersion());
-        recordNoChange(
-            Counter.FAILED_CONDITIONS, mismatch.getVersion(), mismatch.getMasterSite(), nowNanos);
+        long version = toRelativeVersion(mismatch.getVersion());
+        checker.checkFailedCondition(sent, version);
+        recordNoChange(Counter.FAILED_CONDITIONS, version, mismatch.getMasterSite(), nowNanos);
       } else {
         recordFailure(requireNonNull(failure), nowNanos);
       }
     }
 
-    private void recordCommit(WriteResult result, long nowNanos) {
+    private long toRelativeVersion(long version) {
+      return state.toRelativeVersion(state.findRow(sent.keyId()), version);
+    }
+
+    private void recordCommit(WriteResult result, int relativeVersion, long nowNanos) {
       Route finalRoute = reviseRoute(result.masterSite(), true);
       Tally tally = worker.recordAnswer(finalRoute, scheduledNanos, nowNanos);
       tally.addCount(Counter.COMMITS, 1);
       if (isNewKey()) {
         tally.addCount(Counter.NEW_KEYS, 1);
       } else {
-        masters.recordCommit(
-            getUser(), (int) result.version(), result.masterSite(), nowNanos, tally);
+        masters.recordCommit(getUser(), relativeVersion, result.masterSite(), nowNanos, tally);
       }
       if (type == OperationType.DELETE) {
         scheduleReinsert(getUser(), nowNanos);

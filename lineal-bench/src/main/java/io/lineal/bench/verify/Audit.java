@@ -108,18 +108,19 @@ public final class Audit {
       return;
     }
     copyCounts.incrementAndGet(row);
-    if (!checkFinalVersion(replica, keyId, row, record.getVersion())
-        || !checker.checkRecord(keyId, row, record)) {
+    long version = state.toRelativeVersion(row, record.getVersion());
+    if (!checkFinalVersion(replica, keyId, row, version)
+        || !checker.checkRecord(keyId, row, version, record)) {
       return;
     }
-    long digest = computeDigest(record, checker.getWriteIds());
+    long digest = computeDigest(version, record.getMasterSite(), checker.getWriteIds());
     long first = digests.compareAndExchange(row, 0, digest);
     if (first != 0 && first != digest) {
       violations.addViolation(
           Kind.DIVERGED_REPLICAS,
           keyId,
           "version %d at %s differs from version %d at another replica"
-              .formatted(record.getVersion(), replica.getName(), first >>> 32));
+              .formatted(version, replica.getName(), first >>> 32));
     }
   }
 
@@ -151,11 +152,11 @@ public final class Audit {
     }
   }
 
-  private static long computeDigest(VersionedRecord record, int[] writeIds) {
-    long hash = record.getMasterSite();
+  private static long computeDigest(long version, int masterSite, int[] writeIds) {
+    long hash = masterSite;
     for (int writeId : writeIds) {
       hash = Hashes.computeHash(hash, writeId);
     }
-    return record.getVersion() << 32 | hash >>> 32;
+    return version << 32 | hash >>> 32;
   }
 }

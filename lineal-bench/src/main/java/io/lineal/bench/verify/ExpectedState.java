@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExpectedState {
   public static final int NO_ROW = -1;
 
+  private static final int BASE_INDEX_MASK = (1 << VersionBases.INDEX_BITS) - 1;
+  private static final int HISTORY_SHIFT = 1 + VersionBases.INDEX_BITS;
   private static final int MIN_HISTORY_INTERVAL = 16;
   private static final int HOT_HISTORY_COUNT = 16;
 
@@ -29,6 +31,7 @@ public final class ExpectedState {
   private final Violations violations;
   private final UserHomes homes;
   private final KeyTable table;
+  private final VersionBases versionBases = new VersionBases();
   private final int historyInterval;
   private final BitSet sampledUsers = new BitSet();
   private final @Nullable KeyHistory[] histories;
@@ -91,6 +94,22 @@ public final class ExpectedState {
     return insertedKeys.allocateKeyId();
   }
 
+  /**
+   * Returns {@code version} less the base of its key, which the initial scan has found or else the
+   * key's insert sets. All checks use this form, because it fits an int in any cluster.
+   */
+  public long toRelativeVersion(int row, long version) {
+    if (row >= workload.recordCount() && table.getInt(row, KeyTable.SEEN_VERSION) == 0) {
+      setVersionBase(row, version);
+    }
+    return version == 0 ? 0 : version - getVersionBase(row);
+  }
+
+  /** Returns the store's version for {@code relativeVersion} of a user, or 0 of any key. */
+  public long toStoreVersion(long keyId, int relativeVersion) {
+    return relativeVersion == 0 ? 0 : getVersionBase((int) keyId) + relativeVersion;
+  }
+
   int getUsedRowCount() {
     return workload.recordCount() + insertedKeys.getCount();
   }
@@ -110,7 +129,7 @@ public final class ExpectedState {
   }
 
   @Nullable KeyHistory findHistory(int row) {
-    int number = table.getInt(row, KeyTable.FLAGS) >>> 1;
+    int number = table.getInt(row, KeyTable.FLAGS) >>> HISTORY_SHIFT;
     return number == 0 ? null : histories[number - 1];
   }
 
@@ -128,7 +147,9 @@ public final class ExpectedState {
   }
 
   /** Records the version that all replicas have before the run. Its master is the user's home. */
-  void initializeUser(int user, int version, int masterSite) {
+  void initializeUser(int user, long storeVersion, int masterSite) {
+    setVersionBase(user, storeVersion);
+    int version = (int) toRelativeVersion(user, storeVersion);
     table.setLong(
         user,
         KeyTable.MASTERSHIP,
@@ -143,12 +164,23 @@ public final class ExpectedState {
   }
 
   /** Starts the history of {@code user}, if the user is in the sample. */
-  void initializeHistory(int user, int version, int[] writeIds) {
+  void initializeHistory(int user, int[] writeIds) {
     if (sampledUsers.get(user) && findHistory(user) == null) {
       int number = historyCount.incrementAndGet();
+      int version = table.getInt(user, KeyTable.SEEN_VERSION);
       histories[number - 1] = new KeyHistory(user, version, writeIds, violations);
-      table.setInt(user, KeyTable.FLAGS, number << 1);
+      table.setInt(
+          user, KeyTable.FLAGS, table.getInt(user, KeyTable.FLAGS) | number << HISTORY_SHIFT);
     }
+  }
+
+  private long getVersionBase(int row) {
+    return versionBases.getBase(table.getInt(row, KeyTable.FLAGS) >>> 1 & BASE_INDEX_MASK);
+  }
+
+  private void setVersionBase(int row, long version) {
+    int otherFlags = table.getInt(row, KeyTable.FLAGS) & ~(BASE_INDEX_MASK << 1);
+    table.setInt(row, KeyTable.FLAGS, otherFlags | versionBases.registerVersion(version) << 1);
   }
 
   /** Samples at random, and adds the initially hottest keys because their requests race most. */

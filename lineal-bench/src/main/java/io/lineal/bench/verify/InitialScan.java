@@ -61,15 +61,15 @@ public final class InitialScan {
       state.reserveInsertId(keyId);
     } else if (keyId != KeySpace.FOREIGN_ID && keyId < userCount) {
       int user = (int) keyId;
-      int version = Math.toIntExact(record.getVersion());
-      state.initializeUser(user, version, record.getMasterSite());
+
+      state.initializeUser(user, record.getVersion(), record.getMasterSite());
       if (!fixedMasters) {
         state.getHomes().setHome(user, record.getMasterSite());
       }
       int fieldCount = checker.decodeRecord(keyId, record);
       // A corrupt record is a violation, which loading must not hide.
       if (fieldCount == checker.getWriteIds().length || fieldCount == RecordCodec.CORRUPT) {
-        state.initializeHistory(user, version, checker.getWriteIds());
+        state.initializeHistory(user, checker.getWriteIds());
         markComplete(user);
       }
     }

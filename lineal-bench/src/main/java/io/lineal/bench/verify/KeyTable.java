@@ -8,7 +8,8 @@ import java.lang.invoke.VarHandle;
 /**
  * What all generator threads know about each key, in one cache line per key for up to five sites.
  * Every access is atomic, and a read that learns nothing new writes nothing, so the line of a hot
- * key stays shared between cores.
+ * key stays shared between cores. Versions are {@linkplain ExpectedState#toRelativeVersion
+ * relative}.
  */
 public final class KeyTable {
   /** A long: the {@link Mastership} of the newest answer from the key's master. */
@@ -35,7 +36,9 @@ public final class KeyTable {
   /** The initial version plus the number of writes that were sent and did not definitely fail. */
   static final int MAX_VERSION = 36;
 
-  /** Bit 0 is set if a delete was sent. The other bits are the history's index plus 1, or 0. */
+  /**
+   * From bit 0: 1 if a delete was sent; the index of the version base; the history's index plus 1.
+   */
   static final int FLAGS = 40;
 
   private static final int FIRST_SITE_VERSION = 44;

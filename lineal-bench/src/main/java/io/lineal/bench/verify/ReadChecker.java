@@ -38,15 +38,17 @@ public final class ReadChecker {
   /** Checks the answer to a read of a user's key or of a key that never existed. */
   public void checkRead(
       long keyId, OperationType type, int site, int minVersion, VersionedRecord record) {
-    long version = record.getVersion();
     if (KeySpace.isMissing(keyId)) {
-      if (version != 0 || record.isPresent()) {
+      if (record.getVersion() != 0 || record.isPresent()) {
         violations.addViolation(
-            Kind.UNCOMMITTED_VERSION, keyId, "version " + version + " of a key never written");
+            Kind.UNCOMMITTED_VERSION,
+            keyId,
+            "version " + record.getVersion() + " of a key never written");
       }
       return;
     }
     int row = (int) keyId;
+    long version = state.toRelativeVersion(row, record.getVersion());
     if (version < minVersion) {
       violations.addViolation(
           getStaleKind(type),
@@ -55,15 +57,17 @@ public final class ReadChecker {
     } else if (!state.ownsRow(row)) {
       // A multi-read spans all shares, and only a key's own generator knows its writes.
       decodeRecord(keyId, record);
-    } else if (checkRecord(keyId, row, record)) {
+    } else if (checkRecord(keyId, row, version, record)) {
       table.raiseInt(row, KeyTable.SEEN_VERSION, (int) version);
       table.raiseInt(row, getMinVersionColumn(type, site), (int) version);
     }
   }
 
-  /** Checks a record against the writes that were sent, and returns true if it is valid. */
-  boolean checkRecord(long keyId, int row, VersionedRecord record) {
-    long version = record.getVersion();
+  /**
+   * Checks a record of relative {@code version} against the writes that were sent, and returns true
+   * if it is valid.
+   */
+  boolean checkRecord(long keyId, int row, long version, VersionedRecord record) {
     int maxVersion = table.getInt(row, KeyTable.MAX_VERSION);
     if (version > maxVersion) {
       violations.addViolation(

@@ -3,7 +3,10 @@ package io.lineal.bench.verify;
 import io.lineal.bench.verify.Violations.Kind;
 import io.lineal.protocol.Operation;
 
-/** Checks the outcomes of writes. Each sent write must be followed by exactly one outcome. */
+/**
+ * Checks the outcomes of writes. Each sent write must be followed by exactly one outcome. Versions
+ * are relative.
+ */
 public final class WriteChecker {
   private final ExpectedState state;
   private final KeyTable table;
@@ -20,7 +23,7 @@ public final class WriteChecker {
       long keyId, Operation operation, int writeId, int[] fields, boolean conditional) {
     int row = state.findRow(keyId);
     if (table.addInt(row, KeyTable.MAX_VERSION, 1) == Integer.MAX_VALUE) {
-      throw new IllegalStateException("a key's version exceeds 2^31; use a new cluster");
+      throw new IllegalStateException("a key's version has grown by over 10^9 in one run");
     }
     if (operation == Operation.DELETE) {
       state.markDeleteSent(row);

@@ -1,0 +1,40 @@
+package io.lineal.bench.verify;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Numbers the few multiples of 10^9 by which restores and site rebuilds have raised versions. A row
+ * of the {@link KeyTable} has room for such an index, but not for longs. Thread-safe.
+ */
+final class VersionBases {
+  static final int INDEX_BITS = 10;
+
+  private static final long VERSION_STEP = 1_000_000_000;
+
+  private final long[] bases = new long[1 << INDEX_BITS];
+  private final Map<Long, Integer> indexesByBase = new ConcurrentHashMap<>(Map.of(0L, 0));
+  private final AtomicInteger count = new AtomicInteger(1);
+
+  /** Returns the index of the highest base below {@code version}. */
+  int registerVersion(long version) {
+    return indexesByBase.computeIfAbsent(
+        (version - 1) / VERSION_STEP * VERSION_STEP, this::addBase);
+  }
+
+  long getBase(int index) {
+    return bases[index];
+  }
+
+  private int addBase(long base) {
+    int index = count.getAndIncrement();
+    if (index >= bases.length) {
+      throw new IllegalStateException(
+          "the store's versions lie in more than %d ranges of %d"
+              .formatted(bases.length, VERSION_STEP));
+    }
+    bases[index] = base;
+    return index;
+  }
+}
