@@ -50,6 +50,7 @@ enum Coverage {
   boolean isCommon() {
     return this != REBUILD_WITH_LOG
         && this != REISSUE_OF_MOVED_RECORD
+        && this != FEED_RESTART
         && this != LOST_INSERT
         && this != HIDDEN_INSERT;
   }
