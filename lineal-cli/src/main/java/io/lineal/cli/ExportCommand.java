@@ -33,9 +33,14 @@ final class ExportCommand extends TransferCommand {
   @Option(names = "--overwrite", description = "Replace FILE if it exists.")
   private boolean overwrite;
 
+  @Option(
+      names = "--partial",
+      description = "Export although the identity has excluded fields, which the output lacks.")
+  private boolean partial;
+
   @Override
   int runWith(LinealClient client) throws IOException {
-    Exporter exporter = new Exporter(client, createFormatter(), this::reportProgress);
+    Exporter exporter = new Exporter(client, createFormatter(), partial, this::reportProgress);
     if (isStandardStream()) {
       if (resume || json) {
         throw new IllegalArgumentException("--resume and --json need a FILE other than -");

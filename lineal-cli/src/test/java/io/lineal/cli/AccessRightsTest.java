@@ -154,7 +154,13 @@ final class AccessRightsTest {
   void excludesFieldsFromRecordCommands(@TempDir Path directory) throws IOException {
     Path tokenFile = Files.writeString(directory.resolve("token"), profile + "\r\n");
     Path exportFile = directory.resolve("users.jsonl");
-    secured.runCommand("export", exportFile, "--token-file", tokenFile).assertSuccess();
+    secured
+        .runCommand("export", exportFile, "--token-file", tokenFile)
+        .assertFailure(1, "has excluded fields");
+    assertThat(directory).isDirectoryNotContaining("glob:**/users.jsonl*");
+    secured
+        .runCommand("export", exportFile, "--token-file", tokenFile, "--partial")
+        .assertSuccess();
     assertThat(Files.readString(exportFile)).contains("Ada").doesNotContain(SECRET);
     assertThat(
             secured

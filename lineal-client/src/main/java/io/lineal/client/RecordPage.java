@@ -9,5 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records may be empty although {@code next} is not null
  * @param next where to resume, or null at the end
+ * @param restricted true if the identity has excluded fields, so the records may be incomplete
  */
-public record RecordPage(List<VersionedRecord> records, @Nullable ScanPosition next) {}
+public record RecordPage(
+    List<VersionedRecord> records, @Nullable ScanPosition next, boolean restricted) {}

@@ -45,7 +45,8 @@ final class ScanCall extends Call<RecordPage> {
     List<VersionedRecord> records = new ArrayList<>();
     for (ScanPage.Entry entry : reply.page().entries()) {
       if (records.size() == limit) {
-        return new RecordPage(records, ScanPosition.after(records.get(limit - 1).getKey()));
+        return new RecordPage(
+            records, ScanPosition.after(records.get(limit - 1).getKey()), reply.restricted());
       }
       VersionedRecord record = new VersionedRecord(entry.key(), entry.record());
       if (record.isPresent() || node != ROUTED) {
@@ -56,6 +57,6 @@ final class ScanCall extends Call<RecordPage> {
     if (next == null && node == ROUTED && partitionEndSlot < Slots.COUNT) {
       next = ScanPosition.atSlot(partitionEndSlot);
     }
-    return new RecordPage(records, next);
+    return new RecordPage(records, next, reply.restricted());
   }
 }

@@ -141,7 +141,7 @@ public final class InMemorySite implements LinealClient {
             .toList();
     return completedFuture(
         new RecordPage(
-            page, page.size() < limit ? null : ScanPosition.after(page.getLast().getKey())));
+            page, page.size() < limit ? null : ScanPosition.after(page.getLast().getKey()), false));
   }
 
   private static boolean isAfter(Key key, ScanPosition position) {

@@ -16,6 +16,9 @@ public final class CsvFormatter implements RowFormatter {
   private static final List<String> RESERVED_COLUMNS =
       List.of(Row.KEY, Row.MASTER_SITE, Row.ENCODING);
 
+  /** The characters that start a formula in a spreadsheet, and their full-width forms. */
+  private static final String FORMULA_PREFIXES = "=+-@＝＋－＠";
+
   private final List<String> fieldNames;
   private final List<byte[]> encodedNames;
   private final ObjectWriter writer;
@@ -44,16 +47,35 @@ public final class CsvFormatter implements RowFormatter {
   public byte[] formatRecord(VersionedRecord record, List<String> siteNames) throws IOException {
     VersionedRecord selection = record.selectFields(encodedNames);
     Row row = Row.fromRecord(selection, siteNames, Encoding.selectFor(selection));
-    if (row.fields().containsValue("")) {
-      row = Row.fromRecord(selection, siteNames, Encoding.BASE64);
-    }
     List<String> cells = new ArrayList<>();
-    cells.add(row.key());
+    cells.add(escapeCell(row.key()));
     cells.add(siteNames.get(record.getMasterSite()));
-    cells.add(row.encoding() == Encoding.TEXT ? "" : row.encoding().getLabel());
+    cells.add(formatEncoding(row));
     for (String name : fieldNames) {
-      cells.add(row.fields().getOrDefault(name, ""));
+      String value = row.fields().get(name);
+      cells.add(value == null ? "" : escapeCell(value));
     }
     return writer.writeValueAsBytes(cells.toArray());
+  }
+
+  private static String formatEncoding(Row row) {
+    if (row.encoding() != Encoding.TEXT) {
+      return row.encoding().getLabel();
+    }
+    boolean escaped =
+        needsEscape(row.key())
+            || row.fields().values().stream().anyMatch(CsvFormatter::needsEscape);
+    return escaped ? Encoding.ESCAPED.getLabel() : "";
+  }
+
+  private static String escapeCell(String text) {
+    return needsEscape(text) ? Encoding.ESCAPE_PREFIX + text : text;
+  }
+
+  /** An empty cell would be an absent field. A spreadsheet may trim a cell before it parses it. */
+  private static boolean needsEscape(String text) {
+    return text.isBlank()
+        || text.startsWith(Encoding.ESCAPE_PREFIX)
+        || FORMULA_PREFIXES.indexOf(text.stripLeading().charAt(0)) >= 0;
   }
 }

@@ -12,10 +12,15 @@ import java.util.Locale;
 public enum Encoding {
   /** The key, the names and the values are UTF-8. */
   TEXT,
+  /** Like {@link #TEXT}, but the key and the values may start with {@link #ESCAPE_PREFIX}. */
+  ESCAPED,
   /** The key and the values are base64; the names are UTF-8. */
   BASE64,
   /** The names are base64 too. */
   BASE64_ALL;
+
+  /** Makes a spreadsheet take a cell as text. Every encoding but {@link #TEXT} removes one. */
+  static final String ESCAPE_PREFIX = "'";
 
   /** In base64 an empty value is this, because an empty CSV cell is an absent field. */
   private static final String EMPTY_BASE64 = "=";
@@ -41,7 +46,7 @@ public enum Encoding {
       }
     }
     throw new IllegalArgumentException(
-        Row.ENCODING + " is unknown; expected text, base64 or base64_all");
+        Row.ENCODING + " is unknown; expected text, escaped, base64 or base64_all");
   }
 
   public String getLabel() {
@@ -54,15 +59,16 @@ public enum Encoding {
   }
 
   public String encode(byte[] bytes) {
-    if (this == TEXT) {
+    if (isText()) {
       return new String(bytes, UTF_8);
     }
     return bytes.length == 0 ? EMPTY_BASE64 : Base64.getEncoder().encodeToString(bytes);
   }
 
-  /** Returns the bytes of {@code text}. A failure's message names {@code subject}, not the text. */
-  public byte[] decode(String text, String subject) {
-    if (this == TEXT) {
+  /** Returns the bytes of {@code cell}. A failure's message names {@code subject}, not the text. */
+  public byte[] decode(String cell, String subject) {
+    String text = this != TEXT && cell.startsWith(ESCAPE_PREFIX) ? cell.substring(1) : cell;
+    if (isText()) {
       if (hasUnpairedSurrogate(text)) {
         throw new IllegalArgumentException(subject + " has an unpaired surrogate");
       }
@@ -73,6 +79,10 @@ public enum Encoding {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(subject + " is not base64", e);
     }
+  }
+
+  private boolean isText() {
+    return this == TEXT || this == ESCAPED;
   }
 
   private static boolean hasUnpairedSurrogate(String text) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exporter {
   private static final int PAGE_RECORD_COUNT = 10_000;
-  private static final int CHECKPOINT_FORMAT_VERSION = 1;
+  private static final int CHECKPOINT_FORMAT_VERSION = 2;
   private static final long CHECKPOINT_INTERVAL_BYTES = 16 << 20;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -39,16 +39,21 @@ public final class Exporter {
       int formatVersion,
       long clusterId,
       byte[] header,
+      boolean partial,
       long byteCount,
       long recordCount,
       ScanPosition next) {}
 
   private final LinealClient client;
   private final RowFormatter formatter;
+  private final boolean partial;
   private final Consumer<Progress> listener;
   private long recordCount;
 
-  public Exporter(LinealClient client, RowFormatter formatter, Consumer<Progress> listener) {
+  /** Unless {@code partial} is true, an export fails if the identity has excluded fields. */
+  public Exporter(
+      LinealClient client, RowFormatter formatter, boolean partial, Consumer<Progress> listener) {
+    this.partial = partial;
     this.client = client;
     this.formatter = formatter;
     this.listener = listener;
@@ -56,6 +61,7 @@ public final class Exporter {
 
   /** Returns the number of records written. */
   public long exportToStream(OutputStream output) throws IOException {
+    checkAccess();
     output.write(formatter.formatHeader());
     ScanPosition position = ScanPosition.atSlot(0);
     while (position != null) {
@@ -70,6 +76,7 @@ public final class Exporter {
    * @param resume true to continue an interrupted export to the same file
    */
   public long exportToFile(Path file, boolean resume) throws IOException {
+    checkAccess();
     Path partialFile = Path.of(file + ".partial");
     Path checkpointFile = Path.of(file + ".checkpoint");
     if (!resume) {
@@ -107,7 +114,7 @@ public final class Exporter {
 
   private @Nullable ScanPosition exportPage(ScanPosition position, OutputStream output)
       throws IOException {
-    RecordPage page = client.scan(position, PAGE_RECORD_COUNT);
+    RecordPage page = scanPage(position, PAGE_RECORD_COUNT);
     List<String> siteNames = client.getSiteNames();
     ByteArrayOutputStream rows = new ByteArrayOutputStream();
     for (VersionedRecord record : page.records()) {
@@ -121,12 +128,29 @@ public final class Exporter {
     return next;
   }
 
+  /** Fails before any output is written. */
+  private void checkAccess() throws IOException {
+    var _ = scanPage(ScanPosition.atSlot(0), 1);
+  }
+
+  /** Checks every page, because a change of the identity reaches open connections. */
+  private RecordPage scanPage(ScanPosition position, int limit) throws IOException {
+    RecordPage page = client.scan(position, limit);
+    if (page.restricted() && !partial) {
+      throw new IOException(
+          "the identity has excluded fields, which the export would lack;"
+              + " use another identity, or pass --partial");
+    }
+    return page;
+  }
+
   private void writeCheckpoint(Path file, long byteCount, ScanPosition next) throws IOException {
     Checkpoint checkpoint =
         new Checkpoint(
             CHECKPOINT_FORMAT_VERSION,
             client.awaitClusterId(),
             formatter.formatHeader(),
+            partial,
             byteCount,
             recordCount,
             next);
@@ -142,6 +166,9 @@ public final class Exporter {
         || checkpoint.clusterId() != client.awaitClusterId()
         || !Arrays.equals(checkpoint.header(), formatter.formatHeader())) {
       throw new IOException(file + " is of another version, cluster, format or list of fields");
+    }
+    if (checkpoint.partial() && !partial) {
+      throw new IOException(partialFile + " may lack excluded fields; resuming it needs --partial");
     }
     if (Files.size(partialFile) < checkpoint.byteCount()) {
       throw new IOException(partialFile + " is shorter than its checkpoint");

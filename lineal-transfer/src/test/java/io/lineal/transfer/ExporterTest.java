@@ -27,21 +27,49 @@ final class ExporterTest {
     createExporter("photo").exportToStream(expected);
     Path file = directory.resolve("users.csv");
 
-    client.refuseScansAfter(6);
+    client.refuseScansAfter(7);
     assertThatThrownBy(() -> createExporter("photo").exportToFile(file, false))
         .isInstanceOf(RefusedException.class);
     assertThat(file).doesNotExist();
+    client.refuseScansAfter(5);
     assertThatThrownBy(() -> createExporter("name").exportToFile(file, true))
         .hasMessageContaining("list of fields");
 
     // The checkpoint follows page 5 of 9, so starting over would be refused again.
-    client.refuseScansAfter(4);
+    client.refuseScansAfter(5);
     assertThat(createExporter("photo").exportToFile(file, true)).isEqualTo(30);
     assertThat(Arrays.mismatch(Files.readAllBytes(file), expected.toByteArray())).isEqualTo(-1);
     assertThat(directory.toFile().list()).containsExactly("users.csv");
   }
 
+  @Test
+  void failsIfFieldsBecomeExcludedDuringTheExport() {
+    client.replace("user", Map.of("name", "Ada"));
+    Path file = directory.resolve("users.jsonl");
+    Exporter exporter =
+        new Exporter(client, new JsonLinesFormatter(), false, _ -> client.setRestricted(true));
+
+    assertThatThrownBy(() -> exporter.exportToFile(file, false))
+        .hasMessageContaining("has excluded fields");
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void partialExportResumesOnlyAsPartial() throws IOException {
+    client.replace("user", Map.of("name", "Ada"));
+    Path file = directory.resolve("users.csv");
+    Exporter partial = new Exporter(client, new CsvFormatter(List.of("name"), ','), true, _ -> {});
+    client.refuseScansAfter(1);
+    assertThatThrownBy(() -> partial.exportToFile(file, false))
+        .isInstanceOf(RefusedException.class);
+
+    client.refuseScansAfter(Long.MAX_VALUE);
+    assertThatThrownBy(() -> createExporter("name").exportToFile(file, true))
+        .hasMessageContaining("needs --partial");
+    assertThat(partial.exportToFile(file, true)).isEqualTo(1);
+  }
+
   private Exporter createExporter(String fieldName) {
-    return new Exporter(client, new CsvFormatter(List.of(fieldName), ','), _ -> {});
+    return new Exporter(client, new CsvFormatter(List.of(fieldName), ','), false, _ -> {});
   }
 }

@@ -33,10 +33,15 @@ final class InMemoryClient implements LinealClient {
 
   private final NavigableMap<Key, VersionedRecord> records = new TreeMap<>();
   private int writesToRefuse;
+  private boolean restricted;
   private long scansToServe = Long.MAX_VALUE;
 
   synchronized void refuseNextWrites(int count) {
     writesToRefuse = count;
+  }
+
+  synchronized void setRestricted(boolean value) {
+    restricted = value;
   }
 
   synchronized void refuseScansAfter(long count) {
@@ -86,7 +91,8 @@ final class InMemoryClient implements LinealClient {
                 .limit(Math.min(limit, MAX_PAGE_SIZE))
                 .toList();
     return completedFuture(
-        new RecordPage(page, page.isEmpty() ? null : ScanPosition.after(page.getLast().getKey())));
+        new RecordPage(
+            page, page.isEmpty() ? null : ScanPosition.after(page.getLast().getKey()), restricted));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Objects;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Assume;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -25,7 +26,7 @@ final class RowFormatsTest {
     return Arbitraries.oneOf(
         Arbitraries.bytes().array(byte[].class).ofMaxSize(20),
         Arbitraries.strings()
-            .withChars("ab ,;#=\"\\{}:\r\n\t\0é\uFEFF")
+            .withChars("ab ,;#=+-@'\"\\{}:\r\n\t\0é\uFEFF")
             .ofMaxLength(12)
             .map(text -> text.getBytes(UTF_8)),
         Arbitraries.of("\uD83D\uDE00", "null").map(text -> text.getBytes(UTF_8)));
@@ -51,6 +52,27 @@ final class RowFormatsTest {
     byte[] fields = new FieldsBuilder().set("name".getBytes(UTF_8), value).build();
     RowFormatter formatter = new CsvFormatter(List.of("name", "absent"), ',');
     assertRestored(new CsvReader(exportRecord(key, fields, formatter), Row.KEY, ','), key, fields);
+  }
+
+  @Property(seed = "4")
+  void noCsvCellStartsAFormula(
+      @ForAll("generateBytes") byte[] key, @ForAll("generateBytes") byte[] value)
+      throws IOException {
+    byte[] fields = new FieldsBuilder().set("name".getBytes(UTF_8), value).build();
+    InputStream file = exportRecord(key, fields, new CsvFormatter(List.of("name"), ','));
+    Row row = Objects.requireNonNull(new CsvReader(file, Row.KEY, ',').readRow());
+    assertThat(List.of(row.key(), row.fields().getOrDefault("name", "")))
+        .allSatisfy(cell -> assertThat(cell).doesNotContainPattern("^\\s*[=+@-]"));
+  }
+
+  @Example
+  void rowWithoutAnEncodingKeepsItsApostrophes() throws IOException {
+    InputStream file = prependText("key,name\n", "'a,'t Hart".getBytes(UTF_8));
+    Row row = Objects.requireNonNull(new CsvReader(file, Row.KEY, ',').readRow());
+    assertThat(row.decodeKey()).isEqualTo(Key.of("'a"));
+    assertThat(row.encodeFields())
+        .isEqualTo(
+            new FieldsBuilder().set("name".getBytes(UTF_8), "'t Hart".getBytes(UTF_8)).build());
   }
 
   @Property(seed = "3")
@@ -87,7 +109,7 @@ final class RowFormatsTest {
     InMemoryClient client = new InMemoryClient();
     client.write(Key.wrap(key), Write.replace(fields).withMasterSite(1));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    new Exporter(client, formatter, _ -> {}).exportToStream(output);
+    new Exporter(client, formatter, false, _ -> {}).exportToStream(output);
     return new ByteArrayInputStream(output.toByteArray());
   }
 

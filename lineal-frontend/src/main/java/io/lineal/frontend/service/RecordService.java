@@ -60,6 +60,8 @@ public final class RecordService {
             .thenApply(
                 page ->
                     new RecordPage(
-                        page.records().stream().map(caller::admitRecord).toList(), page.next())));
+                        page.records().stream().map(caller::admitRecord).toList(),
+                        page.next(),
+                        caller.policy().hasExcludedFields())));
   }
 }

@@ -6,8 +6,16 @@ import io.lineal.protocol.ScanPosition;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
-/** Answers a {@link ScanFrame}. */
-public record ScanPageFrame(long requestId, ScanPage page) implements Frame {
+/**
+ * Answers a {@link ScanFrame}.
+ *
+ * @param restricted true if the connection's identity has excluded fields, which the page omits
+ */
+public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) implements Frame {
+  public ScanPageFrame(long requestId, ScanPage page) {
+    this(requestId, page, false);
+  }
+
   @Override
   public FrameType getType() {
     return FrameType.SCAN_PAGE;
@@ -15,7 +23,7 @@ public record ScanPageFrame(long requestId, ScanPage page) implements Frame {
 
   @Override
   public void writeBody(ByteBuf out) {
-    out.writeLongLE(requestId);
+    out.writeLongLE(requestId).writeBoolean(restricted);
     Encoding.writeList(out, page.entries(), ScanPageFrame::writeEntry);
     ScanPosition next = page.next();
     if (next != null) {
@@ -25,9 +33,10 @@ public record ScanPageFrame(long requestId, ScanPage page) implements Frame {
 
   static ScanPageFrame read(ByteBuf in) {
     long requestId = in.readLongLE();
+    boolean restricted = in.readBoolean();
     List<ScanPage.Entry> entries = Encoding.readList(in, ScanPageFrame::readEntry);
     ScanPosition next = in.isReadable() ? Encoding.readPosition(in) : null;
-    return new ScanPageFrame(requestId, new ScanPage(entries, next));
+    return new ScanPageFrame(requestId, new ScanPage(entries, next), restricted);
   }
 
   private static void writeEntry(ByteBuf out, ScanPage.Entry entry) {

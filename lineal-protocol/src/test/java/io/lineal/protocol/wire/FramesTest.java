@@ -67,7 +67,7 @@ class FramesTest {
           new ScanPageFrame(
               1,
               new ScanPage(List.of(new ScanPage.Entry(KEY, FIELDS)), ScanPosition.atSlot(16383))),
-          new ScanPageFrame(1, new ScanPage(List.of(), null)),
+          new ScanPageFrame(1, new ScanPage(List.of(), null), true),
           new PullFrame(1, new PullRequest(1023, FIELDS, true, false)),
           new ChangePageFrame(
               1,

@@ -65,7 +65,7 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
   private void sendDigests(Frame answer) {
     sender.accept(
         answer instanceof ScanPageFrame reply
-            ? new ScanPageFrame(reply.requestId(), reply.page().toDigests())
+            ? new ScanPageFrame(reply.requestId(), reply.page().toDigests(), reply.restricted())
             : answer);
   }
 }

@@ -42,7 +42,7 @@ record RequestAuthorizer(Principal principal) {
     return frame ->
         target.accept(
             frame instanceof ScanPageFrame reply
-                ? new ScanPageFrame(reply.requestId(), filterPage(reply.page(), policy))
+                ? new ScanPageFrame(reply.requestId(), filterPage(reply.page(), policy), true)
                 : frame);
   }
 
