@@ -58,7 +58,8 @@ public final class Shard extends SingleThreadIoEventLoop {
   }
 
   public void runAfter(long delayNanos, Runnable task) {
-    var _ = schedule(task, delayNanos, NANOSECONDS);
+    // A scheduled task's exception would go only to its future.
+    var _ = schedule(() -> safeExecute(task), delayNanos, NANOSECONDS);
   }
 
   /** Runs {@code task} until shutdown. Runs that were missed during a pause are not made up. */
