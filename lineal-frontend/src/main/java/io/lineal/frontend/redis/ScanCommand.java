@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
+import io.lineal.frontend.redis.ScanCursors.State;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
@@ -42,15 +43,32 @@ final class ScanCommand {
         default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
       }
     }
-    ScanPosition position = hashes ? skipForeignSlots(cursors.getPosition(cursor)) : null;
+    State state = resumeScan(cursor);
+    List<Integer> ownerIds = state.ownerIds();
+    ScanPosition position = hashes ? skipForeignSlots(state.position(), ownerIds) : null;
     if (position == null) {
-      return completedFuture(formatReply(null, List.of()));
+      return completedFuture(formatReply(0, List.of()));
     }
     GlobPattern filter = pattern;
     // Matching is quadratic in the worst case, so it stays off the threads that serve records.
     return records
         .scan(call.caller(), position, count)
-        .thenApplyAsync(page -> formatPage(page, filter));
+        .thenApplyAsync(page -> formatPage(page, filter, ownerIds));
+  }
+
+  /**
+   * After a leader change, a partition may have moved to a node that the client has already
+   * scanned, so the scan starts again and covers every slot.
+   */
+  private State resumeScan(long cursor) {
+    List<Integer> ownerIds = slots.getOwnerIds();
+    if (cursor == 0) {
+      return new State(ScanPosition.atSlot(0), ownerIds);
+    }
+    State state = cursors.getState(cursor);
+    return state.ownerIds() == null || state.ownerIds().equals(ownerIds)
+        ? state
+        : new State(ScanPosition.atSlot(0), null);
   }
 
   private static int parseCount(long count) {
@@ -60,25 +78,32 @@ final class ScanCommand {
     return (int) Math.min(count, Limits.MAX_MULTI_READ_KEYS);
   }
 
-  private Reply formatPage(RecordPage page, GlobPattern pattern) {
+  private Reply formatPage(RecordPage page, GlobPattern pattern, @Nullable List<Integer> ownerIds) {
     List<Reply> keys =
         page.records().stream()
             .filter(ReadCommands::hasFields)
             .map(VersionedRecord::getKey)
-            .filter(key -> slots.isOwned(key.getSlot()) && pattern.matches(key.getBytes()))
+            .filter(
+                key ->
+                    findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot()
+                        && pattern.matches(key.getBytes()))
             .map(key -> Reply.bulk(key.getBytes()))
             .toList();
-    ScanPosition next = page.next();
-    return formatReply(next == null ? null : skipForeignSlots(next), keys);
+    ScanPosition next = page.next() == null ? null : skipForeignSlots(page.next(), ownerIds);
+    return formatReply(next == null ? 0 : cursors.createCursor(new State(next, ownerIds)), keys);
   }
 
-  private Reply formatReply(@Nullable ScanPosition next, List<Reply> keys) {
-    long cursor = next == null ? 0 : cursors.createCursor(next);
+  private static Reply formatReply(long cursor, List<Reply> keys) {
     return Reply.array(Reply.bulk(Long.toString(cursor)), Reply.array(keys));
   }
 
-  private @Nullable ScanPosition skipForeignSlots(ScanPosition position) {
-    int slot = slots.findOwnedSlot(position.slot());
+  private int findCoveredSlot(int slot, @Nullable List<Integer> ownerIds) {
+    return ownerIds == null ? slot : slots.findOwnedSlot(slot, ownerIds);
+  }
+
+  private @Nullable ScanPosition skipForeignSlots(
+      ScanPosition position, @Nullable List<Integer> ownerIds) {
+    int slot = findCoveredSlot(position.slot(), ownerIds);
     if (slot == Slots.COUNT) {
       return null;
     }

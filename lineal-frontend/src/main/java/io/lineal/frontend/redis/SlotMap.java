@@ -37,14 +37,19 @@ final class SlotMap {
     return ranges;
   }
 
-  boolean isOwned(int slot) {
-    return getOwner(slot).id() == node.self().id();
+  /** Returns the ID of each partition's owner. */
+  List<Integer> getOwnerIds() {
+    return getRanges().stream().map(range -> range.owner().id()).toList();
   }
 
-  /** Returns the first slot of this node from {@code slot} on, or {@link Slots#COUNT}. */
-  int findOwnedSlot(int slot) {
+  /**
+   * Returns the first slot from {@code slot} on that {@code ownerIds} gives to this node, or {@link
+   * Slots#COUNT}.
+   */
+  int findOwnedSlot(int slot, List<Integer> ownerIds) {
     int result = slot;
-    while (result < Slots.COUNT && !isOwned(result)) {
+    while (result < Slots.COUNT
+        && ownerIds.get(Slots.getPartition(result, partitionCount)) != node.self().id()) {
       result = Slots.getFirstSlot(Slots.getPartition(result, partitionCount) + 1, partitionCount);
     }
     return result;

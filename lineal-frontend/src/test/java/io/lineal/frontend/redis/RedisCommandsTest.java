@@ -237,14 +237,7 @@ final class RedisCommandsTest {
     keys.forEach(key -> node.getSite().update(key, Map.of("x", "1")));
     node.setLeader(0, 1);
 
-    List<String> found = new ArrayList<>();
-    String cursor = "0";
-    do {
-      List<String> words =
-          List.of(socket.call("SCAN " + cursor + " COUNT 7 MATCH *[^0]").split("[\\[\\] ]+"));
-      cursor = words.get(1);
-      found.addAll(words.subList(2, words.size()));
-    } while (!cursor.equals("0"));
+    List<String> found = scanKeys("COUNT 7 MATCH *[^0]", () -> {});
     assertThat(found)
         .containsExactlyInAnyOrderElementsOf(
             keys.stream()
@@ -253,14 +246,39 @@ final class RedisCommandsTest {
   }
 
   @Test
+  void scanMissesNoKeyWhenALeaderChanges() throws IOException {
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> "k" + index).toList();
+    keys.forEach(key -> node.getSite().update(key, Map.of("x", "1")));
+
+    // The client has already scanned node 1, which had no partition then.
+    assertThat(scanKeys("COUNT 7", () -> node.setLeader(1, 1))).containsAll(keys);
+  }
+
+  private List<String> scanKeys(String options, Runnable afterPage) throws IOException {
+    List<String> found = new ArrayList<>();
+    String cursor = "0";
+    do {
+      List<String> words =
+          List.of(socket.call("SCAN " + cursor + " " + options).split("[\\[\\] ]+"));
+      cursor = words.get(1);
+      found.addAll(words.subList(2, words.size()));
+      afterPage.run();
+    } while (!cursor.equals("0"));
+    return found;
+  }
+
+  @Test
   void resumesAnEvictedCursorAtTheStartOfItsSlot() {
     ScanCursors cursors = new ScanCursors();
-    long cursor = cursors.createCursor(ScanPosition.after(Key.of("b")));
+    long cursor =
+        cursors.createCursor(new ScanCursors.State(ScanPosition.after(Key.of("b")), List.of(0, 1)));
     for (int index = 0; index < ScanCursors.CAPACITY; index++) {
-      cursors.createCursor(ScanPosition.atSlot(0));
+      cursors.createCursor(new ScanCursors.State(ScanPosition.atSlot(0), null));
     }
-    assertThat(cursors.getPosition(cursor).slot()).isEqualTo(3300);
-    assertThat(cursors.getPosition(cursor).afterKey()).isEmpty();
+    ScanCursors.State resumed = cursors.getState(cursor);
+    assertThat(resumed.ownerIds()).isNull();
+    assertThat(resumed.position().slot()).isEqualTo(3300);
+    assertThat(resumed.position().afterKey()).isEmpty();
   }
 
   @Test
