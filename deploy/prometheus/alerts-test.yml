@@ -79,3 +79,16 @@ tests:
           - exp_labels: {severity: warning, site: eu, queue_node: q}
             exp_annotations:
               summary: Queue node q is down or catching up, so eu tolerates one loss fewer.
+
+  - name: a certificate is reported 30 days before it expires
+    interval: 1m
+    input_series:
+      - {series: 'lineal_certificate_expiry_timestamp_seconds{site="eu", node="a"}', values: 2592090x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LinealCertificateExpiring}
+      - eval_time: 2m
+        alertname: LinealCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, node: a}
+            exp_annotations:
+              summary: The certificate of a expires within 30 days.

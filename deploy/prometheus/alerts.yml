@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} is {{ $value }} s behind {{ $labels.origin }}."
 
+      - alert: LinealCertificateExpiring
+        expr: min by (site, node) (lineal_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires within 30 days."
+
       # These two need `lineal verify --interval --metrics-file` and the node exporter.
       - alert: LinealReplicasDiffer
         expr: sum(lineal_verify_differing_keys) > 0

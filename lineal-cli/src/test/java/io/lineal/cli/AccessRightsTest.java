@@ -102,6 +102,12 @@ final class AccessRightsTest {
   }
 
   @Test
+  void reportsTheExpiryOfItsCertificate() throws IOException {
+    assertThat(secured.sendHttp("Bearer " + reader, "GET /metrics", ""))
+        .containsPattern("lineal_certificate_expiry_timestamp_seconds\\{.*} [1-9][.0-9]*E9");
+  }
+
+  @Test
   void answersNoPlaintextRequest() throws IOException {
     for (Address address : secured.getNode().getAddresses()) {
       try (Socket socket = SecuredCluster.connectPlain(address.port())) {

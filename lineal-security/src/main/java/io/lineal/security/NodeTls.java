@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLContext;
@@ -41,6 +42,10 @@ public final class NodeTls {
 
   public Path getCredentialFile() {
     return credentialFile;
+  }
+
+  public Instant getCertificateExpiry() {
+    return material.credential().certificate().getNotAfter().toInstant();
   }
 
   public Path getTrustFile() {

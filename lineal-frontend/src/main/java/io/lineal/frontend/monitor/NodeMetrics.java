@@ -3,6 +3,7 @@ package io.lineal.frontend.monitor;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.net.Listener;
+import io.lineal.security.NodeSecurity;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -26,6 +27,14 @@ public final class NodeMetrics {
         .description("CPU time of the process")
         .register(registry);
     new UptimeMetrics().bindTo(registry);
+    NodeSecurity security = node.security();
+    if (security != null) {
+      Gauge.builder(
+              "lineal.certificate.expiry.timestamp.seconds",
+              () -> security.tls().getCertificateExpiry().getEpochSecond())
+          .description("When this node's certificate expires")
+          .register(registry);
+    }
   }
 
   public RequestTimers createRequestTimers(String protocol) {
