@@ -9,39 +9,52 @@ import java.util.List;
  * to itself, the kernel queues such threads behind each other while other CPUs idle
  * (journal/cpu-placement.md). On a machine without enough CPUs, nothing is pinned.
  */
-public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
+public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningAllowed) {
   /** What must be left for the generator, the queue nodes and the WAN proxy. */
   private static final int MIN_SPARE_CPUS_PER_SITE = 2;
 
   private static final int PROXY_CPU_COUNT = 2;
 
+  /** The generator's share of the CPUs that no shard has. */
+  private static final double GENERATOR_SHARE = 0.75;
+
+  /**
+   * Set to any value, it lets several clusters share a machine: each would pin to the same CPUs.
+   */
+  private static final String NO_PINNING_VARIABLE = "LINEAL_NO_PINNING";
+
   public static CpuPlan forThisMachine(ClusterConfig config) {
-    return new CpuPlan(config, ThreadScheduling.getProcessCpus());
+    return new CpuPlan(
+        config, ThreadScheduling.getProcessCpus(), System.getenv(NO_PINNING_VARIABLE) == null);
   }
 
   /** Returns the CPU of each shard of {@code node}, or nothing. */
   List<Integer> getShardCpus(StorageNodeConfig node) {
     int threadCount = config.settings().storageThreads();
     int index = config.getStorageNodes().indexOf(node);
-    return hasEnoughCpus() && index >= 0
+    return isPinned() && index >= 0
         ? cpus.subList(index * threadCount, (index + 1) * threadCount)
         : List.of();
   }
 
   /** Returns the CPUs that only the generator's threads use, or nothing. */
   public List<Integer> getGeneratorCpus() {
-    int endIndex = Math.min(getFirstProxyIndex(), (getShardCount() + 3 * cpus.size()) / 4);
-    return hasEnoughCpus() ? cpus.subList(getShardCount(), endIndex) : List.of();
+    if (!isPinned()) {
+      return List.of();
+    }
+    int firstIndex = getShardCount();
+    int cpuCount = (int) (GENERATOR_SHARE * (cpus.size() - firstIndex));
+    return cpus.subList(firstIndex, Math.min(firstIndex + cpuCount, getFirstProxyIndex()));
   }
 
   /** Returns the CPU of each relay thread of the WAN proxy, or nothing. */
   List<Integer> getProxyCpus() {
-    return hasEnoughCpus() ? cpus.subList(getFirstProxyIndex(), cpus.size() - 1) : List.of();
+    return isPinned() ? cpus.subList(getFirstProxyIndex(), cpus.size() - 1) : List.of();
   }
 
   /** Returns the CPUs of the generator's collector, which runs for 300 ms at a time. */
   public List<Integer> getCollectorCpus() {
-    return hasEnoughCpus() ? List.of(cpus.getLast()) : cpus;
+    return isPinned() ? List.of(cpus.getLast()) : cpus;
   }
 
   /** Returns the CPUs of the nodes. */
@@ -57,8 +70,9 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus) {
   }
 
   /** The generator needs a thread per site, and the nodes' other threads need room too. */
-  private boolean hasEnoughCpus() {
-    return cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
+  private boolean isPinned() {
+    return pinningAllowed
+        && cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
         && getFirstProxyIndex() - getShardCount() >= config.sites().size();
   }
 
