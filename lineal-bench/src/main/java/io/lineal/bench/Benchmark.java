@@ -12,6 +12,7 @@ import io.lineal.bench.verify.InitialScan;
 import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.Workload;
+import io.lineal.cluster.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -82,7 +83,7 @@ public final class Benchmark {
 
     printProgress("Auditing every replica");
     List<String> failures = new ArrayList<>();
-    if (!Polling.waitUntil(driver::isConverged, CONVERGENCE_TIMEOUT)) {
+    if (!Polling.waitUntil(CONVERGENCE_TIMEOUT, driver::isConverged)) {
       failures.add(describeConvergenceTimeout());
     }
     int lostReplicaCount = initialReplicaCount - countReplicas();
@@ -98,14 +99,14 @@ public final class Benchmark {
             violations.getCount(), violations.getExamples(), audit, failoverCount, failures));
   }
 
-  static void requireConvergence(Driver driver) throws InterruptedException {
-    if (!Polling.waitUntil(driver::isConverged, CONVERGENCE_TIMEOUT)) {
+  static void requireConvergence(Driver driver) throws IOException {
+    if (!Polling.waitUntil(CONVERGENCE_TIMEOUT, driver::isConverged)) {
       throw new IllegalStateException(describeConvergenceTimeout());
     }
   }
 
   /** Returns the state of a store in which every replica has every user's complete record. */
-  private ExpectedState prepareStore(double rate) throws InterruptedException {
+  private ExpectedState prepareStore(double rate) throws IOException, InterruptedException {
     // T2: the writes of an aborted run can commit until their deadline.
     Thread.sleep(driver.getTimeout());
     requireConvergence(driver);
@@ -126,7 +127,8 @@ public final class Benchmark {
     return loadedState;
   }
 
-  private void loadUsers(ExpectedState state, int[] users) throws InterruptedException {
+  private void loadUsers(ExpectedState state, int[] users)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     try (Loader loader = new Loader(driver, state)) {
       loader.loadUsers(

@@ -10,6 +10,7 @@ import io.lineal.client.ConditionFailedException;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Key;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,7 @@ final class Loader implements AutoCloseable {
   }
 
   /** Loads {@code users}, and reports the number that all replicas have after each batch. */
-  void loadUsers(int[] users, IntConsumer progress) throws InterruptedException {
+  void loadUsers(int[] users, IntConsumer progress) throws IOException, InterruptedException {
     for (int site = 0; site < driver.getSiteCount(); site++) {
       connections.add(driver.connect(site));
     }

@@ -7,6 +7,7 @@ import io.lineal.bench.report.Observation;
 import io.lineal.bench.report.ProgressDisplay;
 import io.lineal.bench.report.RunRecord;
 import io.lineal.bench.workload.Workload;
+import io.lineal.cluster.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -58,7 +59,7 @@ final class Measurement {
         collectSecond();
       }
     }
-    if (!Polling.waitUntil(traffic::isFinished, DRAIN_TIMEOUT)) {
+    if (!Polling.waitUntil(DRAIN_TIMEOUT, traffic::isFinished)) {
       throw new IllegalStateException(
           "requests are still in flight %d s after the run".formatted(DRAIN_TIMEOUT.toSeconds()));
     }

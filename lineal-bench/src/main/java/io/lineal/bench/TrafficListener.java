@@ -6,7 +6,7 @@ import java.io.IOException;
 /** Follows the traffic of a run. Every method is called on the thread that runs the benchmark. */
 public interface TrafficListener {
   /** The records are loaded and the clients connected. The warm-up starts when this returns. */
-  default void onReady() throws InterruptedException {}
+  default void onReady() throws IOException {}
 
   /** The warm-up has started at {@code startNanos} of {@link System#nanoTime}. */
   default void onStart(long startNanos) {}

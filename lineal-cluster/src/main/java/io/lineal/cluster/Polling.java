@@ -17,6 +17,12 @@ public final class Polling {
 
   /** Returns false if {@code timeout} passes first. The interval grows with the time waited. */
   public static boolean waitUntil(Duration timeout, Condition condition) throws IOException {
+    return waitUntil(timeout, MAX_INTERVAL, condition);
+  }
+
+  /** The same, for a caller that must notice the change within {@code maxInterval}. */
+  public static boolean waitUntil(Duration timeout, Duration maxInterval, Condition condition)
+      throws IOException {
     long startNanos = System.nanoTime();
     while (!condition.isMet()) {
       long elapsedNanos = System.nanoTime() - startNanos;
@@ -26,7 +32,7 @@ public final class Polling {
       try {
         Thread.sleep(
             Duration.ofNanos(
-                Math.clamp(elapsedNanos / 10, MIN_INTERVAL.toNanos(), MAX_INTERVAL.toNanos())));
+                Math.clamp(elapsedNanos / 10, MIN_INTERVAL.toNanos(), maxInterval.toNanos())));
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for the cluster");

@@ -1,10 +1,10 @@
 package io.lineal.peers;
 
-import io.lineal.bench.Polling;
 import io.lineal.bench.driver.ResourceSample;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Polling;
 import io.lineal.cluster.Ports;
 import io.lineal.cluster.ProcessStatistics;
 import io.lineal.cluster.wan.WanControl;
@@ -82,7 +82,7 @@ public final class Deployment implements AutoCloseable {
             .redirectOutput(log.toFile())
             .start();
     processes.put(server, process);
-    if (!Polling.waitUntil(() -> !process.isAlive() || isListening(server), START_TIMEOUT)
+    if (!Polling.waitUntil(START_TIMEOUT, () -> !process.isAlive() || isListening(server))
         || !process.isAlive()) {
       throw new IOException(
           "%s did not start; its output:%n%s".formatted(server.name(), Files.readString(log)));

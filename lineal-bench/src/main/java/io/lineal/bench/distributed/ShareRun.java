@@ -52,7 +52,7 @@ public final class ShareRun implements TrafficListener {
   }
 
   @Override
-  public void onReady() throws InterruptedException {
+  public void onReady() throws IOException {
     progress.println("Waiting for the other shares");
     progress.flush();
     barrier.awaitAllShares(START_TIMEOUT);

@@ -1,11 +1,12 @@
 package io.lineal.bench.distributed;
 
-import io.lineal.bench.Polling;
 import io.lineal.bench.driver.Connection;
 import io.lineal.bench.driver.Driver;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.cluster.Polling;
 import io.lineal.protocol.Key;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import java.util.stream.IntStream;
  * and polls that record, so they need neither a port nor synchronized clocks.
  */
 final class StartBarrier implements AutoCloseable {
+  private static final Duration MAX_START_SKEW = Duration.ofMillis(50);
+
   private final Driver driver;
   private final String runName;
   private final Key key;
@@ -38,8 +41,8 @@ final class StartBarrier implements AutoCloseable {
   }
 
   /** Announces this generator, and returns when all have been announced. */
-  void awaitAllShares(Duration timeout) throws InterruptedException {
-    if (!Polling.waitUntil(this::pollRecord, timeout)) {
+  void awaitAllShares(Duration timeout) throws IOException {
+    if (!Polling.waitUntil(timeout, MAX_START_SKEW, this::pollRecord)) {
       throw new IllegalStateException(
           "shares %s of run '%s' were not ready within %d s"
               .formatted(listAbsentShares(), runName, timeout.toSeconds()));

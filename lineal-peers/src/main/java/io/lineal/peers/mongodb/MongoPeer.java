@@ -2,8 +2,8 @@ package io.lineal.peers.mongodb;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import io.lineal.bench.Polling;
 import io.lineal.client.VersionedRecord;
+import io.lineal.cluster.Polling;
 import io.lineal.config.Address;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.peers.Deployment;
@@ -73,7 +73,7 @@ public final class MongoPeer implements Peer {
             .append("settings", new Document("chainingAllowed", false));
     runCommand(servers.get(PRIMARY_SITE), new Document("replSetInitiate", config));
     if (!Polling.waitUntil(
-        () -> servers.stream().allMatch(this::isReady), Deployment.START_TIMEOUT)) {
+        Deployment.START_TIMEOUT, () -> servers.stream().allMatch(this::isReady))) {
       throw new IOException(
           "the replica set was not ready within %d s"
               .formatted(Deployment.START_TIMEOUT.toSeconds()));
