@@ -59,6 +59,10 @@ final class NodeCommand {
     MembershipReport apply(NodeAdmin admin) throws IOException;
   }
 
+  private interface NodeStep {
+    MembershipReport apply(NodeAdmin admin, NodeConfig node) throws IOException;
+  }
+
   @Spec private CommandSpec spec;
 
   @Command(
@@ -90,15 +94,7 @@ final class NodeCommand {
     List<NodeConfig> nodes =
         names == null ? createNodes(cluster, newNodes) : findNodes(cluster, names);
     runChange(
-        cluster,
-        readSeeds(cluster, nodes),
-        printer,
-        admin -> {
-          for (NodeConfig node : nodes) {
-            var _ = admin.addNode(node);
-          }
-          return waitUntilSettled(admin, nodes, wait);
-        });
+        cluster, readSeeds(cluster, nodes), printer, combineSteps(nodes, NodeAdmin::addNode, wait));
   }
 
   @Command(
@@ -116,12 +112,7 @@ final class NodeCommand {
         cluster,
         readSeeds(cluster, nodes),
         printer,
-        admin -> {
-          for (NodeConfig node : nodes) {
-            var _ = admin.drainNode(node);
-          }
-          return waitUntilSettled(admin, nodes, wait);
-        });
+        combineSteps(nodes, NodeAdmin::drainNode, wait));
   }
 
   @Command(
@@ -195,9 +186,16 @@ final class NodeCommand {
     return ClusterSelector.getSeeds(cluster.readSites().get(nodes.getFirst().site()));
   }
 
-  private static MembershipReport waitUntilSettled(
-      NodeAdmin admin, List<NodeConfig> nodes, Wait wait) throws IOException {
-    return wait.timeout.isZero() ? admin.listNodes() : admin.waitUntilSettled(nodes, wait.timeout);
+  /** Returns a change that applies {@code step} to each node, and then waits for the moves. */
+  private static Change combineSteps(List<NodeConfig> nodes, NodeStep step, Wait wait) {
+    return admin -> {
+      for (NodeConfig node : nodes) {
+        var _ = step.apply(admin, node);
+      }
+      return wait.timeout.isZero()
+          ? admin.listNodes()
+          : admin.waitUntilSettled(nodes, wait.timeout);
+    };
   }
 
   private void runChange(

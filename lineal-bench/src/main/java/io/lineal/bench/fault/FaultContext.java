@@ -20,6 +20,13 @@ record FaultContext(
     return sites.get((site.id() + 1) % sites.size());
   }
 
+  /** Returns the name of the queue node that leads the ZooKeeper of {@code site}. */
+  String findZooKeeperLeader() throws IOException {
+    return cluster
+        .findZooKeeperLeader(site.id())
+        .orElseThrow(() -> new IOException("ZooKeeper has no leader at " + site.name()));
+  }
+
   void printProgress(String line) {
     progress.println(line);
     progress.flush();

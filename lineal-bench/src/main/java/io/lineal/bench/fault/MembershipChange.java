@@ -41,9 +41,7 @@ final class MembershipChange implements Scenario {
 
   @Override
   public void startProbes() {
-    int site = context.site().id();
-    writers.addAll(context.probes().startWriters(site, site));
-    writers.addAll(context.probes().startRemoteWriters(site));
+    writers.addAll(context.probes().startAllWriters(context.site().id()));
   }
 
   @Override
@@ -63,7 +61,10 @@ final class MembershipChange implements Scenario {
       context.printProgress(
           "Added: " + admin.waitUntilSettled(added, getRemainingTime(load)).formatSummary());
       long addedNanos = System.nanoTime();
-      List<NodeConfig> removed = role == Role.STORAGE ? added : List.of(findZooKeeperLeader());
+      List<NodeConfig> removed =
+          role == Role.STORAGE
+              ? added
+              : List.of(cluster.getConfig().getNode(context.findZooKeeperLeader()));
       context.printProgress(
           "Removed: " + admin.removeNodes(removed, getRemainingTime(load)).formatSummary());
       for (NodeConfig node : removed) {
@@ -107,16 +108,6 @@ final class MembershipChange implements Scenario {
       }
     }
     return figures;
-  }
-
-  private NodeConfig findZooKeeperLeader() throws IOException {
-    return cluster
-        .getConfig()
-        .getNode(
-            cluster
-                .findZooKeeperLeader(context.site().id())
-                .orElseThrow(
-                    () -> new IOException("ZooKeeper has no leader at " + context.site().name())));
   }
 
   private static Duration getRemainingTime(Interval load) {

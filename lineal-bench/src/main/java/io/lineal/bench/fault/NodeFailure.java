@@ -38,9 +38,7 @@ final class NodeFailure implements Scenario {
 
   @Override
   public void startProbes() {
-    int site = context.site().id();
-    writers.addAll(context.probes().startWriters(site, site));
-    writers.addAll(context.probes().startRemoteWriters(site));
+    writers.addAll(context.probes().startAllWriters(context.site().id()));
   }
 
   @Override
@@ -89,12 +87,7 @@ final class NodeFailure implements Scenario {
     if (target != Target.STORAGE_AND_ZOOKEEPER) {
       return List.of(node);
     }
-    return List.of(
-        cluster
-            .findZooKeeperLeader(context.site().id())
-            .orElseThrow(
-                () -> new IOException("ZooKeeper has no leader at " + context.site().name())),
-        node);
+    return List.of(context.findZooKeeperLeader(), node);
   }
 
   private double failNodes(List<String> nodes) throws IOException, InterruptedException {

@@ -69,6 +69,13 @@ final class Probes implements AutoCloseable {
     return writers;
   }
 
+  /** Starts the writers whose client or master is at {@code site}. */
+  List<Probe> startAllWriters(int site) {
+    List<Probe> writers = new ArrayList<>(startWriters(site, site));
+    writers.addAll(startRemoteWriters(site));
+    return writers;
+  }
+
   static double computeLongestGapMillis(List<Probe> probes, Interval period) {
     return probes.stream()
         .mapToDouble(probe -> probe.computeLongestGapMillis(period))
