@@ -13,6 +13,12 @@ final class RecordBatch {
   /** Copying this much occupies the owner thread for about 200 microseconds. */
   private static final int FULL_BYTES = 384 << 10;
 
+  /**
+   * Compressing this much takes about 50 microseconds. A low priority is not enough: once Linux has
+   * picked a thread, a shard on that CPU can wait for the next 4 ms tick (journal/cpu-placement.md).
+   */
+  private static final int YIELD_INTERVAL_BYTES = 16 << 10;
+
   private static final int MAX_ENTRY_BYTES =
       2 * Integer.BYTES + StoredKeys.PREFIX_BYTES + Limits.MAX_KEY_BYTES + RecordFormat.MAX_BYTES;
 
@@ -41,6 +47,7 @@ final class RecordBatch {
   void drain(long generation, Sink sink) throws RocksDBException {
     ByteBuffer key = buffer.duplicate();
     ByteBuffer value = buffer.duplicate();
+    int yieldOffset = 0;
     for (int offset = 0; offset < buffer.position(); ) {
       int keyOffset = offset + 2 * Integer.BYTES;
       int valueOffset = keyOffset + buffer.getInt(offset);
@@ -48,6 +55,10 @@ final class RecordBatch {
       buffer.putLong(keyOffset, generation);
       sink.put(
           key.limit(valueOffset).position(keyOffset), value.limit(offset).position(valueOffset));
+      if (offset - yieldOffset >= YIELD_INTERVAL_BYTES) {
+        yieldOffset = offset;
+        Thread.yield();
+      }
     }
     buffer.clear();
   }
