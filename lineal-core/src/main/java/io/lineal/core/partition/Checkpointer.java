@@ -4,6 +4,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,8 +20,10 @@ public final class Checkpointer {
   private static final long MIN_DURATION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
 
-  // A flush that fills most of the interval keeps the disk load even.
-  private static final double FLUSH_FRACTION = 0.85;
+  // A flush that fills most of the interval keeps the disk load even. Each replica draws its own
+  // fraction, or all replicas on a disk would replace their files in the same second.
+  private static final double MIN_FLUSH_FRACTION = 0.75;
+  private static final double MAX_FLUSH_FRACTION = 0.95;
 
   // Encoding this many occupies the thread for a few milliseconds.
   private static final int MAX_STORED_WRITE_COUNT = 100_000;
@@ -28,6 +31,7 @@ public final class Checkpointer {
   private final Host host;
   private final RecordStore store;
   private final PartitionState state;
+  private final double flushFraction;
   private Progress checkpoint;
   private Progress started;
   private long startedNanos;
@@ -41,6 +45,9 @@ public final class Checkpointer {
     this.host = host;
     this.store = store;
     this.state = state;
+    this.flushFraction =
+        new SplittableRandom(host.settings().incarnation())
+            .nextDouble(MIN_FLUSH_FRACTION, MAX_FLUSH_FRACTION);
     this.checkpoint = state.getProgress();
     this.started = checkpoint;
     this.startedNanos = host.getNanos();
@@ -69,7 +76,7 @@ public final class Checkpointer {
         || state.getAppliedBytes() != startedAppliedBytes) {
       if (overdue || elapsedNanos >= MAX_INTERVAL_NANOS) {
         long intervalNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS);
-        startCheckpoint(requested ? MIN_DURATION_NANOS : (long) (intervalNanos * FLUSH_FRACTION));
+        startCheckpoint(requested ? MIN_DURATION_NANOS : (long) (intervalNanos * flushFraction));
       }
     } else {
       requested = false;
