@@ -71,7 +71,9 @@ public final class JvmOptions {
         logging,
         runtime,
         memory,
-        minimal ? List.of() : concatenate(getZgcOptions(1), getWorkingHeapOptions(heapBytes / 2)));
+        minimal
+            ? List.of()
+            : concatenate(getZgcOptions(1), getWorkingHeapOptions(heapBytes * 3 / 4)));
   }
 
   /**
@@ -136,8 +138,13 @@ public final class JvmOptions {
         : List.of("-XX:+UseSerialGC", "-Xmx256m", "-Xmn16m", "-XX:MaxDirectMemorySize=512m");
   }
 
+  /** A proactive full collection takes a CPU for 350 ms, three times a minute, to free little. */
   private static List<String> getZgcOptions(int threadCount) {
-    return List.of("-XX:+UseZGC", "-XX:ConcGCThreads=" + threadCount, "-XX:ParallelGCThreads=2");
+    return List.of(
+        "-XX:+UseZGC",
+        "-XX:-ZProactive",
+        "-XX:ConcGCThreads=" + threadCount,
+        "-XX:ParallelGCThreads=2");
   }
 
   private static int countOnHost(List<? extends NodeConfig> nodes, String host) {

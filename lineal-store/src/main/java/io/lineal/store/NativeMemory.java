@@ -14,7 +14,8 @@ final class NativeMemory {
   /** The whole address space. Because it is a constant, the JIT removes its liveness checks. */
   static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+
   private static final int MADV_HUGEPAGE = 14;
 
   private static final MethodHandle ALIGNED_ALLOC =

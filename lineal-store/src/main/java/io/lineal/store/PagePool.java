@@ -66,6 +66,9 @@ final class PagePool implements AutoCloseable {
     long chunk = NativeMemory.allocate(CHUNK_BYTES);
     for (int offset = 0; offset < CHUNK_BYTES; offset += OS_PAGE_BYTES) {
       NativeMemory.ALL.set(JAVA_BYTE, chunk + offset, (byte) 0);
+      if (offset % NativeMemory.HUGE_PAGE_BYTES == 0) {
+        Thread.yield(); // A shard on this CPU then waits for one page, not for the chunk.
+      }
     }
     synchronized (this) {
       addChunk(chunk);

@@ -15,7 +15,8 @@ final class RecordBatch {
 
   /**
    * Compressing this much takes about 50 microseconds. A low priority is not enough: once Linux has
-   * picked a thread, a shard on that CPU can wait for the next 4 ms tick (journal/cpu-placement.md).
+   * picked a thread, a shard on that CPU can wait for the next 4 ms tick
+   * (journal/cpu-placement.md).
    */
   private static final int YIELD_INTERVAL_BYTES = 16 << 10;
 

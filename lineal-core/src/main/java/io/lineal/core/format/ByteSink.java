@@ -20,6 +20,12 @@ public final class ByteSink {
     size = 0;
   }
 
+  public void ensureCapacity(int capacity) {
+    if (capacity > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
+    }
+  }
+
   public ByteSink putByte(int value) {
     int offset = reserve(Byte.BYTES);
     bytes[offset] = (byte) value;
@@ -75,9 +81,7 @@ public final class ByteSink {
   private int reserve(int length) {
     int offset = size;
     size += length;
-    if (size > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size, 2 * bytes.length));
-    }
+    ensureCapacity(size);
     return offset;
   }
 }

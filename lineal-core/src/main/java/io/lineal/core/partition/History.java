@@ -70,14 +70,22 @@ public final class History {
    */
   public long writeMutations(int origin, long firstSequence, int maxBytes, ByteSink output) {
     SpanIndex runs = runsByOrigin.get(origin);
+    long firstRun = runs.find(firstSequence);
+    long endRun = firstRun;
     long nextSequence = firstSequence;
-    for (long run = runs.find(firstSequence);
-        runs.holds(run, nextSequence)
-            && runs.getEndOffset(run) <= bytes.getEndOffset()
-            && output.size() < maxBytes;
-        run++) {
+    int size = output.size();
+    for (;
+        runs.holds(endRun, nextSequence)
+            && runs.getEndOffset(endRun) <= bytes.getEndOffset()
+            && size < maxBytes;
+        endRun++) {
+      size += (int) (runs.getEndOffset(endRun) - runs.getStartOffset(endRun));
+      nextSequence = runs.getLastNumber(endRun) + 1;
+    }
+    // Growing run by run allocated four times the batch.
+    output.ensureCapacity(size);
+    for (long run = firstRun; run < endRun; run++) {
       bytes.copyTo(runs.getStartOffset(run), runs.getEndOffset(run), output);
-      nextSequence = runs.getLastNumber(run) + 1;
     }
     return nextSequence;
   }
