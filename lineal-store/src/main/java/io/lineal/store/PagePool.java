@@ -62,6 +62,7 @@ final class PagePool implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // The yield affects only latency.
   private void prefaultChunk() {
     long chunk = NativeMemory.allocate(CHUNK_BYTES);
     for (int offset = 0; offset < CHUNK_BYTES; offset += OS_PAGE_BYTES) {

@@ -45,6 +45,7 @@ final class RecordBatch {
   }
 
   /** Passes each record to {@code sink} as part of {@code generation}, and empties the batch. */
+  @SuppressWarnings("ThreadPriorityCheck") // The yield affects only latency.
   void drain(long generation, Sink sink) throws RocksDBException {
     ByteBuffer key = buffer.duplicate();
     ByteBuffer value = buffer.duplicate();
