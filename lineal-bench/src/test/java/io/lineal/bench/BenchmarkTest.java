@@ -203,7 +203,17 @@ class BenchmarkTest {
     Workload.Sites sites = new Workload.Sites(List.of(0.5, 0.5), 0, 0, 0);
     Workload workload =
         new Workload(
-            "two", 1, 1, 1, 0, base.record(), base.keys(), sites, ALL_OPERATIONS, base.sizes());
+            "two",
+            1,
+            1,
+            1,
+            0,
+            base.burst(),
+            base.record(),
+            base.keys(),
+            sites,
+            ALL_OPERATIONS,
+            base.sizes());
 
     assertThatThrownBy(() -> runWorkload(new FakeStore(Bug.NONE), workload))
         .hasMessageContaining("has 2 entries, but the cluster has 5 sites");
@@ -230,6 +240,7 @@ class BenchmarkTest {
         RECORD_COUNT,
         1,
         0,
+        new Workload.Burst(1, 0, 0),
         new Workload.RecordShape(256, 0.3, 4, 0.5),
         new Workload.Keys(0.99, 0.8, 0.02, 0.5),
         new Workload.Sites(List.of(0.3, 0.25, 0.2, 0.15, 0.1), 0.3, 0.1, relocationsPerSecond),

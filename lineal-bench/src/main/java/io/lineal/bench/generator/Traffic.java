@@ -128,10 +128,12 @@ public final class Traffic implements AutoCloseable {
     int siteCount = workload.getSiteCount();
     int reservedCount = driver.getCpuPlan().map(plan -> plan.getGeneratorCpus().size()).orElse(0);
     int limit = reservedCount > 0 ? reservedCount : Runtime.getRuntime().availableProcessors();
+    double peakRate = rate * workload.burst().factor();
     double[] siteRates =
         IntStream.range(0, siteCount)
             .mapToDouble(
-                site -> rate * RequestStream.estimateSiteShare(workload, site, driver.getShare()))
+                site ->
+                    peakRate * RequestStream.estimateSiteShare(workload, site, driver.getShare()))
             .toArray();
     int[] counts = new int[siteCount];
     Arrays.fill(counts, 1);

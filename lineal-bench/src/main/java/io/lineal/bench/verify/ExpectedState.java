@@ -5,9 +5,11 @@ import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.Ranking;
+import io.lineal.bench.workload.Schedule;
 import io.lineal.bench.workload.UserHomes;
 import io.lineal.bench.workload.Workload;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,8 @@ public final class ExpectedState {
     keySpace = new KeySpace(workload.record());
     violations = new Violations(keySpace);
     homes = new UserHomes(workload);
-    double requestCount = rate * (workload.warmupSeconds() + workload.durationSeconds());
+    long runNanos = TimeUnit.SECONDS.toNanos(workload.warmupSeconds() + workload.durationSeconds());
+    double requestCount = new Schedule(workload, rate).countDueRequests(runNanos);
     int rowCount = computeRowCount(workload, requestCount);
     table = new KeyTable(rowCount, workload.getSiteCount());
     insertedKeys = new InsertedKeys(ownership, rowCount - workload.recordCount());

@@ -5,10 +5,10 @@ import java.util.Arrays;
 /**
  * One generator thread's part of the schedule.
  *
- * <p>Request {@code n} of the whole run is due at {@code n / rate}, and its type and user are a
- * hash of {@code n}. A thread evaluates every {@code stride}-th request and keeps those that are
- * sent at its site for a user of its {@link Share}. The sites' loads thus follow the hot keys and
- * the relocations exactly, with no hand-off between threads. It works in batches without
+ * <p>Request {@code n} of the whole run is due when the {@link Schedule} says, and its type and
+ * user are a hash of {@code n}. A thread evaluates every {@code stride}-th request and keeps those
+ * that are sent at its site for a user of its {@link Share}. The sites' loads thus follow the hot
+ * keys and the relocations exactly, with no hand-off between threads. It works in batches without
  * unpredictable branches, so that the cache misses on the users' homes overlap
  * (journal/benchmark-method.md).
  */
@@ -24,7 +24,7 @@ public final class RequestStream {
   private final int stride;
   private final int siteCount;
   private final long seed;
-  private final double nanosPerRequest;
+  private final Schedule schedule;
   private final long requestsPerShift;
   private final long missingThreshold;
   private final AliasTable types;
@@ -60,7 +60,7 @@ public final class RequestStream {
     this.stride = stride;
     siteCount = workload.getSiteCount();
     seed = Hashes.computeHash(workload.seed(), 0);
-    nanosPerRequest = 1e9 / rate;
+    schedule = new Schedule(workload, rate);
     Workload.Keys keys = workload.keys();
     requestsPerShift =
         keys.hotSetShiftSeconds() == 0
@@ -87,12 +87,12 @@ public final class RequestStream {
 
   /** Returns true if part of the schedule before {@code elapsedNanos} has not been evaluated. */
   public boolean hasBacklog(long elapsedNanos) {
-    return nextNumber < getEndNumber(elapsedNanos);
+    return nextNumber < schedule.countDueRequests(elapsedNanos);
   }
 
   /** Returns when the first request that has not been evaluated is due. */
   public long getNextDueNanos() {
-    return (long) (nextNumber * nanosPerRequest);
+    return schedule.getDueNanos(nextNumber);
   }
 
   /**
@@ -106,7 +106,7 @@ public final class RequestStream {
       ranking = new Ranking(workload, shiftCount);
       nextShiftNumber = (shiftCount + 1) * requestsPerShift;
     }
-    long endNumber = Math.min(getEndNumber(elapsedNanos), nextShiftNumber);
+    long endNumber = Math.min(schedule.countDueRequests(elapsedNanos), nextShiftNumber);
     int slotCount = Math.clamp(Math.ceilDiv(endNumber - nextNumber, stride), 0, BATCH_SIZE);
     for (int slot = 0; slot < slotCount; slot++) {
       numbers[slot] = nextNumber;
@@ -130,7 +130,7 @@ public final class RequestStream {
 
   /** Returns when a request is due, in nanoseconds since the start of the warm-up. */
   public long getScheduledNanos(int index) {
-    return (long) (numbers[ownSlots[index]] * nanosPerRequest);
+    return schedule.getDueNanos(numbers[ownSlots[index]]);
   }
 
   public OperationType getType(int index) {
@@ -149,10 +149,6 @@ public final class RequestStream {
       return KeySpace.FIRST_MISSING_ID + (random & UNSIGNED_INT_MASK);
     }
     return position == 0 ? users[slot] : drawUser(slot, position);
-  }
-
-  private long getEndNumber(long elapsedNanos) {
-    return (long) Math.ceil(elapsedNanos / nanosPerRequest);
   }
 
   private int drawUser(int slot, int position) {

@@ -14,6 +14,7 @@ public record Workload(
     int recordCount,
     int durationSeconds,
     int warmupSeconds,
+    Burst burst,
     RecordShape record,
     Keys keys,
     Sites sites,
@@ -22,6 +23,9 @@ public record Workload(
 
   public static final int MAX_RECORD_COUNT = 1_000_000_000;
   public static final int MAX_SECONDS = 7 * 24 * 3600;
+
+  /** The {@code [burst]} table: a part of the measured period at a multiple of the rate. */
+  public record Burst(int factor, int startSeconds, int durationSeconds) {}
 
   /** The {@code [record]} table. */
   public record RecordShape(
@@ -82,6 +86,7 @@ public record Workload(
         newRecordCount,
         newDuration,
         newWarmup,
+        burst,
         record,
         keys,
         sites,

@@ -22,6 +22,7 @@ import java.util.function.Function;
 public final class WorkloadFile {
   private static final double SUM_TOLERANCE = 1e-3;
   private static final double MAX_SIZE_SIGMA = 4;
+  private static final int MAX_BURST_FACTOR = 100;
   private static final double MAX_EXPONENT = 1000;
   private static final double MAX_RELOCATIONS_PER_SECOND = 10_000_000;
   private static final Function<String, Double> FRACTION = createNumberParser(1);
@@ -48,6 +49,7 @@ public final class WorkloadFile {
                 "record_count",
                 "duration_seconds",
                 "warmup_seconds",
+                "burst",
                 "record",
                 "keys",
                 "sites",
@@ -61,6 +63,7 @@ public final class WorkloadFile {
         root.getValue("record_count", createIntegerParser(1, Workload.MAX_RECORD_COUNT)),
         root.findValue("duration_seconds", createIntegerParser(1, Workload.MAX_SECONDS)).orElse(60),
         root.findValue("warmup_seconds", createIntegerParser(0, Workload.MAX_SECONDS)).orElse(20),
+        readBurst(root.getSection("burst")),
         shape,
         readKeys(root.getSection("keys")),
         readSites(root.getSection("sites")),
@@ -71,6 +74,15 @@ public final class WorkloadFile {
   /** Returns a parser that refuses anything but an integer from {@code min} to {@code max}. */
   public static Function<String, Integer> createIntegerParser(int min, int max) {
     return text -> (int) parseInteger(text, min, max);
+  }
+
+  private static Workload.Burst readBurst(TomlSection section) {
+    section.checkKeys("factor", "start_seconds", "duration_seconds");
+    Function<String, Integer> secondsParser = createIntegerParser(0, Workload.MAX_SECONDS);
+    return new Workload.Burst(
+        section.findValue("factor", createIntegerParser(1, MAX_BURST_FACTOR)).orElse(1),
+        section.findValue("start_seconds", secondsParser).orElse(0),
+        section.findValue("duration_seconds", secondsParser).orElse(0));
   }
 
   private static Workload.RecordShape readShape(TomlSection section) {
