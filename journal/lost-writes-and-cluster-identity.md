@@ -70,3 +70,17 @@ otherwise idle cluster, a running consumer costs one entry per second and partit
 The simulator had checked the watermark only for progress. It now compares every watermark with every commit.
 My first script expected the watermark to stand still, and failed: the barrier makes the old leader notice
 the fence, lead again and deliver the write, after which the watermark rightly moves.
+
+## Evidence
+
+Each fix was removed again, to see its tests fail. Without the refusal and the barrier, the scripts failed, and so did
+9 of 5,000 seeds that all lose sites: 4 on a lost insert and 5 on the watermark. None of the 1,000 fixed seeds did, which
+is why the scripts exist. With the fixes, all 5,000 passed, and 84 of them restarted a refused consumer.
+
+## A fifth fault, found by the planted bugs
+
+A tenth seed of that run stopped a replica: "mutation 27 has version 5, but its record has version 0". The planted
+changes could not cause that; they had only shifted the schedule. A site that had lost its storage disks was exporting its
+log, and took an ordinary copy meanwhile. Its other empty replica then skipped the log too, led, and resumed that copy (S3)
+after pages that lay in the skipped entries. Its cursor claimed records that it lacked. The copy had no use, since the
+rebuild copies everything again, so an exporting site now takes none. `RebuildScenarioTest` scripts the case.

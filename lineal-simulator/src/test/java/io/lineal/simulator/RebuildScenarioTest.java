@@ -11,6 +11,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.WriteRequest;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -242,6 +243,35 @@ class RebuildScenarioTest extends ScriptedScenario {
     waitUntil(() -> emptied.getStatus().readable());
 
     assertThat(awaitVersion(readAny(0, OTHER_KEY))).isEqualTo(1);
+  }
+
+  /** S3: the pages that a copy has committed are in the part of the log that the replica skips. */
+  @Test
+  void replicaThatSkippedTheLogResumesNoCopy() {
+    List<Key> keys = IntStream.range(0, 80).mapToObj(index -> Key.of("key" + index)).toList();
+    keys.forEach(key -> awaitVersion(update(1, key, "name")));
+    keys.forEach(key -> awaitVersion(update(1, key, "email")));
+    environment.loop.runFor(300 * SECOND);
+    Runnable healSiteTwo = cluster.network.isolateSite(2); // No rebuild starts without it.
+    restartWithEmptyDisks(cluster.getNodes(0));
+    cluster.operator.rebuild(0);
+    waitUntil(() -> cluster.getNodes(0).stream().anyMatch(Node::isLeader));
+    Node first = cluster.selectLeader(0);
+    environment.loop.runUntil(() -> first.getStatus().counters().copiedRecords() > 40, 3 * SECOND);
+    Runnable healSource = cluster.network.isolateSite(1);
+    environment.loop.runFor(SECOND / 2);
+
+    first.crash();
+    healSource.run();
+    environment.loop.runFor(10 * SECOND);
+    keys.forEach(key -> awaitVersion(update(1, key, "city")));
+    environment.loop.runFor(SECOND);
+    first.start();
+    healSiteTwo.run();
+
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(0, keys.getFirst()))).isEqualTo(3);
   }
 
   private Client.Call move(Key key, int site) {

@@ -2,7 +2,6 @@ package io.lineal.core.replication;
 
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.Change;
-import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
@@ -192,9 +191,13 @@ final class Importer {
         .max(Comparator.comparingLong(site -> site.getStatus().cursor().get(origin)));
   }
 
-  /** Returns the site whose cursor a copy should reach. A {@link Rebuilder} starts its own. */
+  /**
+   * Returns the site whose cursor a copy should reach. F8: a recovering site takes only the copies
+   * of its {@link Rebuilder}, because a replica may skip the entries that hold the pages of another
+   * one.
+   */
   private Optional<RemoteSite> findCopySource() {
-    if (appender.getMembership().getMember(host.getSite()).phase() == Member.Phase.REBUILDING) {
+    if (appender.getMembership().getMember(host.getSite()).isRecovering()) {
       return Optional.empty();
     }
     SequenceVector base = partition.state().getProgress().cursor();
