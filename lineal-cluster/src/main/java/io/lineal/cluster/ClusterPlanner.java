@@ -105,7 +105,10 @@ final class ClusterPlanner {
     return updated;
   }
 
-  /** Returns another node for {@code site}, with the first name and ports that are not in use. */
+  /**
+   * Returns another node for {@code site} on this machine, with the first name and ports that are
+   * not in use.
+   */
   static NodeConfig planNode(
       ClusterConfig config, int site, Role role, ClusterDirectory directory) {
     ClusterPlanner planner =
@@ -116,18 +119,28 @@ final class ClusterPlanner {
         config.getStorageNodes().stream().mapToInt(StorageNodeConfig::id).max().orElseThrow() + 1;
     int maxCount = role == Role.STORAGE ? MAX_STORAGE_NODE_COUNT : MAX_QUEUE_NODE_COUNT;
     List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
+    String host = findLocalHost(config);
     return IntStream.range(0, maxCount)
         .<NodeConfig>mapToObj(
             index ->
                 role == Role.STORAGE
-                    ? planner.createStorageNode(id, site, index)
-                    : planner.createQueueNode(site, index))
+                    ? planner.createStorageNode(id, site, index, host)
+                    : planner.createQueueNode(site, index, host))
         .filter(node -> !usedNames.contains(node.name()))
         .findFirst()
         .orElseThrow(
             () ->
                 new ConfigException(
                     "a site of a local cluster has at most %d %s nodes".formatted(maxCount, role)));
+  }
+
+  /** In a cluster of several machines, the others could not reach a loopback address. */
+  private static String findLocalHost(ClusterConfig config) {
+    return config.getNodes().stream()
+        .filter(node -> node.getAddresses().getFirst().isLocal())
+        .map(NodeConfig::host)
+        .findFirst()
+        .orElseThrow(() -> new ConfigException("the configuration has no node on this machine"));
   }
 
   private static int getBasePort(ClusterConfig config) {
@@ -174,11 +187,11 @@ final class ClusterPlanner {
 
     List<StorageNodeConfig> storageNodes = new ArrayList<>();
     for (int index = 0; index < storageNodeCount; index++) {
-      storageNodes.add(createStorageNode(site * storageNodeCount + index, site, index));
+      storageNodes.add(createStorageNode(site * storageNodeCount + index, site, index, HOST));
     }
     List<QueueNodeConfig> queueNodes = new ArrayList<>();
     for (int index = 0; index < queueNodeCount; index++) {
-      queueNodes.add(createQueueNode(site, index));
+      queueNodes.add(createQueueNode(site, index, HOST));
     }
     Map<String, Duration> roundTrips = new HashMap<>();
     for (int other = 0; other < site; other++) {
@@ -187,20 +200,20 @@ final class ClusterPlanner {
     return new SiteConfig(site, siteName, storageNodes, queueNodes, roundTrips);
   }
 
-  private StorageNodeConfig createStorageNode(int id, int site, int index) {
+  private StorageNodeConfig createStorageNode(int id, int site, int index, String host) {
     String name = SITE_NAMES.get(site) + "-storage-" + (index + 1);
     int port = basePort + site * PORTS_PER_SITE + index * PORTS_PER_STORAGE_NODE;
     return new StorageNodeConfig(
-        id, site, name, HOST, port, port + 1, port + 2, directory.getDataDirectory(name));
+        id, site, name, host, port, port + 1, port + 2, directory.getDataDirectory(name));
   }
 
-  private QueueNodeConfig createQueueNode(int site, int index) {
+  private QueueNodeConfig createQueueNode(int site, int index, String host) {
     String name = SITE_NAMES.get(site) + "-queue-" + (index + 1);
     int port = basePort + site * PORTS_PER_SITE + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
     return new QueueNodeConfig(
         site,
         name,
-        HOST,
+        host,
         port,
         port + 1,
         port + 2,

@@ -1,5 +1,6 @@
 package io.lineal.bench.fault;
 
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The faults that the benchmark can inject. docs/failures.md describes each. */
@@ -18,6 +19,10 @@ public enum Fault {
   LOSE_SITE,
   RESIZE_STORAGE,
   REPLACE_QUEUE;
+
+  boolean needsOtherSite() {
+    return EnumSet.range(CUT_SITE, LOSE_SITE).contains(this);
+  }
 
   /** Returns the name on the command line. */
   @Override

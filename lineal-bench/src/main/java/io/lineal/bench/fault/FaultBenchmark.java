@@ -33,8 +33,9 @@ public final class FaultBenchmark {
 
   public FaultBenchmark(
       LocalCluster cluster, FaultPlan plan, Workload workload, PrintWriter progress) {
-    if (cluster.getConfig().sites().size() < 2) {
-      throw new IllegalArgumentException("--fault requires a cluster of at least 2 sites");
+    if (plan.fault().needsOtherSite() && cluster.getConfig().sites().size() < 2) {
+      throw new IllegalArgumentException(
+          "--fault %s requires a cluster of at least 2 sites".formatted(plan.fault()));
     }
     if (plan.duration().toSeconds() >= workload.durationSeconds()) {
       throw new IllegalArgumentException(
