@@ -85,7 +85,6 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
-      <version>32.0.1-jre</version>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -29,6 +29,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +50,17 @@ public final class PartitionReplica implements Replica {
   private boolean announcedReadable;
   private boolean stopped;
 
+  /** While {@code isWarm} is false, a leader that can go on does not hand over to this replica. */
   public PartitionReplica(
       ReplicaSettings settings,
       Scheduler scheduler,
       Transport transport,
       PartitionLog log,
-      RecordStore store) {
+      RecordStore store,
+      BooleanSupplier isWarm) {
     this.host = new Host(settings, scheduler, transport, new Metrics());
     this.partition = Partition.open(host, store);
-    this.eligibility = new Eligibility(host);
+    this.eligibility = new Eligibility(host, isWarm);
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
     this.context =

@@ -12,22 +12,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A storage node's connection to its site's queue. Thread-safe; use one per process. */
-public final class QueueClient implements AutoCloseable {
+public final class QueueClient implements LogProvider, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueClient.class);
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
 
   /** The first of the logs that hold no data, above the 16,384 possible partitions. */
   private static final int WARM_UP_PARTITION = 1 << 20;
-
-  private static final int WARM_UP_ROUND_COUNT = 10;
-  private static final long MAX_WARM_UP_PAUSE_MILLIS = 300;
 
   private final MetadataStore metadata;
   private final LedgerClient ledgers;
@@ -88,6 +84,7 @@ public final class QueueClient implements AutoCloseable {
   }
 
   /** Returns the result of {@link #joinCluster}, which must have succeeded. */
+  @Override
   public UUID getIncarnation() {
     return requireNonNull(site).incarnation();
   }
@@ -119,14 +116,11 @@ public final class QueueClient implements AutoCloseable {
   }
 
   /**
-   * Repeats the warm-up, for a node that is about to be handed a partition. The one at its start
-   * ends early if other nodes start with it. Blocks for about two seconds.
+   * Repeats the warm-up of {@link #joinCluster}, which ends early if other nodes run it at the same
+   * time. Blocks.
    */
-  public void repeatWarmUp() throws QueueMismatchException, InterruptedException {
-    for (int round = 0; round < WARM_UP_ROUND_COUNT; round++) {
-      warmUp(createWarmUpLog(requireNonNull(site)));
-      Thread.sleep(ThreadLocalRandom.current().nextLong(MAX_WARM_UP_PAUSE_MILLIS));
-    }
+  public void repeatWarmUp() throws QueueMismatchException {
+    warmUp(createWarmUpLog(requireNonNull(site)));
   }
 
   /**
@@ -153,7 +147,7 @@ public final class QueueClient implements AutoCloseable {
     }
   }
 
-  /** Returns a log whose methods are called on, and whose callbacks run on, {@code ownerThread}. */
+  @Override
   public PartitionLog getLog(int partition, Executor ownerThread) {
     OwnerThread owner = new OwnerThread(ownerThread);
     return (firstNeededPosition, onOpened, onFailure) ->

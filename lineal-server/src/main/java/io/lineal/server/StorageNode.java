@@ -18,7 +18,6 @@ import io.lineal.queue.QueueMismatchException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityLoader;
-import io.lineal.server.net.Listener;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
@@ -123,15 +122,14 @@ public final class StorageNode implements AutoCloseable {
     QueueMonitor queueMonitor =
         resources.add(new QueueMonitor(config.sites().get(self.site()), queue, tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
-    NodeServices services =
-        new NodeServices(config, self, threads, directory, stores, queue, queueMonitor, security);
-    int connectionCount = NodeLimits.forThisProcess().getNativeConnectionCount();
-    resources.add(
-        Listener.bind(
-            self.getNativeAddress(), tls, threads.controlShard(), connectionCount, services));
-    services.getMonitor().start();
+    WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
+    NodeRouter router =
+        new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
+    NodeServices services = new NodeServices(router, queue, queueMonitor, tls);
+    resources.add(router.startListening(services));
+    warmUp.start(router.getEnvironment().monitor());
     startFrontend(services, threads.shards(), security);
-    resources.add(() -> services.getReplicas().stop(STOP_TIMEOUT));
+    resources.add(() -> router.getReplicas().stop(STOP_TIMEOUT));
     Thread starter =
         Thread.ofPlatform()
             .daemon()

@@ -12,8 +12,10 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** T3: a planned stop leaves no write's outcome unknown. Site 1 forwards to site 0. */
+/** Planned handovers: T3, with site 1 forwarding to site 0, and N4. */
 class HandoverScenarioTest extends ScriptedScenario {
+  private static final long WARM_UP = 20 * SECOND;
+
   private final List<Status> statuses = new ArrayList<>();
 
   HandoverScenarioTest() {
@@ -62,6 +64,34 @@ class HandoverScenarioTest extends ScriptedScenario {
 
     waitUntil(() -> !statuses.isEmpty());
     assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+  }
+
+  @Test
+  void preferredNodeLeadsAgainOnlyAfterItsWarmUp() {
+    Node preferred = restartLeaderWithWarmUp();
+    environment.loop.runFor(WARM_UP - SECOND);
+
+    assertThat(preferred.isLeader()).isFalse();
+    waitUntil(preferred::isLeader);
+  }
+
+  @Test
+  void stoppingLeaderDoesNotWaitForAWarmUp() {
+    Node preferred = restartLeaderWithWarmUp();
+    environment.loop.runFor(SECOND);
+    cluster.selectLeader(0).stop(() -> {});
+
+    waitUntil(preferred::isLeader);
+    assertThat(preferred.getStatus().counters().failovers()).isZero();
+  }
+
+  private Node restartLeaderWithWarmUp() {
+    Node preferred = cluster.selectLeader(0);
+    preferred.crash();
+    waitUntil(cluster.getNodes(0).getLast()::isLeader);
+    preferred.start();
+    preferred.startWarmUp(WARM_UP);
+    return preferred;
   }
 
   private void submitFailingInsert(Node node) {

@@ -31,6 +31,7 @@ final class Node {
   private List<Integer> localPlacement;
   private Duration leaseDuration;
   private boolean stopping;
+  private long warmNanos;
 
   Node(Cluster cluster, int id, int site) {
     this.cluster = cluster;
@@ -62,7 +63,8 @@ final class Node {
             process,
             new NodeTransport(),
             cluster.getLog(site).connect(process),
-            store);
+            store,
+            () -> environment.loop.getNanos() >= warmNanos);
     replica = started;
     stopping = false;
     process.deliverNow(() -> started.start(this::handleRoutingChange));
@@ -153,6 +155,11 @@ final class Node {
   /** Sets this node's view of its site's replicas, which may differ from its peers' views. */
   void setLocalPlacement(List<Integer> nodeIds) {
     localPlacement = nodeIds;
+  }
+
+  /** N4: the node reports that it is warming up for {@code durationNanos} from now. */
+  void startWarmUp(long durationNanos) {
+    warmNanos = environment.loop.getNanos() + durationNanos;
   }
 
   /** Takes effect at the next start. */

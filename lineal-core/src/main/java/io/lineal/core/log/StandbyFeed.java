@@ -64,7 +64,8 @@ public final class StandbyFeed {
   }
 
   /**
-   * Returns true if the standby had no backlog at its last status, which a handover would await.
+   * Returns true if the standby was warm and had no backlog at its last status. Otherwise requests
+   * would wait long after a handover.
    */
   public boolean isPrompt() {
     return prompt;
@@ -102,7 +103,8 @@ public final class StandbyFeed {
       progressNanos = host.getNanos();
     }
     status = latest;
-    prompt = state.getPosition() - latest.appliedPosition() <= MAX_PROMPT_LAG_ENTRIES;
+    prompt =
+        latest.warm() && state.getPosition() - latest.appliedPosition() <= MAX_PROMPT_LAG_ENTRIES;
     statusNanos = host.getNanos();
     window.acknowledge(latest.appliedPosition());
     pushEntries();

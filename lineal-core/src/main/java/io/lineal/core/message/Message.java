@@ -41,6 +41,7 @@ public sealed interface Message {
    * @param generation raised to make the leader push again from {@code receivedPosition + 1}
    * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
+   * @param warm false while its process is preparing to run a leader's code
    * @param missingImportCount {@link Progress#countMissingImports} at {@code appliedPosition}
    */
   record StandbyStatus(
@@ -52,6 +53,7 @@ public sealed interface Message {
       long checkpointPosition,
       boolean copying,
       boolean promotable,
+      boolean warm,
       long missingImportCount)
       implements Message {}
 

@@ -171,7 +171,7 @@ public final class MessageCodec {
     output.putLong(status.epoch()).putLong(status.incarnation()).putLong(status.generation());
     output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
     output.putLong(status.checkpointPosition());
-    output.putBoolean(status.copying()).putBoolean(status.promotable());
+    output.putBoolean(status.copying()).putBoolean(status.promotable()).putBoolean(status.warm());
     output.putLong(status.missingImportCount());
   }
 
@@ -183,6 +183,7 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         input.getLong(),
+        readBoolean(input),
         readBoolean(input),
         readBoolean(input),
         input.getLong());

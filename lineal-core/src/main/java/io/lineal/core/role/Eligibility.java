@@ -2,6 +2,7 @@ package io.lineal.core.role;
 
 import io.lineal.core.partition.Host;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** What a replica remembers across roles about its fitness to serve and to lead. */
 public final class Eligibility {
@@ -11,14 +12,16 @@ public final class Eligibility {
   private static final long FAILED_HANDOVER_PENALTY_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Host host;
+  private final BooleanSupplier isWarm;
   private long epoch;
   private boolean readable;
   private long backoffNanos;
   private long promotableNanos;
   private String problem = "waiting for the partition's leader";
 
-  public Eligibility(Host host) {
+  public Eligibility(Host host, BooleanSupplier isWarm) {
     this.host = host;
+    this.isWarm = isWarm;
     this.promotableNanos = host.getNanos();
   }
 
@@ -46,6 +49,10 @@ public final class Eligibility {
 
   void setProblem(String problem) {
     this.problem = problem;
+  }
+
+  boolean isWarm() {
+    return isWarm.getAsBoolean();
   }
 
   boolean isPromotable() {

@@ -134,6 +134,7 @@ final class Follower {
             partition.checkpointer().getCheckpoint().position(),
             isCopying(),
             context.eligibility().isPromotable(),
+            context.eligibility().isWarm(),
             partition.state().getProgress().countMissingImports()));
   }
 

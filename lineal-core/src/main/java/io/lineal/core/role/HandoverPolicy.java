@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a healthy leader hands over, and to whom. */
 final class HandoverPolicy {
-  // Lets a returning node warm its cache and code before it takes its partitions back.
+  // Lets a returning node warm its cache before it takes its partitions back.
   private static final long DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Partition partition;

@@ -51,7 +51,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3588156171L);
+        .isEqualTo(2900313260L);
   }
 
   private List<Message> createMessages() {
@@ -73,6 +73,7 @@ class MessageCodecTest {
             drawLong(),
             drawLong(),
             drawLong(),
+            random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
             drawLong()),

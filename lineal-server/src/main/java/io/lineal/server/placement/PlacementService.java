@@ -7,7 +7,6 @@ import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.queue.QueueClient;
-import io.lineal.queue.QueueMismatchException;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
 import io.lineal.server.net.Shard;
@@ -46,15 +45,15 @@ public final class PlacementService {
   private final SharedValue<Placement> stored;
   private @Nullable Placement published;
   private long roundCount;
-  private boolean warmedUp;
 
-  public PlacementService(ReplicaEnvironment environment, ReplicaManager replicas) {
+  public PlacementService(
+      ReplicaEnvironment environment, QueueClient queue, ReplicaManager replicas) {
     this.config = environment.config();
     this.self = environment.self();
     this.controlShard = environment.controlShard();
     this.monitor = environment.monitor();
     this.replicas = replicas;
-    this.queue = environment.queue();
+    this.queue = queue;
     this.stored =
         queue.createSharedValue(PATH, PlacementFormat.CLUSTER, Placement.createInitial(config));
   }
@@ -170,25 +169,11 @@ public final class PlacementService {
     if (isMember) {
       replicas.start();
     }
-    if (!warmedUp
-        && view.getLocalPlacement().partitions().stream()
-            .anyMatch(assignment -> assignment.joiningNode() == self.id())) {
-      warmedUp = true;
-      Thread.startVirtualThread(this::warmUpQueue);
-    }
     view.getLocalPlacement().listPartitions(self.id()).forEach(replicas::addReplica);
     for (int partition = 0; partition < config.partitionCount(); partition++) {
       if (replicas.hasReplica(partition) && (!isMember || view.isDeletable(partition, self.id()))) {
         replicas.removeReplica(partition);
       }
-    }
-  }
-
-  private void warmUpQueue() {
-    try {
-      queue.repeatWarmUp();
-    } catch (QueueMismatchException | InterruptedException e) {
-      LOG.debug("The warm-up ended early", e);
     }
   }
 

@@ -87,7 +87,7 @@ public final class SiteMonitor {
   }
 
   /** Sets the stored placement. The view has it when this returns. */
-  void setPlacement(Placement stored) {
+  public void setPlacement(Placement stored) {
     placement = stored;
     announcements.setMembers(
         stored.getSite(self.site()).nodes().stream().map(StorageNodeConfig::id).toList());

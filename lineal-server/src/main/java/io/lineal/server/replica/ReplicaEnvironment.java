@@ -9,7 +9,7 @@ import io.lineal.core.spi.Scheduler;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.Slots;
-import io.lineal.queue.QueueClient;
+import io.lineal.queue.LogProvider;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.placement.ReplicaState;
@@ -19,6 +19,7 @@ import io.lineal.store.StoreEngine;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
  *
  * @param links the outgoing links of each of {@code shards}
  * @param controlShard the thread of {@code monitor}
+ * @param isWarm false while the node runs its warm-up
  */
 public record ReplicaEnvironment(
     ClusterConfig config,
@@ -35,7 +37,8 @@ public record ReplicaEnvironment(
     Shard controlShard,
     SiteMonitor monitor,
     StoreEngine stores,
-    QueueClient queue,
+    LogProvider queue,
+    BooleanSupplier isWarm,
     ReplicaLatencies latencies) {
   private static final SecureRandom RANDOM = new SecureRandom();
 

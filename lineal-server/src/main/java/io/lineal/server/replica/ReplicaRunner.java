@@ -80,7 +80,12 @@ public final class ReplicaRunner {
 
   private Replica createReplica() {
     return new PartitionReplica(
-        environment.createSettings(partition), scheduler, transport, log, store);
+        environment.createSettings(partition),
+        scheduler,
+        transport,
+        log,
+        store,
+        environment.isWarm());
   }
 
   /**

@@ -1,0 +1,201 @@
+package io.lineal.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.frontend.monitor.ReplicaLatencies;
+import io.lineal.protocol.Slots;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.MalformedFrameException;
+import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.queue.LogProvider;
+import io.lineal.security.AuthenticationException;
+import io.lineal.security.NodeSecurity;
+import io.lineal.security.NodeTls;
+import io.lineal.security.Principal;
+import io.lineal.server.client.ClientConnections;
+import io.lineal.server.client.ClientService;
+import io.lineal.server.net.FramedConnection;
+import io.lineal.server.net.Listener;
+import io.lineal.server.net.NodeIdentity;
+import io.lineal.server.net.Shard;
+import io.lineal.server.peer.InboundConnection;
+import io.lineal.server.peer.PeerLinks;
+import io.lineal.server.peer.PeerNetwork;
+import io.lineal.server.placement.SiteMonitor;
+import io.lineal.server.replica.DataDirectory;
+import io.lineal.server.replica.ReplicaEnvironment;
+import io.lineal.server.replica.ReplicaManager;
+import io.lineal.server.replica.ReplicaRunner;
+import io.lineal.store.StoreEngine;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes a node's connections, messages and events to its replicas. */
+final class NodeRouter implements Listener.Acceptor, ClientService {
+  /** Serves what concerns no single replica. Thread-safe. */
+  interface Control {
+    void handleNodeMessage(int node, byte[] message);
+
+    CompletableFuture<String> collectStatusJson();
+
+    /** See {@link ClientService#runAdminCommand}. */
+    String runAdminCommand(List<String> words) throws IOException;
+  }
+
+  private final ClusterConfig config;
+  private final NodeIdentity identity;
+  private final @Nullable NodeSecurity security;
+  private final Shard controlShard;
+  private final List<Shard> shards;
+  private final PeerNetwork network;
+  private final SiteMonitor monitor;
+  private final ReplicaEnvironment environment;
+  private final ReplicaManager replicas;
+  private final List<ClientConnections> clientsByShard;
+  private volatile @Nullable Control control;
+
+  NodeRouter(
+      ClusterConfig config,
+      StorageNodeConfig self,
+      NodeThreads threads,
+      DataDirectory directory,
+      StoreEngine stores,
+      LogProvider queue,
+      BooleanSupplier isWarm,
+      @Nullable NodeSecurity security) {
+    this.config = config;
+    this.security = security;
+    this.identity = NodeIdentity.of(config, self);
+    this.controlShard = threads.controlShard();
+    this.shards = threads.shards();
+    this.network =
+        new PeerNetwork(config, this::getPlacement, identity, getTls(), this::handleProcessExit);
+    this.monitor =
+        new SiteMonitor(
+            config, self, controlShard, new PeerLinks(controlShard, network), this::pushTopology);
+    List<PeerLinks> links = shards.stream().map(shard -> new PeerLinks(shard, network)).toList();
+    ReplicaLatencies latencies =
+        new ReplicaLatencies(config.sites().get(self.site()).name(), self.name());
+    this.environment =
+        new ReplicaEnvironment(
+            config, self, shards, links, controlShard, monitor, stores, queue, isWarm, latencies);
+    this.replicas = new ReplicaManager(environment, directory);
+    long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
+    this.clientsByShard =
+        shards.stream()
+            .map(shard -> new ClientConnections(shard, identity, this, bufferBytes))
+            .toList();
+  }
+
+  /** Opens the native port, and starts to track the site. */
+  Listener startListening(Control nodeControl) throws IOException {
+    control = nodeControl;
+    Listener listener =
+        Listener.bind(
+            environment.self().getNativeAddress(),
+            getTls(),
+            controlShard,
+            NodeLimits.forThisProcess().getNativeConnectionCount(),
+            this);
+    monitor.start();
+    return listener;
+  }
+
+  ReplicaEnvironment getEnvironment() {
+    return environment;
+  }
+
+  ReplicaManager getReplicas() {
+    return replicas;
+  }
+
+  long getCrossSiteBytesSent() {
+    return network.getCrossSiteBytesSent();
+  }
+
+  @Override
+  public FramedConnection createConnection(HelloFrame hello, Channel channel) {
+    int shardIndex = hello.shard() % shards.size();
+    if (hello.node() == HelloFrame.CLIENT) {
+      return clientsByShard.get(shardIndex).createConnection(authenticateClient(hello, channel));
+    }
+    network.validateHello(hello, channel);
+    Shard shard = hello.shard() == HelloFrame.CONTROL_SHARD ? controlShard : shards.get(shardIndex);
+    return new InboundConnection(shard, identity, hello.node(), this::handlePeerMessage);
+  }
+
+  private Principal authenticateClient(HelloFrame hello, Channel channel) {
+    if (security == null || NodeTls.isNode(channel)) {
+      return Principal.UNRESTRICTED;
+    }
+    if (hello.token().isEmpty()) {
+      throw new MalformedFrameException("the token of a service identity is required");
+    }
+    try {
+      return security.authenticator().authenticate(hello.token());
+    } catch (AuthenticationException e) {
+      throw new MalformedFrameException(requireNonNull(e.getMessage()));
+    }
+  }
+
+  private void handlePeerMessage(int node, PeerFrame frame) {
+    int partition = frame.partition();
+    if (partition == PeerFrame.NODE) {
+      requireNonNull(control).handleNodeMessage(node, frame.message());
+      return;
+    }
+    if (partition < 0 || partition >= config.partitionCount()) {
+      throw new MalformedFrameException(
+          "partition is %d; expected 0 to %d".formatted(partition, config.partitionCount() - 1));
+    }
+    ReplicaRunner replica = replicas.findReplica(partition);
+    if (replica != null) {
+      replica.submitMessage(node, frame.message());
+    }
+  }
+
+  private void handleProcessExit(int node) {
+    controlShard.executeUnlessShutDown(() -> monitor.handleProcessExit(node));
+    replicas.handleProcessExit(node);
+  }
+
+  @Override
+  public @Nullable ReplicaRunner findReplica(int slot) {
+    return replicas.findReplica(Slots.getPartition(slot, config.partitionCount()));
+  }
+
+  @Override
+  public Topology getTopology() {
+    return monitor.getView().topology();
+  }
+
+  @Override
+  public CompletableFuture<String> collectStatusJson() {
+    return requireNonNull(control).collectStatusJson();
+  }
+
+  @Override
+  public String runAdminCommand(List<String> words) throws IOException {
+    return requireNonNull(control).runAdminCommand(words);
+  }
+
+  private void pushTopology() {
+    clientsByShard.forEach(ClientConnections::pushTopology);
+  }
+
+  private Placement getPlacement() {
+    return monitor.getView().placement();
+  }
+
+  private @Nullable NodeTls getTls() {
+    return security == null ? null : security.tls();
+  }
+}

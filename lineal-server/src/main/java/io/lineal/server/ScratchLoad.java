@@ -1,0 +1,100 @@
+package io.lineal.server;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.Write;
+import io.lineal.protocol.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Requests of every common kind, from each site of a {@link ScratchCluster}. The compiler omits the
+ * branches that it has not seen taken, so the keys include absent ones and both sites' records.
+ */
+final class ScratchLoad {
+  private static final int KEY_COUNT = 500;
+  private static final int INSERTED_KEY_COUNT = 450;
+  private static final int FIELD_COUNT = 16;
+  private static final int MAX_VALUE_LENGTH = 200;
+  private static final int MAX_BATCH_SIZE = 200;
+  private static final int REQUESTS_PER_WRITE = 6;
+
+  private static final List<ReadOptions> READS =
+      List.of(
+          ReadOptions.ANY,
+          ReadOptions.MONOTONIC,
+          ReadOptions.MONOTONIC.withMinVersion(1),
+          ReadOptions.MONOTONIC.withFields("field0"),
+          ReadOptions.LATEST);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<LinealClient> clients;
+
+  ScratchLoad(List<LinealClient> clients) {
+    this.clients = clients;
+  }
+
+  /** Blocks until the sites have leaders, and the records are written. */
+  void insertRecords() {
+    waitForAll(
+        IntStream.range(0, INSERTED_KEY_COUNT)
+            .mapToObj(index -> drawClient().writeAsync(createKey(index), drawRecord()))
+            .toList());
+  }
+
+  /** Sends some requests together, waits for the replies, and returns their count. */
+  int runBatch() {
+    List<CompletableFuture<?>> results = new ArrayList<>();
+    for (int count = random.nextInt(1, MAX_BATCH_SIZE); count > 0; count--) {
+      Key key = createKey(random.nextInt(KEY_COUNT));
+      CompletableFuture<?> result =
+          random.nextInt(REQUESTS_PER_WRITE) == 0
+              ? drawClient().writeAsync(key, drawWrite())
+              : drawClient().getAsync(key, READS.get(random.nextInt(READS.size())));
+      // Failed conditions and missing versions are among the intended results.
+      results.add(result.exceptionally(_ -> null));
+    }
+    waitForAll(results);
+    return results.size();
+  }
+
+  private Write drawWrite() {
+    Write update = Write.update(Map.of("field" + random.nextInt(FIELD_COUNT), drawValue()));
+    return switch (random.nextInt(10)) {
+      case 0 -> Write.delete();
+      case 1 -> drawRecord();
+      case 2 -> drawRecord().ifAbsent();
+      case 3 -> update.ifPresent();
+      case 4, 5 -> update.ifVersion(random.nextInt(1, 20));
+      default -> update;
+    };
+  }
+
+  private Write drawRecord() {
+    return Write.replace(
+        IntStream.range(0, FIELD_COUNT)
+            .boxed()
+            .collect(Collectors.toMap(index -> "field" + index, _ -> drawValue())));
+  }
+
+  private String drawValue() {
+    return "v".repeat(random.nextInt(MAX_VALUE_LENGTH));
+  }
+
+  private LinealClient drawClient() {
+    return clients.get(random.nextInt(clients.size()));
+  }
+
+  private static Key createKey(int index) {
+    return Key.of("key" + index);
+  }
+
+  private static void waitForAll(List<? extends CompletableFuture<?>> results) {
+    CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).join();
+  }
+}
