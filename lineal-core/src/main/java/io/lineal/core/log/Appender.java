@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * C1: gathers changes into entries, appends them, and applies each one once it is committed.
  *
  * <p>The queue's CPU cost follows the number of entries, so the pause between entries grows with
- * the load, from none for a lone request to the configured append interval.
+ * the load, from none for a lone request to the configured append interval. Imports that no request
+ * waits for are postponed further, so that most join an entry that is needed anyway
+ * (journal/fixed-cost.md).
  */
 public final class Appender implements PartitionLog.Listener {
   private static final int TARGET_ENTRY_BYTES = 512 << 10;
@@ -26,6 +28,12 @@ public final class Appender implements PartitionLog.Listener {
   private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
   private static final int MAX_PENDING_BYTES = 16 << 20;
   private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() * 2 / 3;
+
+  /** Adds at most this to the replication lag, whose limit is 100 ms. */
+  private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** From this size on, an entry's fixed cost is small, and a backlog must not be slowed. */
+  private static final int MAX_POSTPONED_IMPORT_BYTES = 32 << 10;
 
   // X6: imports have this share of the pipeline, so neither they nor client writes starve.
   private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
@@ -52,7 +60,9 @@ public final class Appender implements PartitionLog.Listener {
   private long uncommittedBytes;
   private long lastSealNanos;
   private long pauseNanos;
+  private long timerNanos;
   private boolean timerSet;
+  private boolean awaited;
   private boolean closed;
 
   /** The events of an appender. */
@@ -62,6 +72,9 @@ public final class Appender implements PartitionLog.Listener {
     void onApplied();
 
     void onFailed(Exception cause);
+
+    /** Returns true if a request waits for a change that another site has yet to deliver. */
+    boolean isImportAwaited();
   }
 
   private static final class Batch {
@@ -113,7 +126,7 @@ public final class Appender implements PartitionLog.Listener {
   /** Commits {@code changed} with or after the changes that were added before. */
   public void setMembership(Membership changed) {
     membership = changed;
-    countItem();
+    countItem(/* isAwaited= */ true);
   }
 
   public boolean hasCapacity() {
@@ -146,22 +159,22 @@ public final class Appender implements PartitionLog.Listener {
   /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
   public void addOwnMutation(Change mutation, Runnable onApplied) {
     addChange(mutation, /* logged= */ true);
+    countItem(/* isAwaited= */ true);
     appended.set(mutation.getOrigin(), mutation.getSequence());
     callbacks.add(onApplied);
   }
 
   /** B1, B3, T5: the payload is logged only if this site may have to recover it alone. */
   public void addImport(Change mutation) {
-    boolean logged =
-        host.settings().importsByValue()
-            || mutation.getNextMasterSite() == host.getSite()
-            || mutation.isMultiSite();
-    addImportedChange(mutation, logged);
+    boolean critical = mutation.getNextMasterSite() == host.getSite() || mutation.isMultiSite();
+    addImportedChange(mutation, critical || host.settings().importsByValue());
+    countItem(critical || importBytes > MAX_POSTPONED_IMPORT_BYTES || listener.isImportAwaited());
     appended.set(mutation.getOrigin(), mutation.getSequence());
   }
 
   public void addCopy(Change copy) {
     addImportedChange(copy, /* logged= */ true);
+    countItem(/* isAwaited= */ true);
   }
 
   public void addCopyEnd(SequenceVector base, SequenceVector target, SequenceVector predecessors) {
@@ -172,7 +185,15 @@ public final class Appender implements PartitionLog.Listener {
   /** Runs {@code onApplied} after the commit of an entry that has not been appended yet (R4). */
   public void addBarrier(Runnable onApplied) {
     callbacks.add(onApplied);
-    countItem();
+    countItem(/* isAwaited= */ true);
+  }
+
+  /** Stops postponing the imports that have been added, because a request waits for one. */
+  public void expediteImports() {
+    if (itemCount > 0 && !awaited) {
+      awaited = true;
+      host.scheduler().execute(this::flush);
+    }
   }
 
   /** Stops appending. Entries known to be committed are still applied, with no callbacks. */
@@ -196,11 +217,11 @@ public final class Appender implements PartitionLog.Listener {
       change.write(loggedChanges);
     }
     pendingBytes += change.getLength();
-    countItem();
   }
 
-  private void countItem() {
-    if (itemCount++ == 0) {
+  private void countItem(boolean isAwaited) {
+    if (itemCount++ == 0 || (isAwaited && !awaited)) {
+      awaited = isAwaited;
       host.scheduler().execute(this::flush);
     }
   }
@@ -213,21 +234,31 @@ public final class Appender implements PartitionLog.Listener {
     if (itemCount == 0 || !hasAppendCapacity()) {
       return; // The next commit flushes.
     }
-    long intervalNanos =
-        uncommitted.isEmpty() ? pauseNanos : host.settings().appendInterval().toNanos();
-    long delayNanos = lastSealNanos + intervalNanos - host.getNanos();
+    long dueNanos = lastSealNanos + getIntervalNanos();
+    long delayNanos = dueNanos - host.getNanos();
     if (delayNanos <= 0) {
       sealEntry();
       appendSealedEntries();
-    } else if (!timerSet) {
+    } else if (!timerSet || dueNanos - timerNanos < 0) {
       timerSet = true;
-      host.scheduler().schedule(delayNanos, this::handleTimer);
+      timerNanos = dueNanos;
+      host.scheduler().schedule(delayNanos, () -> handleTimer(dueNanos));
     }
   }
 
-  private void handleTimer() {
-    timerSet = false;
-    flush();
+  private long getIntervalNanos() {
+    long maxPauseNanos = host.settings().appendInterval().toNanos();
+    if (!awaited) {
+      return Math.max(maxPauseNanos, IMPORT_INTERVAL_NANOS);
+    }
+    return uncommitted.isEmpty() ? pauseNanos : maxPauseNanos;
+  }
+
+  private void handleTimer(long dueNanos) {
+    if (dueNanos == timerNanos) {
+      timerSet = false;
+      flush();
+    }
   }
 
   private void sealEntry() {

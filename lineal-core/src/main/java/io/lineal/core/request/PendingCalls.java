@@ -62,7 +62,12 @@ final class PendingCalls {
     if (!call.watchingKey) {
       call.watchingKey = true;
       watchersByKey.computeIfAbsent(call.getKey(), _ -> new LinkedHashSet<>()).add(call);
+      appender.expediteImports();
     }
+  }
+
+  boolean hasKeyWatchers() {
+    return !watchersByKey.isEmpty();
   }
 
   /** T5: routes {@code call} again when another site reports its progress. */

@@ -96,6 +96,11 @@ public final class Router {
     calls.notifyChange(key);
   }
 
+  /** Returns true if a call waits for its record to change. */
+  public boolean isChangeAwaited() {
+    return calls.hasKeyWatchers();
+  }
+
   public void handleEntryApplied() {
     calls.routeNotified();
   }

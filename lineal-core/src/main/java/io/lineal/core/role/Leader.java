@@ -162,6 +162,11 @@ public final class Leader implements Role, Appender.Listener {
     finishHandoverIfIdle();
   }
 
+  @Override
+  public boolean isImportAwaited() {
+    return router.isChangeAwaited();
+  }
+
   /** C3: the outcome of the uncommitted entries is left to the next epoch's recovery. */
   @Override
   public void onFailed(Exception cause) {
