@@ -21,17 +21,22 @@ import java.util.function.Consumer;
 public final class Applier {
   private static final int GROUP_SIZE = 16;
   private static final int MAX_GROUPS_PER_TASK = 32;
+  private static final int MAX_PENDING_LOAD_COUNT = 1024;
   private static final long FULL_STORE_POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Scheduler scheduler;
   private final RecordStore store;
   private final PartitionState state;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+
+  /** The changes of the last {@link #batches}, whose missing keys have not been requested yet. */
+  private final ArrayDeque<ChangeReader> unrequestedChanges = new ArrayDeque<>();
+
   private final List<Key> groupKeys = new ArrayList<>();
   private Consumer<Key> changeListener = _ -> {};
   private long submittedPosition;
   private boolean running;
-  private boolean loadsStarted;
+  private int pendingLoadCount;
 
   private record Batch(ChangeReader changes, boolean ahead, Runnable onApplied) {}
 
@@ -89,6 +94,7 @@ public final class Applier {
 
   private void submit(Batch batch) {
     batches.add(batch);
+    unrequestedChanges.add(batch.changes());
     if (!running) {
       running = true;
       applyBatches();
@@ -113,7 +119,9 @@ public final class Applier {
           return;
         }
       }
-      loadsStarted = false;
+      if (unrequestedChanges.size() == batches.size()) {
+        unrequestedChanges.removeFirst();
+      }
       batches.removeFirst().onApplied().run();
     }
     running = false;
@@ -148,17 +156,25 @@ public final class Applier {
     return true;
   }
 
-  /** Resumes when the next key is cached, and loads the rest of the batch in parallel with it. */
+  /**
+   * Resumes when the next key is cached, and loads later keys in parallel with it. Otherwise every
+   * entry would wait for the disk in turn, and a busy disk would limit the rate of entries.
+   */
   private void loadMissingKeys(ChangeReader changes) {
-    ChangeReader remaining = changes.copy();
-    store.load(remaining.next().getKey(), this::applyBatches);
-    while (!loadsStarted && remaining.hasNext()) {
-      Change change = remaining.next();
+    store.load(changes.peek().getKey(), this::applyBatches);
+    while (!unrequestedChanges.isEmpty() && pendingLoadCount < MAX_PENDING_LOAD_COUNT) {
+      requestKeys(unrequestedChanges.removeFirst().copy());
+    }
+  }
+
+  private void requestKeys(ChangeReader changes) {
+    while (changes.hasNext()) {
+      Change change = changes.next();
       if (change.getKind() != Change.Kind.COPY_END
           && store.find(change.getKey()) == RecordStore.NOT_CACHED) {
-        store.load(change.getKey(), () -> {});
+        pendingLoadCount++;
+        store.load(change.getKey(), () -> pendingLoadCount--);
       }
     }
-    loadsStarted = true;
   }
 }
