@@ -15,6 +15,7 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Three sites of two replicas with no random faults, and the calls that scripts make on them. */
 abstract class ScriptedScenario {
@@ -28,6 +29,10 @@ abstract class ScriptedScenario {
   final LivenessChecker liveness;
 
   ScriptedScenario(boolean importsByValue, long retentionBytes) {
+    this(importsByValue, retentionBytes, FaultRates.NONE);
+  }
+
+  ScriptedScenario(boolean importsByValue, long retentionBytes, FaultRates rates) {
     Configuration configuration =
         new Configuration(
             List.of(2, 2, 2),
@@ -37,7 +42,7 @@ abstract class ScriptedScenario {
             /* historyBytes= */ 4000,
             retentionBytes,
             /* maxLogBytes= */ 1000 * retentionBytes,
-            FaultRates.NONE);
+            rates);
     cluster = new Cluster(environment, configuration);
     client = new Client(cluster);
     liveness = new LivenessChecker(cluster, client);
@@ -46,6 +51,13 @@ abstract class ScriptedScenario {
   Client.Call update(int site, Key key, String fieldName) {
     return write(
         site, key, Operation.UPDATE, encodeField(fieldName), WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  /** Sends one attempt of an update to the leader, which neither delays nor loses the reply. */
+  void submitUpdate(int site, Key key, Consumer<Reply> onReply) {
+    Write write =
+        createWrite(key, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
+    cluster.replyChecker.submitWrite(cluster.selectLeader(site), write, onReply);
   }
 
   Client.Call write(int site, Key key, Operation operation, byte[] fields, int masterSite) {
