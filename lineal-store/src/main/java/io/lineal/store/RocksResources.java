@@ -27,7 +27,15 @@ import org.rocksdb.WriteOptions;
 
 /** The RocksDB options and native objects that all stores of a process share. */
 final class RocksResources implements AutoCloseable {
-  private static final int BLOCK_BYTES = 16 << 10;
+  /** A miss reads and decompresses one block (journal/beyond-memory.md). */
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  /** A rewritten range is fully cached, so its file is rarely read, but often written. */
+  private static final int REWRITE_BLOCK_BYTES = 16 << 10;
+
+  /** The index entries between two restart points are delta-encoded, which saves memory. */
+  private static final int INDEX_RESTART_INTERVAL = 16;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MEMTABLE_BYTES = 64 << 20;
   private static final int BACKGROUND_JOB_COUNT = 6;
@@ -41,6 +49,7 @@ final class RocksResources implements AutoCloseable {
 
   private final Deque<AbstractNativeReference> nativeObjects = new ArrayDeque<>();
   private final Options options;
+  private final Options rewriteOptions;
   private final EnvOptions fileOptions;
   private final WriteOptions writeOptions;
   private final FlushOptions flushOptions;
@@ -57,6 +66,8 @@ final class RocksResources implements AutoCloseable {
     NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toAbsolutePath().toString());
     RocksDB.loadLibrary();
     options = register(createOptions(memtableBytes));
+    rewriteOptions =
+        register(new Options(options).setTableFormatConfig(createTableFormat(REWRITE_BLOCK_BYTES)));
     fileOptions = register(new EnvOptions().setUseDirectWrites(true));
     writeOptions = register(new WriteOptions().setDisableWAL(true));
     flushOptions = register(new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true));
@@ -69,7 +80,7 @@ final class RocksResources implements AutoCloseable {
   }
 
   SstFileWriter createFileWriter() {
-    return new SstFileWriter(fileOptions, options);
+    return new SstFileWriter(fileOptions, rewriteOptions);
   }
 
   WriteOptions getWriteOptions() {
@@ -98,18 +109,23 @@ final class RocksResources implements AutoCloseable {
     }
   }
 
+  /**
+   * The record cache is the only cache: there is no block cache, and direct I/O bypasses the
+   * kernel's. Indexes and filters stay in memory, so a miss costs one read.
+   */
+  private BlockBasedTableConfig createTableFormat(int blockBytes) {
+    return new BlockBasedTableConfig()
+        .setNoBlockCache(true)
+        .setBlockSize(blockBytes)
+        .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
+        .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
+  }
+
   private Options createOptions(long memtableBytes) throws IOException {
-    // The record cache is the only cache: there is no block cache, and direct I/O bypasses the
-    // kernel's. Indexes and filters stay in memory, so a miss costs one read.
-    BlockBasedTableConfig table =
-        new BlockBasedTableConfig()
-            .setNoBlockCache(true)
-            .setBlockSize(BLOCK_BYTES)
-            .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
     return new Options()
         .setCreateIfMissing(true)
         .setParanoidChecks(true)
-        .setTableFormatConfig(table)
+        .setTableFormatConfig(createTableFormat(BLOCK_BYTES))
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setUseDirectReads(true)
         .setUseDirectIoForFlushAndCompaction(true)
