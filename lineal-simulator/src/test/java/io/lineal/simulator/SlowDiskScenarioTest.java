@@ -31,7 +31,8 @@ class SlowDiskScenarioTest extends ScriptedScenario {
     environment.loop.runFor(3 * SECOND);
 
     List<Long> cursor = cluster.selectLeader(0).getStatus().cursor();
-    assertThat(cursor.stream().mapToLong(Long::longValue).sum()).isGreaterThanOrEqualTo(WRITE_COUNT);
+    assertThat(cursor.stream().mapToLong(Long::longValue).sum())
+        .isGreaterThanOrEqualTo(WRITE_COUNT);
     assertThat(cluster.nodes).allMatch(node -> node.getStatus().cursor().equals(cursor));
   }
 }

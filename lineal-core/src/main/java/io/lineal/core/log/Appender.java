@@ -188,7 +188,7 @@ public final class Appender implements PartitionLog.Listener {
     countItem(/* isAwaited= */ true);
   }
 
-  /** Stops postponing the imports that have been added, because a request waits for one. */
+  /** Stops postponing the imports that have been added, because something waits for them. */
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
@@ -234,7 +234,7 @@ public final class Appender implements PartitionLog.Listener {
     if (itemCount == 0 || !hasAppendCapacity()) {
       return; // The next commit flushes.
     }
-    long dueNanos = lastSealNanos + getIntervalNanos();
+    long dueNanos = computeDueNanos();
     long delayNanos = dueNanos - host.getNanos();
     if (delayNanos <= 0) {
       sealEntry();
@@ -246,12 +246,12 @@ public final class Appender implements PartitionLog.Listener {
     }
   }
 
-  private long getIntervalNanos() {
-    long maxPauseNanos = host.settings().appendInterval().toNanos();
-    if (!awaited) {
-      return Math.max(maxPauseNanos, IMPORT_INTERVAL_NANOS);
-    }
-    return uncommitted.isEmpty() ? pauseNanos : maxPauseNanos;
+  /** The longer wait begins only after the usual one, so a busy leader sets one timer per entry. */
+  private long computeDueNanos() {
+    long intervalNanos =
+        uncommitted.isEmpty() ? pauseNanos : host.settings().appendInterval().toNanos();
+    long dueNanos = lastSealNanos + intervalNanos;
+    return awaited || !host.hasReached(dueNanos) ? dueNanos : lastSealNanos + IMPORT_INTERVAL_NANOS;
   }
 
   private void handleTimer(long dueNanos) {

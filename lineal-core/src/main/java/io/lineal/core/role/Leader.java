@@ -164,7 +164,7 @@ public final class Leader implements Role, Appender.Listener {
 
   @Override
   public boolean isImportAwaited() {
-    return router.isChangeAwaited();
+    return router.isChangeAwaited() || !partition.state().isServingAllKeys();
   }
 
   /** C3: the outcome of the uncommitted entries is left to the next epoch's recovery. */
@@ -227,6 +227,7 @@ public final class Leader implements Role, Appender.Listener {
       return;
     }
     lease.setActive(false);
+    appender.expediteImports();
     if (appender.isIdle()) {
       LOGGER.info(
           "Partition {} hands epoch {} over to node {}",

@@ -1,0 +1,1 @@
+# Four times more data than memory
