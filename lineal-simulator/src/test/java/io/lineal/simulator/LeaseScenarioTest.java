@@ -3,7 +3,9 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +43,13 @@ class LeaseScenarioTest extends ScriptedScenario {
     Node leader = cluster.selectLeader(0);
     long startNanos = environment.loop.getNanos();
     leader.crash();
-    awaitVersion(update(0, KEY, "after"));
+    // The client's random retry delay would count as failover time, so each poll sends a write.
+    List<Status> statuses = new ArrayList<>();
+    waitUntil(
+        () -> {
+          submitUpdate(0, KEY, reply -> statuses.add(reply.status()));
+          return statuses.contains(Status.OK);
+        });
     long failoverNanos = environment.loop.getNanos() - startNanos;
     leader.start();
     return failoverNanos;

@@ -9,6 +9,8 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,8 +145,12 @@ class ScenarioTest extends ScriptedScenario {
     awaitVersion(update(0, KEY, "backlog"));
     environment.loop.runFor(300 * MILLISECOND);
 
-    assertThat(awaitVersion(update(2, KEY, "forwarded"))).isEqualTo(3);
+    List<Reply> replies = new ArrayList<>();
+    submitUpdate(2, KEY, replies::add);
+    waitUntil(() -> !replies.isEmpty());
 
+    assertThat(replies.getFirst().status()).isEqualTo(Status.OK);
+    assertThat(replies.getFirst().getVersion()).isEqualTo(3);
     assertThat(cluster.selectLeader(2).getStatus().counters().forwards()).isEqualTo(1);
   }
 
