@@ -12,6 +12,7 @@ import java.util.Queue;
 /** One run of a storage node's process: its clock and its thread, which can pause or exit. */
 final class SimulatedProcess implements Scheduler {
   private static final long EXECUTE_DELAY = 20 * MICROSECOND;
+  private static final long MAX_BACKGROUND_DELAY = 5 * MILLISECOND;
   private static final double MAX_DRIFT = 0.01;
 
   private final Environment environment;
@@ -54,6 +55,11 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public void execute(Runnable task) {
     deliver(EXECUTE_DELAY, task);
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    deliver(EXECUTE_DELAY + environment.random.nextLong(MAX_BACKGROUND_DELAY), task);
   }
 
   @Override

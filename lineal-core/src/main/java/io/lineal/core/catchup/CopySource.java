@@ -9,6 +9,7 @@ import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -21,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves record copies and the pages of checkpoint copies, from a leader. */
 public final class CopySource {
-  private static final int PAGE_BYTES = 512 << 10;
-  private static final int SCAN_BYTES = 128 << 10;
-  private static final int MAX_CONCURRENT_PAGES = 64;
+  private static final int SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
+  private static final int PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES + SCAN_BYTES;
+  private static final int MAX_CONCURRENT_PAGES = 192;
 
   // X6: each scan in progress adds its time to every request that the thread serves meanwhile.
   private static final int MAX_CONCURRENT_SCANS = 2;
@@ -96,7 +97,7 @@ public final class CopySource {
   private void startWaitingScans() {
     while (activeScanCount < MAX_CONCURRENT_SCANS && !waitingScans.isEmpty()) {
       activeScanCount++;
-      waitingScans.removeFirst().run();
+      host.scheduler().executeInBackground(waitingScans.removeFirst()); // X7
     }
   }
 
@@ -104,7 +105,7 @@ public final class CopySource {
   private final class PageScan {
     private final int node;
     private final CopyRequest request;
-    private final ByteSink copies = new ByteSink(1024);
+    private final ByteSink copies = new ByteSink(PAGE_BYTES);
     private final long deadlineNanos = host.getNanos() + MAX_PAGE_NANOS;
 
     private PageScan(int node, CopyRequest request) {

@@ -8,6 +8,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.Transport;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,9 @@ public final class Appender implements PartitionLog.Listener {
 
   // X6: imports have this share of the pipeline, so neither they nor client writes starve.
   private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
+
+  // X7: catch-up work leaves a part of that share to live imports.
+  private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
 
   private final Partition partition;
   private final Host host;
@@ -135,6 +139,18 @@ public final class Appender implements PartitionLog.Listener {
 
   public boolean hasImportCapacity() {
     return pendingImportBytes < MAX_PENDING_IMPORT_BYTES;
+  }
+
+  public boolean hasCatchUpCapacity() {
+    return pendingImportBytes < MAX_PENDING_CATCH_UP_BYTES;
+  }
+
+  /** X7: keeps entries short, because the live writes in one wait until all of it is applied. */
+  public void appendCatchUpEntryIfFull() {
+    if (!closed && allChanges.size() >= Transport.CATCH_UP_MESSAGE_BYTES) {
+      sealEntry();
+      appendSealedEntries();
+    }
   }
 
   /** Returns true if everything that was added has been applied. */

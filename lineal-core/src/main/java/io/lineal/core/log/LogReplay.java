@@ -6,6 +6,8 @@ import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.spi.PartitionLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +20,22 @@ public final class LogReplay {
   private final Partition partition;
   private final PartitionLog.Writer log;
   private final int origin;
+  private final int maxRunBytes;
+  private final ArrayDeque<byte[]> bufferedEntries = new ArrayDeque<>();
   private long nextPosition = UNKNOWN_POSITION;
   private long nextSequence;
 
   /** Consecutive mutations, possibly none, up to but without {@code endSequence}. */
   public record Run(ByteSink mutations, long endSequence) {}
 
+  /** Creates a replay whose runs each have all that one read of the queue returns. */
   public LogReplay(Partition partition, PartitionLog.Writer log) {
+    this(partition, log, Integer.MAX_VALUE);
+  }
+
+  /** Creates a replay whose runs have one entry, or as many as fit in {@code maxRunBytes}. */
+  public LogReplay(Partition partition, PartitionLog.Writer log, int maxRunBytes) {
+    this.maxRunBytes = maxRunBytes;
     this.partition = partition;
     this.log = log;
     this.origin = partition.host().getSite();
@@ -32,12 +43,17 @@ public final class LogReplay {
 
   /**
    * Reads from {@code firstSequence}, which must be applied. A read that continues the previous one
-   * needs no search.
+   * needs no search, and calls {@code onRun} at once if that one left entries.
    *
    * @param onRun receives null if that mutation has been trimmed
    */
   public void readRun(
       long firstSequence, Consumer<@Nullable Run> onRun, Consumer<Exception> onFailure) {
+    if (firstSequence == nextSequence && !bufferedEntries.isEmpty()) {
+      onRun.accept(collectMutations(takeEntries()));
+      return;
+    }
+    bufferedEntries.clear();
     long knownPosition = firstSequence == nextSequence ? nextPosition : UNKNOWN_POSITION;
     nextPosition = UNKNOWN_POSITION;
     nextSequence = firstSequence;
@@ -61,9 +77,21 @@ public final class LogReplay {
         READ_BYTES,
         entries -> {
           nextPosition = position + entries.size();
-          onRun.accept(collectMutations(entries));
+          bufferedEntries.addAll(entries);
+          onRun.accept(collectMutations(takeEntries()));
         },
         onFailure);
+  }
+
+  private List<byte[]> takeEntries() {
+    List<byte[]> entries = new ArrayList<>();
+    long byteCount = 0;
+    do {
+      entries.add(bufferedEntries.removeFirst());
+      byteCount += entries.getLast().length;
+    } while (!bufferedEntries.isEmpty()
+        && byteCount + bufferedEntries.getFirst().length <= maxRunBytes);
+    return entries;
   }
 
   private @Nullable Run collectMutations(List<byte[]> entries) {

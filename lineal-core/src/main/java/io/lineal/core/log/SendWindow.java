@@ -18,6 +18,10 @@ public final class SendWindow {
     return unacknowledgedBytes < maxBytes;
   }
 
+  public long getUnacknowledgedBytes() {
+    return unacknowledgedBytes;
+  }
+
   /** Counts a message that ends with the sequence or position {@code lastNumber}. */
   public void add(long lastNumber, int byteCount) {
     unacknowledged.add(new Sent(lastNumber, byteCount));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Pushes a leader's entries to one standby, and tracks that standby's progress. */
 public final class StandbyFeed {
   private static final long WINDOW_BYTES = 12 << 20;
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
   private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_SYNCHRONIZED_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
@@ -78,10 +79,15 @@ public final class StandbyFeed {
         : OptionalLong.of(status.missingImportCount());
   }
 
-  /** Returns true if the standby is applying pushes, but more slowly than entries are appended. */
+  /**
+   * X7: returns true if the standby is applying pushes, but more slowly than entries are appended.
+   * That holds well before it falls out of the history, and so needs a copy.
+   */
   boolean isBacklogged() {
+    long maxBytes = Math.min(MAX_BACKLOG_BYTES, host.settings().historyBytes() / 2);
     return status != null
-        && !window.isOpen()
+        && window.getUnacknowledgedBytes() > maxBytes
+        && state.getPosition() - status.appliedPosition() > MAX_PROMPT_LAG_ENTRIES
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
@@ -99,7 +105,9 @@ public final class StandbyFeed {
       pushedPosition = latest.receivedPosition();
       window.clear();
     }
-    if (previous == null || previous.appliedPosition() != latest.appliedPosition()) {
+    if (previous == null
+        || previous.appliedPosition() != latest.appliedPosition()
+        || latest.appliedPosition() >= state.getPosition()) {
       progressNanos = host.getNanos();
     }
     status = latest;

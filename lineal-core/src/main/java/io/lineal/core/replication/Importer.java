@@ -24,7 +24,7 @@ final class Importer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
 
   private static final int TURN_BYTES = 64 << 10;
-  private static final int COPY_RANGE_COUNT = 16;
+  private static final int COPY_RANGE_COUNT = 48;
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
   private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -39,6 +39,7 @@ final class Importer {
   private final List<InboundStream> streams;
   private @Nullable SiteCopy copy;
   private long copySourceNanos;
+  private boolean catchUpTurnScheduled;
 
   Importer(
       Partition partition,
@@ -83,23 +84,68 @@ final class Importer {
     importChanges();
   }
 
-  /** Appends what has arrived, in turns, because each stream may unblock the others. */
+  /**
+   * Appends the live mutations that have arrived, in turns, because each stream may unblock the
+   * others. X7: a backlog or a copy is left to the background.
+   */
   void importChanges() {
-    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
-      cancelCopy();
-    }
-    boolean imported = lease.isActive() && !isCheckpointBehind();
+    cancelCopyIfDisallowed();
+    boolean imported = mayImport();
     while (imported && appender.hasImportCapacity()) {
-      imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
+      imported = false;
       for (InboundStream stream : streams) {
-        imported |= stream.importMutations(TURN_BYTES);
+        imported |= stream.importLiveMutations(TURN_BYTES);
       }
+    }
+    if (!catchUpTurnScheduled && hasBacklog() && hasCatchUpCapacity()) {
+      catchUpTurnScheduled = true;
+      host.scheduler().executeInBackground(this::runCatchUpTurn);
     }
   }
 
-  /** A copy that outran a standby would leave the site without one, until that had copied too. */
+  private void runCatchUpTurn() {
+    catchUpTurnScheduled = false;
+    if (!hasCatchUpCapacity()) {
+      return; // The commit, status or tick that ends this condition schedules the next turn.
+    }
+    cancelCopyIfDisallowed();
+    boolean imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
+    appender.appendCatchUpEntryIfFull();
+    for (InboundStream stream : streams) {
+      imported |= stream.importMutations(TURN_BYTES);
+      appender.appendCatchUpEntryIfFull();
+    }
+    if (imported) {
+      importChanges();
+    }
+  }
+
+  private boolean hasBacklog() {
+    for (InboundStream stream : streams) {
+      if (stream.hasBacklog()) {
+        return true;
+      }
+    }
+    return copy != null && copy.hasPages();
+  }
+
+  private boolean mayImport() {
+    return lease.isActive() && !isCheckpointBehind();
+  }
+
+  /** X7: outrunning a standby would leave the site without one, until that had copied too. */
+  private boolean hasCatchUpCapacity() {
+    return mayImport() && appender.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
+  }
+
   private boolean isCopyPaused() {
-    return standbys.isAnyBacklogged() || (trimmer.isNearlyFull() && hasCurrentSite());
+    return trimmer.isNearlyFull() && hasCurrentSite();
+  }
+
+  private void cancelCopyIfDisallowed() {
+    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
+      cancelCopy();
+    }
   }
 
   /**
@@ -112,7 +158,7 @@ final class Importer {
 
   /** Returns true if a record copy may be appended now. */
   boolean hasCopyCapacity() {
-    return lease.isActive() && !isCheckpointBehind() && !isCopyPaused();
+    return mayImport() && !standbys.isAnyBacklogged() && !isCopyPaused();
   }
 
   boolean isCopying() {

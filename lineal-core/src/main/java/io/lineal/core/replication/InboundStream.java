@@ -19,13 +19,13 @@ final class InboundStream {
   private final Appender appender;
   private final RemoteSite origin;
   private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
+  private final LiveShare liveShare = new LiveShare(0);
   private RemoteSite source;
   private long generation = 1;
   private long receivedSequence;
   private long activityNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private boolean unavailable;
-  private long sampledSequence;
   private boolean behind;
 
   InboundStream(Host host, Appender appender, RemoteSite origin) {
@@ -65,8 +65,13 @@ final class InboundStream {
 
   /** Runs once per tick. */
   void sampleBacklog() {
-    behind = getAppendedSequence() < sampledSequence;
-    sampledSequence = origin.getStatus().cursor().get(origin.getSite());
+    behind = getAppendedSequence() < liveShare.getOriginSequence();
+    liveShare.startInterval(getAppendedSequence(), origin.getLastSequence());
+  }
+
+  /** Returns true if mutations have arrived that {@link #importLiveMutations} may leave. */
+  boolean hasBacklog() {
+    return behind && !batches.isEmpty();
   }
 
   /** Returns the next mutation if it is waiting for its {@code after} (X3), else null. */
@@ -128,15 +133,24 @@ final class InboundStream {
     }
   }
 
+  /** X7: like {@link #importMutations}, but a stream that is behind takes only its live share. */
+  boolean importLiveMutations(int maxBytes) {
+    return importMutations(maxBytes, behind ? liveShare.getLastLiveSequence() : Long.MAX_VALUE);
+  }
+
   /**
    * X2: appends about {@code maxBytes} of mutations at most, and returns true if there were any.
    */
   boolean importMutations(int maxBytes) {
+    return importMutations(maxBytes, Long.MAX_VALUE);
+  }
+
+  private boolean importMutations(int maxBytes, long lastSequence) {
     if (isSealed()) {
       return false;
     }
     int importedBytes = 0;
-    while (importedBytes < maxBytes && !batches.isEmpty()) {
+    while (importedBytes < maxBytes && !batches.isEmpty() && getAppendedSequence() < lastSequence) {
       ChangeReader mutations = batches.getFirst();
       Change mutation = mutations.peek();
       if (appender.getAppended().isReadyFor(mutation)) {

@@ -10,6 +10,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ final class OutboundStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundStream.class);
 
   private static final int WINDOW_BYTES = 8 << 20;
-  private static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES =
+      Transport.CATCH_UP_MESSAGE_BYTES / 2; // Its buffer doubles.
   private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
@@ -37,6 +39,7 @@ final class OutboundStream {
   private final long generation;
   private final SendWindow window = new SendWindow(WINDOW_BYTES);
   private final SendPacer pacer;
+  private final LiveShare liveShare;
   private long nextSequence;
   private long acknowledgedSequence;
   private long progressNanos;
@@ -52,11 +55,12 @@ final class OutboundStream {
       int origin) {
     this.host = partition.host();
     this.state = partition.state();
-    this.replay = new LogReplay(partition, log);
+    this.replay = new LogReplay(partition, log, Transport.CATCH_UP_MESSAGE_BYTES);
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;
     this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
+    this.liveShare = new LiveShare(getLastSequence());
     this.subscriberEpoch = subscriber.getEpoch();
     this.generation = subscriber.getStatus().generations().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
@@ -85,6 +89,7 @@ final class OutboundStream {
     }
     acknowledgedSequence = sequence;
     window.acknowledge(sequence);
+    liveShare.startInterval(nextSequence - 1, getLastSequence());
   }
 
   void sendMutations() {
@@ -96,7 +101,7 @@ final class OutboundStream {
         sendBatch(endSequence, mutations);
         pacer.add(mutations.size());
       } else if (origin == host.getSite()) {
-        readLog();
+        scheduleLogRead();
       } else {
         reportUnavailable();
       }
@@ -106,10 +111,13 @@ final class OutboundStream {
   }
 
   private boolean hasUnsentMutations() {
+    return nextSequence <= getLastSequence();
+  }
+
+  private long getLastSequence() {
     // F8: the log has this site's mutations even if the replica has lost its records.
     Progress progress = state.getProgress();
-    return (origin == host.getSite() ? progress.required() : progress.cursor())
-        .covers(origin, nextSequence);
+    return (origin == host.getSite() ? progress.required() : progress.cursor()).get(origin);
   }
 
   private void sendBatch(long endSequence, ByteSink mutations) {
@@ -126,9 +134,20 @@ final class OutboundStream {
     closed = true;
   }
 
-  private void readLog() {
+  /** X7: a replay from the queue is catch-up work, except for its live share. */
+  private void scheduleLogRead() {
     readingLog = true;
-    replay.readRun(nextSequence, this::sendLoggedMutations, this::handleReadFailure);
+    if (nextSequence <= liveShare.getLastLiveSequence()) {
+      host.scheduler().execute(this::readLog);
+    } else {
+      host.scheduler().executeInBackground(this::readLog);
+    }
+  }
+
+  private void readLog() {
+    if (!closed) {
+      replay.readRun(nextSequence, this::sendLoggedMutations, this::handleReadFailure);
+    }
   }
 
   private void sendLoggedMutations(LogReplay.@Nullable Run run) {

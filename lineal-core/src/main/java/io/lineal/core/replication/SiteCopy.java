@@ -79,6 +79,10 @@ final class SiteCopy implements CopyReceiver.Copy {
     return predecessors;
   }
 
+  boolean hasPages() {
+    return !pages.isEmpty();
+  }
+
   /** Appends about {@code maxBytes} of records at most, and returns true if a page was waiting. */
   boolean importRecords(int maxBytes) {
     Page page = pages.peekFirst();

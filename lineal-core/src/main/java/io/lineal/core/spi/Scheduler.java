@@ -14,5 +14,13 @@ public interface Scheduler extends Executor {
   @Override
   void execute(Runnable task);
 
+  /**
+   * X7: runs one short turn of catch-up work when the thread has spare time, and after a few
+   * milliseconds even if it has none. Only for the owner thread.
+   */
+  default void executeInBackground(Runnable task) {
+    execute(task);
+  }
+
   void schedule(long delayNanos, Runnable task);
 }

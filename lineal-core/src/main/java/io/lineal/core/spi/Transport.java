@@ -12,6 +12,13 @@ import java.util.List;
 public interface Transport {
   int MAX_MESSAGE_BYTES = 16 << 20;
 
+  /**
+   * The size at which a message or log entry of catch-up work ends. With its last item it normally
+   * stays under 256 KiB. ZGC puts larger arrays in 32 MiB pages, and committing one of those can
+   * stop the process for longer than the suspicion timeout (journal/catch-up-pacing.md).
+   */
+  int CATCH_UP_MESSAGE_BYTES = 128 << 10;
+
   /** Lanes use separate connections, so that bulk data never delays a request or a keep-alive. */
   enum Lane {
     CONTROL,

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,9 +16,10 @@ import java.util.concurrent.locks.LockSupport;
  * and then writes each connection that has output, so a batch is whatever arrived during the last
  * pass.
  */
-public final class Shard extends SingleThreadIoEventLoop {
+public final class Shard extends SingleThreadIoEventLoop implements BackgroundQueue.Loop {
   private final Deque<Runnable> deferredTasks = new ArrayDeque<>();
   private final Deque<FrameOutput> unflushedOutputs = new ArrayDeque<>();
+  private final BackgroundQueue backgroundTasks = new BackgroundQueue(this);
   private final long batchIntervalNanos;
   private long pollNanos = System.nanoTime();
 
@@ -35,8 +37,24 @@ public final class Shard extends SingleThreadIoEventLoop {
    * Unlike with {@link #execute}, a task that resubmits itself cannot starve the sockets. Only for
    * this thread.
    */
+  @Override
   public void defer(Runnable task) {
     deferredTasks.add(task);
+  }
+
+  /** Runs {@code task} when this thread has spare time. Only for this thread. */
+  public void deferToBackground(Runnable task) {
+    backgroundTasks.add(task);
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   /** Runs {@code task} on this thread: inside this call if possible. */
@@ -57,6 +75,7 @@ public final class Shard extends SingleThreadIoEventLoop {
     }
   }
 
+  @Override
   public void runAfter(long delayNanos, Runnable task) {
     // A scheduled task's exception would go only to its future.
     var _ = schedule(() -> safeExecute(task), delayNanos, NANOSECONDS);

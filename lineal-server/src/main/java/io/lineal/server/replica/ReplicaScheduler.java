@@ -38,6 +38,11 @@ final class ReplicaScheduler implements Scheduler {
   }
 
   @Override
+  public void executeInBackground(Runnable task) {
+    shard.deferToBackground(() -> runGuarded(task));
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     shard.runAfter(delayNanos, () -> runGuarded(task));
   }
