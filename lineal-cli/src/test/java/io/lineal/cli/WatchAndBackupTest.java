@@ -81,7 +81,7 @@ final class WatchAndBackupTest {
 
   @Test
   void watchRefusesDamagedPosition() throws IOException {
-    run(
+    runAt(
             cluster,
             "watch",
             "--position-file",
@@ -109,28 +109,29 @@ final class WatchAndBackupTest {
                 .path("full")
                 .asBoolean())
         .isFalse();
-    run(cluster, "restore", backup).assertFailure(1, "the cluster has records");
+    runAt(cluster, "restore", backup).assertFailure(1, "the cluster has records");
 
     try (LocalCluster restored =
         LocalCluster.start(OPTIONS.withSiteCount(1).withSetting(Settings.GENERATION, "1"))) {
-      run(restored, "restore", backup, "--time", Instant.EPOCH).assertFailure(1, "it covers");
+      runAt(restored, "restore", backup, "--time", Instant.EPOCH).assertFailure(1, "it covers");
       Path marker = Files.writeString(backup.resolve("restored-into-generation-1"), "");
-      run(restored, "restore", backup).assertFailure(1, "restore.generation=2");
+      runAt(restored, "restore", backup).assertFailure(1, "restore.generation=2");
       Files.delete(marker);
       runUntilSuccess(restored, "set", "user", "name=Smoke", "--if-version", 0);
       runUntilSuccess(restored, "delete", "user");
-      run(restored, "restore", backup, "--time", time).assertSuccess();
+      runAt(restored, "restore", backup, "--time", time).assertSuccess();
       checkRestoredRecords(restored, before);
-      run(restored, "restore", backup, "--time", time, "--resume").assertFailure(1, "has finished");
+      runAt(restored, "restore", backup, "--time", time, "--resume")
+          .assertFailure(1, "has finished");
 
       // An interrupted restore leaves only the first line.
       Files.write(marker, Files.readAllLines(marker).subList(0, 1));
-      run(restored, "restore", backup, "--resume").assertFailure(1, "cannot resume");
-      run(restored, "restore", backup, "--time", time, "--resume").assertSuccess();
+      runAt(restored, "restore", backup, "--resume").assertFailure(1, "cannot resume");
+      runAt(restored, "restore", backup, "--time", time, "--resume").assertSuccess();
       checkRestoredUser(restored, before);
-      assertThat(run(restored, "get", "erased").exitCode()).isNotZero();
+      assertThat(runAt(restored, "get", "erased").exitCode()).isNotZero();
 
-      run(restored, "backup", backup).assertFailure(1, "the backup of another cluster");
+      runAt(restored, "backup", backup).assertFailure(1, "the backup of another cluster");
       checkSuccessorOfTheSameName(restored);
     }
   }
@@ -144,12 +145,13 @@ final class WatchAndBackupTest {
 
   private void checkRestoredRecords(LocalCluster restored, JsonNode before) throws IOException {
     checkRestoredUser(restored, before);
-    assertThat(run(restored, "get", "erased").output()).contains("1000000000002");
+    assertThat(runAt(restored, "get", "erased").output()).contains("1000000000002");
     assertThat(runUntilSuccess(restored, "set", "later", "a=1", "--if-version", 0).output())
         .contains("1000000000001");
-    assertThat(run(restored, "set", "user", "a=1", "--if-version", before.path("version")).output())
+    assertThat(
+            runAt(restored, "set", "user", "a=1", "--if-version", before.path("version")).output())
         .contains("condition_failed");
-    run(restored, "get", "user", "--session", before.path("session").asText())
+    runAt(restored, "get", "user", "--session", before.path("session").asText())
         .assertFailure(2, "another cluster");
   }
 
@@ -168,8 +170,8 @@ final class WatchAndBackupTest {
     }
     original.waitUntilReady(LocalCluster.START_TIMEOUT);
 
-    run(original, "get", "user", "--session", token).assertFailure(2, "another cluster");
-    run(original, "backup", backup).assertFailure(1, "the backup of another cluster");
+    runAt(original, "get", "user", "--session", token).assertFailure(2, "another cluster");
+    runAt(original, "backup", backup).assertFailure(1, "the backup of another cluster");
   }
 
   private List<JsonNode> runWatch(String name, Object... options) throws Exception {
@@ -217,11 +219,11 @@ final class WatchAndBackupTest {
         .atMost(TIMEOUT)
         .pollDelay(Duration.ZERO)
         .until(
-            () -> run(target, arguments),
+            () -> runAt(target, arguments),
             result -> result.exitCode() == 0 || result.output().contains("condition_failed"));
   }
 
-  private static CommandResult run(LocalCluster target, Object... arguments) {
+  private static CommandResult runAt(LocalCluster target, Object... arguments) {
     return CommandResult.runCommand(
         Stream.concat(
                 Stream.of(arguments),

@@ -83,12 +83,12 @@ public final class ChangeFeed {
    * @throws IllegalArgumentException if the position has another partition count than the cluster
    */
   public static ChangeFeed open(LinealClient client, FeedPosition position) {
-    return create(client, position, /* forBackup= */ false);
+    return createFeed(client, position, /* forBackup= */ false);
   }
 
   /** Like {@link #open}, but the servers refuse an identity that a backup would be partial for. */
   public static ChangeFeed openForBackup(LinealClient client, FeedPosition position) {
-    return create(client, position, /* forBackup= */ true);
+    return createFeed(client, position, /* forBackup= */ true);
   }
 
   /** Returns the position after what the client's site has applied, to watch only later writes. */
@@ -107,7 +107,8 @@ public final class ChangeFeed {
     return new FeedPosition(positions);
   }
 
-  private static ChangeFeed create(LinealClient client, FeedPosition position, boolean forBackup) {
+  private static ChangeFeed createFeed(
+      LinealClient client, FeedPosition position, boolean forBackup) {
     if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
       throw new IllegalArgumentException("the feed position was issued by another cluster");
     }

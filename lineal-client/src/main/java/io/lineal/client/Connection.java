@@ -69,7 +69,7 @@ final class Connection {
   private final Bootstrap bootstrap;
   private final ClientSecurity security;
   private final Listener listener;
-  private final Runnable flushTask = this::flush;
+  private final Runnable flushTask = this::flushOutput;
 
   private @Nullable Channel channel;
   private @Nullable ServerClock clock;
@@ -111,7 +111,7 @@ final class Connection {
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
   void sendAttempt(Call<?> call) {
     unansweredAttemptCount++;
-    send(call.startAttempt(requireNonNull(clock).toServerNanos(call.deadlineNanos)));
+    sendFrame(call.startAttempt(requireNonNull(clock).toServerNanos(call.deadlineNanos)));
   }
 
   /**
@@ -133,7 +133,7 @@ final class Connection {
     } else if (unansweredAttemptCount > 0 || System.nanoTime() - pingNanos >= PING_INTERVAL_NANOS) {
       pingNanos = System.nanoTime();
       addUnansweredProbes(1);
-      send(new PingFrame(pingNanos));
+      sendFrame(new PingFrame(pingNanos));
     }
   }
 
@@ -186,7 +186,7 @@ final class Connection {
     unansweredProbeCount += count;
   }
 
-  private void send(Frame frame) {
+  private void sendFrame(Frame frame) {
     if (output == null) {
       Channel current = requireNonNull(channel);
       output = current.alloc().directBuffer(INITIAL_OUTPUT_BYTES);
@@ -195,7 +195,7 @@ final class Connection {
     Frames.write(output, frame);
   }
 
-  private void flush() {
+  private void flushOutput() {
     ByteBuf frames = output;
     if (frames != null && channel != null) {
       output = null;
@@ -245,9 +245,9 @@ final class Connection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       channel = context.channel();
-      send(security.createHello(shard));
+      sendFrame(security.createHello(shard));
       if (shard == 0) {
-        send(new TopologyRequestFrame());
+        sendFrame(new TopologyRequestFrame());
       }
     }
 

@@ -34,7 +34,7 @@ public final class FeedPosition {
    */
   public static FeedPosition parse(String text) {
     try {
-      return decode(Base64.getUrlDecoder().decode(text.strip()));
+      return decodeBytes(Base64.getUrlDecoder().decode(text.strip()));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("invalid feed position: " + e.getMessage(), e);
     } catch (BufferUnderflowException e) {
@@ -59,7 +59,7 @@ public final class FeedPosition {
     return partitions;
   }
 
-  private static FeedPosition decode(byte[] bytes) {
+  private static FeedPosition decodeBytes(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     if (input.get() != FORMAT_VERSION) {
       throw new IllegalArgumentException("its format version is unsupported");

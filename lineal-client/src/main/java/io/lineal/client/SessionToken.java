@@ -60,10 +60,10 @@ public final class SessionToken {
    */
   public static SessionToken parse(String text) {
     byte[] bytes = decodeBase64(text);
-    require(bytes.length >= FIXED_BYTES, "it is truncated");
-    require(bytes[0] == FORMAT_VERSION, "its format version is unsupported");
+    requireValid(bytes.length >= FIXED_BYTES, "it is truncated");
+    requireValid(bytes[0] == FORMAT_VERSION, "its format version is unsupported");
     int checksumOffset = bytes.length - Integer.BYTES;
-    require(
+    requireValid(
         (bytes.length - FIXED_BYTES) % PAIR_BYTES == 0
             && Bytes.getInt(bytes, checksumOffset)
                 == HASHER.hashBytesToInt(bytes, 0, checksumOffset),
@@ -150,7 +150,7 @@ public final class SessionToken {
   }
 
   private static byte[] decodeBase64(String text) {
-    require(
+    requireValid(
         text.length() <= MAX_TEXT_LENGTH, "it is longer than " + MAX_TEXT_LENGTH + " characters");
     try {
       return Base64.getUrlDecoder().decode(text);
@@ -159,7 +159,7 @@ public final class SessionToken {
     }
   }
 
-  private static void require(boolean condition, String cause) {
+  private static void requireValid(boolean condition, String cause) {
     if (!condition) {
       throw new InvalidTokenException(cause);
     }

@@ -102,7 +102,8 @@ public final class SiteAdmin {
 
   private SiteReport runOrder(String command, Predicate<State> needsOrder, Predicate<State> isDone)
       throws IOException {
-    boolean finished = Polling.waitUntil(timeout, () -> advance(command, needsOrder, isDone));
+    boolean finished =
+        Polling.waitUntil(timeout, () -> advanceCommand(command, needsOrder, isDone));
     SiteReport report = Optional.ofNullable(lastReport).orElseThrow();
     if (!finished) {
       throw new IOException(
@@ -112,8 +113,8 @@ public final class SiteAdmin {
     return report;
   }
 
-  private boolean advance(String command, Predicate<State> needsOrder, Predicate<State> isDone)
-      throws IOException {
+  private boolean advanceCommand(
+      String command, Predicate<State> needsOrder, Predicate<State> isDone) throws IOException {
     SiteReport report = fetchReport();
     if (lastReport == null || !lastReport.summarize().equals(report.summarize())) {
       onProgress.accept(report.summarize());

@@ -40,7 +40,7 @@ public final class ThreadScheduling {
   /** Returns the CPUs of this process's first thread, which is never pinned. */
   public static List<Integer> getProcessCpus() {
     long[] mask = new long[MASK_WORD_COUNT];
-    invoke(GET_AFFINITY, (int) ProcessHandle.current().pid(), mask);
+    invokeFunction(GET_AFFINITY, (int) ProcessHandle.current().pid(), mask);
     return BitSet.valueOf(mask).stream().boxed().toList();
   }
 
@@ -66,7 +66,8 @@ public final class ThreadScheduling {
   public static boolean setCpus(int threadId, List<Integer> cpus) {
     BitSet mask = new BitSet();
     cpus.forEach(mask::set);
-    return invoke(SET_AFFINITY, threadId, Arrays.copyOf(mask.toLongArray(), MASK_WORD_COUNT));
+    return invokeFunction(
+        SET_AFFINITY, threadId, Arrays.copyOf(mask.toLongArray(), MASK_WORD_COUNT));
   }
 
   /**
@@ -80,7 +81,7 @@ public final class ThreadScheduling {
     }
   }
 
-  private static boolean invoke(MethodHandle function, int threadId, long[] mask) {
+  private static boolean invokeFunction(MethodHandle function, int threadId, long[] mask) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment segment = arena.allocateFrom(JAVA_LONG, mask);
       int result = (int) function.invokeExact(threadId, segment.byteSize(), segment);

@@ -102,24 +102,25 @@ public final class InMemorySite implements LinealClient {
     return switch (write.operation()) {
       case UPDATE -> {
         FieldMerger merger = new FieldMerger(encoding, write.fields(), 0);
-        yield commit(
+        yield commitWrite(
             write,
             current,
             merger.hasEffect() ? merger.createRecord() : null,
             merger.getAffectedCount());
       }
       case REPLACE ->
-          commit(
+          commitWrite(
               write,
               current,
               new FieldMerger(new byte[HEADER_BYTES], write.fields(), 0).createRecord(),
               0);
-      case DELETE -> commit(write, current, current.isPresent() ? new byte[HEADER_BYTES] : null, 0);
-      case MOVE -> commit(write, current, encoding.clone(), 0);
+      case DELETE ->
+          commitWrite(write, current, current.isPresent() ? new byte[HEADER_BYTES] : null, 0);
+      case MOVE -> commitWrite(write, current, encoding.clone(), 0);
     };
   }
 
-  private WriteResult commit(
+  private WriteResult commitWrite(
       WriteRequest write, VersionedRecord current, byte @Nullable [] next, int affectedCount) {
     if (next == null) {
       return new WriteResult(current.getVersion(), current.getMasterSite(), false, 0);

@@ -10,14 +10,14 @@ public final class FieldsBuilder {
   private final Map<byte[], byte @Nullable []> fields = new TreeMap<>(Arrays::compareUnsigned);
 
   public FieldsBuilder set(byte[] name, byte[] value) {
-    return put(name, value);
+    return putField(name, value);
   }
 
   public FieldsBuilder remove(byte[] name) {
-    return put(name, null);
+    return putField(name, null);
   }
 
-  private FieldsBuilder put(byte[] name, byte @Nullable [] value) {
+  private FieldsBuilder putField(byte[] name, byte @Nullable [] value) {
     FieldsFormat.checkNameLength(name.length);
     fields.put(name, value);
     return this;

@@ -45,23 +45,23 @@ public final class FieldsFormat {
    * @throws IllegalArgumentException if it is malformed or exceeds a limit
    */
   public static void validate(byte[] fields, boolean allowRemovals) {
-    require(fields.length >= HEADER_BYTES, "the header is truncated");
+    requireValid(fields.length >= HEADER_BYTES, "the header is truncated");
     int count = getCount(fields, 0);
     int valuesOffset = getValuesOffset(fields, 0);
     checkLimits(count, fields.length);
-    require(valuesOffset <= fields.length, "the values offset exceeds the length");
+    requireValid(valuesOffset <= fields.length, "the values offset exceeds the length");
     int entryOffset = HEADER_BYTES;
     int previousName = 0;
     long length = valuesOffset;
     for (int index = 0; index < count; index++) {
       int name = entryOffset + ENTRY_HEADER_BYTES;
-      require(name <= valuesOffset, "the directory is truncated");
+      requireValid(name <= valuesOffset, "the directory is truncated");
       int nameLength = Bytes.getUnsignedShort(fields, entryOffset);
       int valueLength = Bytes.getInt(fields, entryOffset + Short.BYTES);
       checkNameLength(nameLength);
-      require(name + nameLength <= valuesOffset, "the directory is truncated");
-      require(valueLength >= (allowRemovals ? REMOVED : 0), "a value length is negative");
-      require(
+      requireValid(name + nameLength <= valuesOffset, "the directory is truncated");
+      requireValid(valueLength >= (allowRemovals ? REMOVED : 0), "a value length is negative");
+      requireValid(
           index == 0
               || Arrays.compareUnsigned(
                       fields, previousName, entryOffset, fields, name, name + nameLength)
@@ -71,7 +71,7 @@ public final class FieldsFormat {
       entryOffset = name + nameLength;
       length += Math.max(valueLength, 0);
     }
-    require(
+    requireValid(
         entryOffset == valuesOffset && length == fields.length,
         "the directory does not match the length");
   }
@@ -91,7 +91,7 @@ public final class FieldsFormat {
     }
   }
 
-  private static void require(boolean condition, String cause) {
+  private static void requireValid(boolean condition, String cause) {
     if (!condition) {
       throw new IllegalArgumentException("malformed fields: " + cause);
     }

@@ -45,7 +45,7 @@ class FieldMergerTest {
         expectedAffectedCount += expected.remove(name) == null ? 0 : 1;
       }
     }
-    byte[] encodedFields = encode(fields);
+    byte[] encodedFields = encodeFields(fields);
     byte[] record = new byte[RecordFormat.HEADER_BYTES + encodedFields.length];
     System.arraycopy(encodedFields, 0, record, RecordFormat.HEADER_BYTES, encodedFields.length);
     RecordFormat.setState(record, 1, 0, true);
@@ -54,11 +54,11 @@ class FieldMergerTest {
 
     byte[] merged = merger.createRecord();
     assertThat(Arrays.copyOfRange(merged, RecordFormat.HEADER_BYTES, merged.length))
-        .isEqualTo(encode(expected));
+        .isEqualTo(encodeFields(expected));
     assertThat(merger.getAffectedCount()).isEqualTo(expectedAffectedCount);
   }
 
-  private static byte[] encode(Map<String, String> fields) {
+  private static byte[] encodeFields(Map<String, String> fields) {
     FieldsBuilder builder = new FieldsBuilder();
     fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
     return builder.build();

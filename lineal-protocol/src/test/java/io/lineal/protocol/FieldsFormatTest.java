@@ -24,7 +24,7 @@ class FieldsFormatTest {
 
   @Property(seed = "1", tries = 300)
   void decodesWhatItEncodes(@ForAll("fields") Map<String, String> fields) {
-    byte[] encoding = encode(fields);
+    byte[] encoding = encodeFields(fields);
     FieldsFormat.validate(encoding, false);
     Map<String, String> decoded = new HashMap<>();
     for (FieldCursor field = new FieldCursor(encoding, 0); field.next(); ) {
@@ -36,7 +36,7 @@ class FieldsFormatTest {
   @Property(seed = "2", tries = 2000)
   void damagedEncodingIsRejectedOrCanonical(
       @ForAll("fields") Map<String, String> fields, @ForAll int index, @ForAll byte value) {
-    byte[] encoding = encode(fields);
+    byte[] encoding = encodeFields(fields);
     encoding[Math.floorMod(index, encoding.length)] = value;
     Throwable rejection = catchThrowable(() -> FieldsFormat.validate(encoding, false));
     if (rejection != null) {
@@ -53,7 +53,7 @@ class FieldsFormatTest {
   @Property(seed = "3", tries = 300)
   void truncatedEncodingIsRejected(
       @ForAll("fields") Map<String, String> fields, @ForAll int length) {
-    byte[] encoding = encode(fields);
+    byte[] encoding = encodeFields(fields);
     byte[] truncated = Arrays.copyOf(encoding, Math.floorMod(length, encoding.length));
     assertThatThrownBy(() -> FieldsFormat.validate(truncated, false))
         .isInstanceOf(IllegalArgumentException.class);
@@ -78,7 +78,7 @@ class FieldsFormatTest {
         .hasMessageContaining("negative");
   }
 
-  private static byte[] encode(Map<String, String> fields) {
+  private static byte[] encodeFields(Map<String, String> fields) {
     FieldsBuilder builder = new FieldsBuilder();
     fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
     return builder.build();

@@ -44,13 +44,13 @@ final class EntryCodec {
         return Arrays.copyOfRange(stored, HEADER_BYTES, stored.length);
       }
       if (stored[0] == FORMAT_LZ4) {
-        return decompress(stored, length);
+        return decompressBody(stored, length);
       }
     }
     throw new IOException("a log entry of " + stored.length + " bytes has an unknown format");
   }
 
-  private static byte[] decompress(byte[] stored, int length) throws IOException {
+  private static byte[] decompressBody(byte[] stored, int length) throws IOException {
     byte[] entry = new byte[length];
     try {
       int bodyLength = stored.length - HEADER_BYTES;

@@ -31,7 +31,7 @@ final class JournalBookie extends MinimalBookie {
   public void addEntry(
       ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException {
-    add(entry, false, callback, context, key);
+    storeEntry(entry, false, callback, context, key);
     // The I/O thread runs this after it has read every ready socket, so one sync covers them all.
     // A journal thread would cost two more wake-ups per entry (journal/cpu-placement.md).
     ((BookieRequestHandler) context).ctx().executor().execute(store::writeQueued);
@@ -40,10 +40,10 @@ final class JournalBookie extends MinimalBookie {
   @Override
   public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException {
-    add(entry, true, callback, context, key);
+    storeEntry(entry, true, callback, context, key);
   }
 
-  private void add(
+  private void storeEntry(
       ByteBuf frame, boolean isRecovery, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException {
     ByteBuf entry = copyAndRelease(frame);
@@ -62,7 +62,7 @@ final class JournalBookie extends MinimalBookie {
           durable.whenComplete(
               (_, error) -> {
                 entry.release();
-                reply(address, error == null, callback, context);
+                sendReply(address, error == null, callback, context);
               });
     } finally {
       entry.release();
@@ -82,7 +82,7 @@ final class JournalBookie extends MinimalBookie {
     }
   }
 
-  private static void reply(
+  private static void sendReply(
       EntryAddress address, boolean stored, WriteCallback callback, Object context) {
     int code = stored ? BookieProtocol.EOK : BookieProtocol.EIO;
     callback.writeComplete(code, address.ledgerId(), address.entryId(), null, context);

@@ -110,7 +110,8 @@ final class LedgerWriter implements PartitionLog.Writer {
   /** BookKeeper reports success only once all earlier entries have succeeded. */
   private void onAppended(long position, @Nullable Throwable error) {
     if (error != null) {
-      fail(new IOException("the append at position " + position + " failed: " + error, error));
+      reportFailure(
+          new IOException("the append at position " + position + " failed: " + error, error));
     } else if (!failed && !closed && position > committedPosition) {
       for (; committedPosition < position; committedPosition++) {
         maxTrimPosition = pendingAppends.remove().committedPosition() + 1;
@@ -129,7 +130,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (remainingNanos > 0) {
       owner.schedule(remainingNanos, this::checkTimeout);
     } else {
-      fail(
+      reportFailure(
           new IOException(
               "no majority of queue nodes stored position "
                   + (committedPosition + 1)
@@ -139,7 +140,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     }
   }
 
-  private void fail(Exception cause) {
+  private void reportFailure(Exception cause) {
     if (!failed && !closed) {
       failed = true;
       pendingAppends.clear();

@@ -65,12 +65,12 @@ final class Maintenance implements Closeable {
     if (membership != null) {
       zooKeeper.setMembership(membership);
       if (zooKeeper.isLeading()) {
-        coordinate(new QueuePlanner(membership, metadata.chains(), statuses));
+        storeNextStep(new QueuePlanner(membership, metadata.chains(), statuses));
       }
     }
   }
 
-  private void coordinate(QueuePlanner planner) {
+  private void storeNextStep(QueuePlanner planner) {
     QueueMembership planned = planner.planStep();
     if (planned.equals(planner.membership())) {
       return;

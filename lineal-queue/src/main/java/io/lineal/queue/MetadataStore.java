@@ -75,7 +75,7 @@ final class MetadataStore implements AutoCloseable {
                 (code, _, _, stat) ->
                     reply.accept(Code.get(code), stat == null ? ABSENT : stat.getVersion()),
                 null);
-    return execute(request, deadline).result();
+    return executeRequest(request, deadline).result();
   }
 
   /** Reads a value from a peer that has first caught up with its leader. */
@@ -93,7 +93,7 @@ final class MetadataStore implements AutoCloseable {
                       Optional.ofNullable(stat).map(_ -> new Value(data, stat.getVersion()))),
               null);
         };
-    Answer<Optional<Value>> answer = execute(request, deadline);
+    Answer<Optional<Value>> answer = executeRequest(request, deadline);
     if (answer.code() != Code.OK && answer.code() != Code.NONODE) {
       throw new IOException(KeeperException.create(answer.code(), path));
     }
@@ -128,7 +128,7 @@ final class MetadataStore implements AutoCloseable {
                 null);
           }
         };
-    Code code = execute(request, deadline).code();
+    Code code = executeRequest(request, deadline).code();
     return switch (code) {
       case OK -> true;
       case BADVERSION, NODEEXISTS -> false;
@@ -137,13 +137,13 @@ final class MetadataStore implements AutoCloseable {
     };
   }
 
-  private <T> Answer<T> execute(Request<T> request, Deadline deadline) throws IOException {
+  private <T> Answer<T> executeRequest(Request<T> request, Deadline deadline) throws IOException {
     CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
     List<ZooKeeperSession> peers = sessions;
     for (int index = preferredIndex % peers.size();
         !answer.isDone();
         index = (index + 1) % peers.size()) {
-      if (send(peers.get(index), index, request, answer) || index == 0) {
+      if (sendRequest(peers.get(index), index, request, answer) || index == 0) {
         deadline.await(
             answer
                 .thenApply(_ -> true)
@@ -154,7 +154,7 @@ final class MetadataStore implements AutoCloseable {
   }
 
   /** Returns false if the peer is known to be down. */
-  private <T> boolean send(
+  private <T> boolean sendRequest(
       ZooKeeperSession session, int index, Request<T> request, CompletableFuture<Answer<T>> answer)
       throws IOException {
 

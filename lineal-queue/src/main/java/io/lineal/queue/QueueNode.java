@@ -35,9 +35,9 @@ public final class QueueNode implements AutoCloseable {
   private QueueNode(QueueNodeSettings settings) throws IOException {
     this.settings = settings;
     try {
-      ServerSocket listener = listen(settings.getAddress());
+      ServerSocket listener = bindRepairPort(settings.getAddress());
       DataDirectory directory = resources.register(new DataDirectory(settings.dataDirectory()));
-      mainThread = createThread("queue-node", () -> run(listener, directory));
+      mainThread = createThread("queue-node", () -> runNode(listener, directory));
     } catch (IOException e) {
       resources.close();
       throw e;
@@ -67,7 +67,7 @@ public final class QueueNode implements AutoCloseable {
     }
   }
 
-  private ServerSocket listen(QueueNodeAddress address) throws IOException {
+  private ServerSocket bindRepairPort(QueueNodeAddress address) throws IOException {
     ServerSocket listener = resources.register(new ServerSocket());
     try {
       listener.bind(new InetSocketAddress(address.host(), address.repairPort()));
@@ -78,7 +78,7 @@ public final class QueueNode implements AutoCloseable {
     return listener;
   }
 
-  private void run(ServerSocket listener, DataDirectory directory)
+  private void runNode(ServerSocket listener, DataDirectory directory)
       throws IOException, InterruptedException {
     LedgerStore store = resources.register(openStore(directory));
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());

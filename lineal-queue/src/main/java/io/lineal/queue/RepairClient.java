@@ -33,15 +33,15 @@ final class RepairClient {
   }
 
   QueueNodeHealth fetchHealth() throws IOException {
-    return call(createRequest(RepairServer.HEALTH_REQUEST), QueueNodeHealth::read);
+    return sendRequest(createRequest(RepairServer.HEALTH_REQUEST), QueueNodeHealth::read);
   }
 
   NodeStatus fetchStatus() throws IOException {
-    return call(createRequest(RepairServer.STATUS_REQUEST), NodeStatus::read);
+    return sendRequest(createRequest(RepairServer.STATUS_REQUEST), NodeStatus::read);
   }
 
   ZooKeeperImage fetchZooKeeperImage() throws IOException {
-    return call(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
+    return sendRequest(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
   }
 
   /** Makes {@code store} durably cover {@code inventory}. Returns the number of copied entries. */
@@ -54,7 +54,8 @@ final class RepairClient {
     long copiedCount = 0;
     for (EntryRange stored : inventory.entries()) {
       for (EntryRange missing : store.findMissing(stored)) {
-        copiedCount += call(createEntriesRequest(missing), in -> storeEntries(missing, in, store));
+        copiedCount +=
+            sendRequest(createEntriesRequest(missing), in -> storeEntries(missing, in, store));
       }
     }
     return copiedCount;
@@ -91,7 +92,7 @@ final class RepairClient {
         });
   }
 
-  private <T> T call(byte[] request, Decoder<T> decoder) throws IOException {
+  private <T> T sendRequest(byte[] request, Decoder<T> decoder) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(node.host(), node.repairPort()), RepairServer.TIMEOUT_MILLIS);

@@ -45,7 +45,7 @@ public final class SharedValue<T> {
   public synchronized T refresh() throws IOException {
     Deadline deadline = new Deadline("reading " + path, TIMEOUT);
     if (metadata.readVersion(path, deadline) > cachedVersion) {
-      load(deadline);
+      loadValue(deadline);
     }
     return cached;
   }
@@ -53,7 +53,7 @@ public final class SharedValue<T> {
   /** Stores {@code value} unless there is one, and returns the stored value. */
   public synchronized T createIfAbsent(T value) throws IOException {
     Deadline deadline = new Deadline("creating " + path, TIMEOUT);
-    for (load(deadline); cachedVersion == MetadataStore.ABSENT; load(deadline)) {
+    for (loadValue(deadline); cachedVersion == MetadataStore.ABSENT; loadValue(deadline)) {
       var _ = compareAndSet(value, deadline);
     }
     return cached;
@@ -66,7 +66,7 @@ public final class SharedValue<T> {
   public synchronized T update(UnaryOperator<T> change) throws IOException {
     Deadline deadline = new Deadline("changing " + path, TIMEOUT);
     while (true) {
-      load(deadline);
+      loadValue(deadline);
       T changed = change.apply(cached);
       if (changed.equals(cached) || compareAndSet(changed, deadline)) {
         return cached;
@@ -74,7 +74,7 @@ public final class SharedValue<T> {
     }
   }
 
-  private void load(Deadline deadline) throws IOException {
+  private void loadValue(Deadline deadline) throws IOException {
     Optional<MetadataStore.Value> stored = metadata.read(path, deadline);
     if (stored.isPresent() && stored.get().version() > cachedVersion) {
       cached = format.decode(stored.get().data());

@@ -16,11 +16,11 @@ public abstract class PartitionLogContract {
   /** Returns the test's log as {@code replica}, 0 or 1, sees it. */
   protected abstract PartitionLog getLog(int replica);
 
-  private BlockingWriter open(int replica) {
+  private BlockingWriter openLog(int replica) {
     return BlockingWriter.open(getDriver(), getLog(replica), Long.MAX_VALUE);
   }
 
-  private void trim(BlockingWriter writer, long position) {
+  private void trimLog(BlockingWriter writer, long position) {
     writer.getWriter().trim(position);
     getDriver().runUntil(() -> writer.getWriter().getFirstPosition() > 1);
     assertThat(writer.getWriter().getFirstPosition()).isLessThanOrEqualTo(position);
@@ -37,11 +37,11 @@ public abstract class PartitionLogContract {
 
   @Test
   void recoversEveryCommittedEntryAcrossEpochs() {
-    open(0).commit("a", "", "c");
-    open(1);
-    open(0).commit("d");
+    openLog(0).commit("a", "", "c");
+    openLog(1);
+    openLog(0).commit("d");
 
-    BlockingWriter last = open(1);
+    BlockingWriter last = openLog(1);
 
     assertThat(last.getWriter().getEpoch()).isEqualTo(4);
     assertThat(last.getWriter().getRecoveredPosition()).isEqualTo(4);
@@ -51,26 +51,26 @@ public abstract class PartitionLogContract {
 
   @Test
   void fencesThePreviousWriter() {
-    BlockingWriter previous = open(0);
+    BlockingWriter previous = openLog(0);
     previous.commit("a");
-    BlockingWriter next = open(1);
+    BlockingWriter next = openLog(1);
 
     previous.send(new byte[] {'x'}, 1);
 
     assertThat(previous.awaitOutcome()).isFalse();
     next.commit("b");
-    assertThat(open(0).readTexts()).containsExactly("a", "b");
+    assertThat(openLog(0).readTexts()).containsExactly("a", "b");
   }
 
   @Test
   void recoversWhatAWriterCommitsDuringATakeover() {
     for (int round = 0; round < 20; round++) {
-      BlockingWriter previous = open(0);
+      BlockingWriter previous = openLog(0);
       for (int count = 0; count < round; count++) {
         previous.send(new byte[100], 8);
       }
 
-      BlockingWriter next = open(1);
+      BlockingWriter next = openLog(1);
 
       previous.awaitOutcome();
       assertThat(next.getCommittedPosition())
@@ -83,14 +83,14 @@ public abstract class PartitionLogContract {
   void storesTheLargestEntry() {
     byte[] incompressible = new byte[PartitionLog.MAX_ENTRY_BYTES];
     new Random(1).nextBytes(incompressible);
-    open(0).commit(incompressible);
+    openLog(0).commit(incompressible);
 
-    assertThat(open(1).read(1, 1, 1)).containsExactly(incompressible);
+    assertThat(openLog(1).read(1, 1, 1)).containsExactly(incompressible);
   }
 
   @Test
   void boundsReadsByPositionAndSize() {
-    BlockingWriter writer = open(0);
+    BlockingWriter writer = openLog(0);
     for (int count = 0; count < 20; count++) {
       writer.commit(new byte[10_000]);
     }
@@ -101,58 +101,58 @@ public abstract class PartitionLogContract {
 
   @Test
   void keepsEntriesFromTheTrimPosition() {
-    open(0).commit("a", "b");
-    BlockingWriter writer = open(0);
+    openLog(0).commit("a", "b");
+    BlockingWriter writer = openLog(0);
     writer.commit("c", "d", "e");
 
-    trim(writer, 4);
+    trimLog(writer, 4);
 
     assertThatThrownBy(() -> writer.read(1, 5, 100)).hasCauseInstanceOf(LogTrimmedException.class);
-    assertThat(open(1).readTexts()).endsWith("d", "e");
+    assertThat(openLog(1).readTexts()).endsWith("d", "e");
   }
 
   @Test
   void keepsItsEndWhenEverythingIsTrimmed() {
-    BlockingWriter writer = open(0);
+    BlockingWriter writer = openLog(0);
     writer.commit("a", "b", "c");
 
-    trim(writer, 4);
+    trimLog(writer, 4);
 
-    assertThat(open(1).getWriter().getRecoveredPosition()).isEqualTo(3);
+    assertThat(openLog(1).getWriter().getRecoveredPosition()).isEqualTo(3);
   }
 
   @Test
   void fencesNobodyWhenTheNeededPositionIsTrimmed() {
-    BlockingWriter writer = open(0);
+    BlockingWriter writer = openLog(0);
     writer.commit("a", "b", "c");
-    trim(writer, 3);
+    trimLog(writer, 3);
 
     assertThatThrownBy(() -> BlockingWriter.open(getDriver(), getLog(1), 1))
         .hasCauseInstanceOf(LogTrimmedException.class);
 
     writer.commit("d");
-    assertThat(open(1).getWriter().getEpoch()).isEqualTo(2);
+    assertThat(openLog(1).getWriter().getEpoch()).isEqualTo(2);
   }
 
   @Test
   void ignoresTheTrimOfAFencedWriter() {
-    BlockingWriter previous = open(0);
+    BlockingWriter previous = openLog(0);
     previous.commit("a", "b", "c");
-    BlockingWriter next = open(1);
+    BlockingWriter next = openLog(1);
 
     previous.getWriter().trim(3);
 
     next.commit("d", "e", "f");
-    assertThat(open(0).readTexts()).isEqualTo(List.of("a", "b", "c", "d", "e", "f"));
+    assertThat(openLog(0).readTexts()).isEqualTo(List.of("a", "b", "c", "d", "e", "f"));
   }
 
   @Test
   void keepsAFenceAfterItsEpochIsTrimmed() {
-    BlockingWriter previous = open(0);
+    BlockingWriter previous = openLog(0);
     previous.commit("a");
-    BlockingWriter next = open(1);
+    BlockingWriter next = openLog(1);
     next.commit("b", "c", "d");
-    trim(next, 4);
+    trimLog(next, 4);
 
     previous.send(new byte[] {'x'}, 1);
 

@@ -52,7 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 class NativePortTest {
   private static final Key KEY = Key.of("user:1");
   private static final byte[] FIELDS =
-      new FieldsBuilder().set(encode("name"), encode("Ada")).build();
+      new FieldsBuilder().set(encodeText("name"), encodeText("Ada")).build();
 
   private TestCluster cluster;
   private StorageNodeConfig node;
@@ -104,7 +104,8 @@ class NativePortTest {
     Key key = Key.of("selection");
     cluster.getClient(0).write(key, Write.replace(Map.of("a", "1", "b", "2", "c", "3", "d", "4")));
     try (WireClient client = WireClient.connect(node, 0)) {
-      List<byte[]> names = Stream.of("d", "absent", "b", "b").map(NativePortTest::encode).toList();
+      List<byte[]> names =
+          Stream.of("d", "absent", "b", "b").map(NativePortTest::encodeText).toList();
       ReplyFrame reply = client.call(createRead(client, 1, key, names));
       assertThat(new VersionedRecord(key, reply.record()).toMap())
           .isEqualTo(Map.of("b", "2", "d", "4"));
@@ -181,7 +182,7 @@ class NativePortTest {
   void handshakeRefusesOtherProtocolsAndClusters() throws IOException {
     Map<String, byte[]> openingsByCause =
         Map.of(
-            "expects the Lineal native protocol", encode("GET / HTTP/1.1\r\n\r\n"),
+            "expects the Lineal native protocol", encodeText("GET / HTTP/1.1\r\n\r\n"),
             "expected HELLO", WireClient.encodeFrames(new PingFrame(1)),
             "another cluster", WireClient.encodeFrames(new HelloFrame(0, 1, "name other")));
     for (Map.Entry<String, byte[]> entry : openingsByCause.entrySet()) {
@@ -251,7 +252,7 @@ class NativePortTest {
         fieldNames);
   }
 
-  private static byte[] encode(String text) {
+  private static byte[] encodeText(String text) {
     return text.getBytes(UTF_8);
   }
 }

@@ -29,7 +29,7 @@ final class Client {
             read.deadlineNanos(),
             /* needsLeader= */ read.level() != ReadLevel.ANY,
             (node, onReply) -> cluster.replyChecker.submitRead(node, read, onReply))
-        .start();
+        .startCall();
   }
 
   Call write(int site, Write write) {
@@ -40,7 +40,7 @@ final class Client {
             (node, onReply) ->
                 cluster.replyChecker.submitWrite(
                     node, write, onReply.andThen(reply -> probeAfterWrite(node, write, reply))))
-        .start();
+        .startCall();
   }
 
   private void probeAfterWrite(Node node, Write write, Reply reply) {
@@ -78,7 +78,7 @@ final class Client {
       return finalReply;
     }
 
-    private Call start() {
+    private Call startCall() {
       sendAttempt();
       return this;
     }

@@ -75,17 +75,17 @@ final class FaultInjector {
     Fault fault = environment.drawElement(enabledFaults);
     environment.trace("fault %s at %s, other site %d", fault, node, other);
     switch (fault) {
-      case CRASH -> crash(node);
-      case SITE_CRASH -> cluster.getNodes(site).forEach(this::crash);
-      case PAUSE -> pause(node);
-      case GRACEFUL_STOP -> stop(node);
+      case CRASH -> crashNode(node);
+      case SITE_CRASH -> cluster.getNodes(site).forEach(this::crashNode);
+      case PAUSE -> pauseNode(node);
+      case GRACEFUL_STOP -> stopNode(node);
       case DISK_LOSS -> loseDisk(node);
       case FALSE_DISCONNECT -> sendDisconnectHints(node);
       case QUEUE_OUTAGE -> scheduleRepair(fault, cluster.getLog(site).startOutage(_ -> true));
       case QUEUE_CUT -> scheduleRepair(fault, cutFromQueue(node));
       case SITE_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site != site);
       case LINK_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site == other);
-      case ONE_WAY_CUT -> cut(fault, (from, to) -> from.site == site && to.site == other);
+      case ONE_WAY_CUT -> cutLinks(fault, (from, to) -> from.site == site && to.site == other);
       case NODE_CUT -> cutBothWays(fault, (from, _) -> from == node);
       case LOCAL_SPLIT -> splitSite(node);
       case PLACEMENT_CHANGE -> changePlacement(node);
@@ -100,7 +100,7 @@ final class FaultInjector {
     int other = environment.random.nextInt(cluster.getSiteCount());
     if (environment.drawBoolean(0.7)) {
       boolean sparesOther = environment.random.nextBoolean();
-      cut(
+      cutLinks(
           Fault.ONE_WAY_CUT,
           (from, to) -> from.site == site && to.site != site && !(sparesOther && to.site == other));
     }
@@ -119,7 +119,8 @@ final class FaultInjector {
           double crashProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
           for (Node node : cluster.nodes) {
             if (environment.drawBoolean(crashProbability)) {
-              scheduleFault(environment.drawDuration(MILLISECOND, 2 * SECOND), () -> crash(node));
+              scheduleFault(
+                  environment.drawDuration(MILLISECOND, 2 * SECOND), () -> crashNode(node));
             }
           }
         });
@@ -208,7 +209,7 @@ final class FaultInjector {
     return cluster.getLog(node.site).startOutage(process -> process == node.getProcess());
   }
 
-  private void crash(Node node) {
+  private void crashNode(Node node) {
     if (node.isRunning()) {
       cluster.prober.readAllKeys(node);
       node.crash();
@@ -216,7 +217,7 @@ final class FaultInjector {
     }
   }
 
-  private void stop(Node node) {
+  private void stopNode(Node node) {
     if (node.isRunning()) {
       node.stop(() -> handleExit(node));
     }
@@ -229,7 +230,7 @@ final class FaultInjector {
     scheduleRepair(Fault.CRASH, node::start);
   }
 
-  private void pause(Node node) {
+  private void pauseNode(Node node) {
     if (node.isRunning()) {
       node.getProcess().pause();
       scheduleRepair(Fault.PAUSE, node.getProcess()::resume);
@@ -252,7 +253,7 @@ final class FaultInjector {
     if (!node.isRunning() || !canLoseDisk(node)) {
       return;
     }
-    crash(node);
+    crashNode(node);
     environment.count(oldDisk == null ? Coverage.EMPTY_DISK : Coverage.OLD_DISK);
     node.replaceDisk(oldDisk == null ? new SimulatedDisk() : oldDisk);
     lastDiskLosses.put(node.site, new DiskLoss(node, cluster.getLog(node.site).getLastPosition()));
@@ -274,7 +275,7 @@ final class FaultInjector {
   private void splitSite(Node node) {
     List<BiPredicate<Node, Node>> choices =
         List.of((from, _) -> from == node, (_, to) -> to == node, (_, _) -> true);
-    cut(
+    cutLinks(
         Fault.LOCAL_SPLIT,
         environment
             .drawElement(choices)
@@ -304,13 +305,13 @@ final class FaultInjector {
         () ->
             cluster.getNodes(node.site).stream()
                 .filter(peer -> peer != node && peer.isLeader())
-                .forEach(this::stop));
+                .forEach(this::stopNode));
   }
 
   /** B8: a site loses its imports, checkpoints while it cannot fetch them, and restarts again. */
   private void restartWhileCut(int site) {
     scheduleRepair(Fault.SITE_CUT, 35 * SECOND, cluster.network.isolateSite(site));
-    Runnable crashSite = () -> cluster.getNodes(site).forEach(this::crash);
+    Runnable crashSite = () -> cluster.getNodes(site).forEach(this::crashNode);
     scheduleFault(environment.random.nextLong(SECOND), crashSite);
     scheduleFault(environment.random.nextLong(15 * SECOND, 30 * SECOND), crashSite);
   }
@@ -326,10 +327,10 @@ final class FaultInjector {
   }
 
   private void cutBothWays(Fault fault, BiPredicate<Node, Node> links) {
-    cut(fault, (from, to) -> links.test(from, to) || links.test(to, from));
+    cutLinks(fault, (from, to) -> links.test(from, to) || links.test(to, from));
   }
 
-  private void cut(Fault fault, BiPredicate<Node, Node> links) {
+  private void cutLinks(Fault fault, BiPredicate<Node, Node> links) {
     scheduleRepair(fault, cluster.network.cutLinks(links, environment.drawBoolean(0.3)));
   }
 

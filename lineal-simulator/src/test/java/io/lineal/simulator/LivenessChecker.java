@@ -97,7 +97,7 @@ final class LivenessChecker {
     int otherSite = (site + 1) % cluster.getSiteCount();
     checkKeysServed(
         "not writable without a drained site",
-        key -> write(otherSite, key, /* siteCount= */ 1),
+        key -> writeKey(otherSite, key, /* siteCount= */ 1),
         this::isMasterLogFull);
     heal.run();
     undrain.run();
@@ -115,13 +115,15 @@ final class LivenessChecker {
     checkKeysServed("mastered key not readable", this::readAtMaster, this::isInTransit);
     checkKeysServed(
         "mastered key not writable",
-        key -> write(cluster.timelines.getMasterSite(key), key, /* siteCount= */ 1),
+        key -> writeKey(cluster.timelines.getMasterSite(key), key, /* siteCount= */ 1),
         key -> isInTransit(key) || isMasterLogFull(key));
   }
 
   void checkKeysWritable() {
     checkKeysServed(
-        "not writable", key -> write(drawSite(), key, /* siteCount= */ 1 + drawSite()), _ -> false);
+        "not writable",
+        key -> writeKey(drawSite(), key, /* siteCount= */ 1 + drawSite()),
+        _ -> false);
   }
 
   /** S5: after its first entry, the changes that a log keeps fit in the retention. */
@@ -160,7 +162,7 @@ final class LivenessChecker {
         new ReadRequest(0, key, deadlineNanos, ReadLevel.MONOTONIC, 0));
   }
 
-  private Client.Call write(int site, Key key, int siteCount) {
+  private Client.Call writeKey(int site, Key key, int siteCount) {
     byte[] name = "final".getBytes(UTF_8);
     WriteRequest request =
         new WriteRequest(

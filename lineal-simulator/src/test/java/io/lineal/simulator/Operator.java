@@ -31,14 +31,14 @@ final class Operator {
   /** Drains {@code site} until the returned action runs. */
   Runnable drain(int site) {
     drainOrderCounts[site]++;
-    start();
+    startOperation();
     return () -> drainOrderCounts[site]--;
   }
 
   /** Rebuilds {@code site}, if it needs that in order to serve again. */
   void rebuild(int site) {
     lostSite = site;
-    start();
+    startOperation();
   }
 
   /** Returns the site that has lost its data and does not serve yet, or {@link #NO_SITE}. */
@@ -60,7 +60,7 @@ final class Operator {
             .allMatch(member -> member.isServing() && !member.drained());
   }
 
-  private void start() {
+  private void startOperation() {
     if (!started) {
       started = true;
       environment.loop.schedule(0, this::sendOrders);

@@ -28,8 +28,8 @@ class RebuildScenarioTest extends ScriptedScenario {
   void insertRecordThatAllSitesKeep() {
     liveness.checkConvergence();
     awaitVersion(update(0, KEY, "name"));
-    awaitVersion(move(KEY, 1));
-    assertThat(awaitVersion(move(KEY, 0))).isEqualTo(3);
+    awaitVersion(moveKey(KEY, 1));
+    assertThat(awaitVersion(moveKey(KEY, 0))).isEqualTo(3);
     liveness.checkConvergence();
   }
 
@@ -70,7 +70,7 @@ class RebuildScenarioTest extends ScriptedScenario {
   void writesThatOnlyStandbyHasStayLost() {
     Runnable heal = cluster.network.isolateSite(2);
     awaitVersion(update(0, NEW_KEY, "lost"));
-    awaitVersion(move(KEY, 2));
+    awaitVersion(moveKey(KEY, 2));
 
     rebuildWithoutStandbyOfSiteOne(heal);
 
@@ -108,7 +108,7 @@ class RebuildScenarioTest extends ScriptedScenario {
   /** S6: site 2 still forwards to site 1, whose redirect has a copy of a lost move to site 2. */
   @Test
   void recordCopyOfLostMoveIsIgnored() {
-    awaitVersion(move(KEY, 1));
+    awaitVersion(moveKey(KEY, 1));
     liveness.checkConvergence();
     Runnable healLink =
         cluster.network.cutLinks(
@@ -119,7 +119,7 @@ class RebuildScenarioTest extends ScriptedScenario {
           .forEach(target -> cluster.network.stallLane(source, target, Lane.STREAM, 60 * SECOND));
     }
     awaitVersion(write(1, KEY, Operation.MOVE, Bytes.EMPTY, 0));
-    awaitVersion(move(KEY, 2));
+    awaitVersion(moveKey(KEY, 2));
 
     rebuildWithoutStandbyOfSiteOne(healLink);
 
@@ -274,7 +274,7 @@ class RebuildScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(readAny(0, keys.getFirst()))).isEqualTo(3);
   }
 
-  private Client.Call move(Key key, int site) {
+  private Client.Call moveKey(Key key, int site) {
     return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
   }
 

@@ -49,7 +49,7 @@ final class SimulatedLog {
   PartitionLog connect(SimulatedProcess process) {
     return (firstNeededPosition, onOpened, onFailure) ->
         environment.loop.schedule(
-            drawLatency(), () -> open(process, firstNeededPosition, onOpened, onFailure));
+            drawLatency(), () -> openWriter(process, firstNeededPosition, onOpened, onFailure));
   }
 
   /** Fails every operation of the matching processes until the returned action runs. */
@@ -77,7 +77,7 @@ final class SimulatedLog {
     return entries.subList((int) trimPosition - 1, entries.size());
   }
 
-  private void open(
+  private void openWriter(
       SimulatedProcess process,
       long firstNeededPosition,
       Consumer<PartitionLog.Writer> onOpened,

@@ -66,7 +66,7 @@ final class SimulatedNetwork {
     }
     int generation = siteGenerations[source.site];
     environment.loop.schedule(
-        arrivalNanos - nanos, () -> deliver(source, target, generation, message));
+        arrivalNanos - nanos, () -> deliverMessage(source, target, generation, message));
   }
 
   /** Cuts the links whose (source, target) matches, and returns the action that heals them. */
@@ -99,14 +99,14 @@ final class SimulatedNetwork {
     return nodes.get(id);
   }
 
-  private void deliver(Node source, Node target, int generation, byte[] message) {
+  private void deliverMessage(Node source, Node target, int generation, byte[] message) {
     if (source.site == target.site && generation != siteGenerations[source.site]) {
       return;
     }
     for (Cut cut : cuts) {
       if (cut.links.test(source, target)) {
         if (cut.buffersMessages) {
-          cut.bufferedDeliveries.add(() -> deliver(source, target, generation, message));
+          cut.bufferedDeliveries.add(() -> deliverMessage(source, target, generation, message));
         }
         return;
       }

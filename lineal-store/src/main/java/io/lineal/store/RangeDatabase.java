@@ -78,7 +78,7 @@ final class RangeDatabase implements AutoCloseable {
     try {
       database = resources.openDatabase(directory);
       RangeDatabase result = new RangeDatabase(directory, ranges, resources, database);
-      result.recover();
+      result.recoverGenerations();
       return result;
     } catch (RocksDBException e) {
       if (database != null) {
@@ -89,7 +89,7 @@ final class RangeDatabase implements AutoCloseable {
   }
 
   Optional<byte[]> get(Key key) throws IOException {
-    return read(
+    return runQuery(
         () -> {
           long generation = generations.getCurrent(ranges.getRange(key.getSlot()));
           byte[] storedKey = StoredKeys.encode(generation, key.getSlot(), key.getBytes());
@@ -99,7 +99,7 @@ final class RangeDatabase implements AutoCloseable {
 
   /** Returns about {@code maxBytes} of the records after {@code from}, all from one range. */
   Page readPage(ScanPosition from, int maxBytes) throws IOException {
-    return read(
+    return runQuery(
         () -> {
           long generation = generations.getCurrent(ranges.getRange(from.slot()));
           try (Slice upperBound = new Slice(StoredKeys.encodeLowerBound(generation + 1));
@@ -190,7 +190,7 @@ final class RangeDatabase implements AutoCloseable {
     database.close();
   }
 
-  private void recover() throws RocksDBException {
+  private void recoverGenerations() throws RocksDBException {
     List<Long> replacedGenerations = generations.recover(database);
     recordDurableProgress();
     for (long generation : replacedGenerations) {
@@ -241,7 +241,7 @@ final class RangeDatabase implements AutoCloseable {
     estimatedRecordCount = database.getLongProperty("rocksdb.estimate-num-keys");
   }
 
-  private <T> T read(RocksQuery<T> query) throws IOException {
+  private <T> T runQuery(RocksQuery<T> query) throws IOException {
     Lock readLock = lock.readLock();
     readLock.lock();
     try {

@@ -47,7 +47,8 @@ final class RangeWrite {
   long fillBatch(RecordBatch batch) {
     batchBytes = 0;
     position =
-        cache.walk(position, endSlot, id -> rewrite || cache.isDirty(id), id -> copy(id, batch));
+        cache.walk(
+            position, endSlot, id -> rewrite || cache.isDirty(id), id -> copyRecord(id, batch));
     remainingBytes = Math.max(0, remainingBytes - batchBytes);
     return batchBytes;
   }
@@ -88,7 +89,7 @@ final class RangeWrite {
     return remainingBytes + writtenFraction * laterRecordBytes;
   }
 
-  private boolean copy(int id, RecordBatch batch) {
+  private boolean copyRecord(int id, RecordBatch batch) {
     long cell = cache.getEntries().getCell(id);
     batch.add(cache.getHeap(), cell);
     cache.setDirty(cell, false);

@@ -72,7 +72,7 @@ final class RecordCache {
       removeEntry(cell);
       cell = addEntry(key, length);
     } else if (!heap.tryResize(cell, length)) {
-      cell = reallocate(cell, key, length);
+      cell = reallocateCell(cell, key, length);
     }
     patch(cell, 0, source, sourceOffset, length);
   }
@@ -227,7 +227,7 @@ final class RecordCache {
   }
 
   /** Moves a record to a cell of another size class, and leaves its value uninitialized. */
-  private long reallocate(long oldCell, Key key, int valueLength) {
+  private long reallocateCell(long oldCell, Key key, int valueLength) {
     setDirty(oldCell, false);
     countRecord(oldCell, -1);
     long newCell =

@@ -47,17 +47,17 @@ final class Scanner {
       ScanPosition from, RangeDatabase database, StoreTasks tasks, Consumer<ScanPage> onPage) {
     int incompleteSlot = cache.findIncompleteSlot(from.slot());
     if (incompleteSlot > from.slot()) {
-      ScanPosition next = cache.walk(from, incompleteSlot, _ -> true, id -> visit(id, false));
+      ScanPosition next = cache.walk(from, incompleteSlot, _ -> true, id -> visitEntry(id, false));
       onPage.accept(createPage(cachedEntries, next));
     } else {
       int endSlot = ranges.getEndSlot(ranges.getRange(from.slot()));
-      ScanPosition cacheEnd = cache.walk(from, endSlot, _ -> true, id -> visit(id, true));
+      ScanPosition cacheEnd = cache.walk(from, endSlot, _ -> true, id -> visitEntry(id, true));
       int diskBytes = Math.min(maxBytes, MAX_DISK_PAGE_BYTES);
-      tasks.read(() -> merge(database.readPage(from, diskBytes), cacheEnd), onPage);
+      tasks.read(() -> mergePage(database.readPage(from, diskBytes), cacheEnd), onPage);
     }
   }
 
-  private boolean visit(int id, boolean keepRejectedKey) {
+  private boolean visitEntry(int id, boolean keepRejectedKey) {
     CellHeap heap = cache.getHeap();
     long cell = cache.getEntries().getCell(id);
     heap.readValue(cell, 0, header, 0, header.length);
@@ -73,7 +73,7 @@ final class Scanner {
   }
 
   /** Lets cached records override stored ones, up to the position that both sources reached. */
-  private ScanPage merge(RangeDatabase.Page stored, ScanPosition cacheEnd) {
+  private ScanPage mergePage(RangeDatabase.Page stored, ScanPosition cacheEnd) {
     NavigableMap<Key, byte[]> records = new TreeMap<>();
     for (ScanPage.Entry entry : stored.entries()) {
       if (isAccepted(entry.record())) {

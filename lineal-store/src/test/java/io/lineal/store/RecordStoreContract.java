@@ -38,7 +38,7 @@ public abstract class RecordStoreContract {
 
   @Test
   protected void newStoreIsEmpty() throws IOException {
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
 
     assertThat(store.get(KEY)).isNull();
     assertThat(store.store().getInitialMetadata()).isNull();
@@ -47,21 +47,21 @@ public abstract class RecordStoreContract {
 
   @Test
   protected void valueGrowsAndShrinksBetweenTheLimits() throws IOException {
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
     Key key = Key.of("k".repeat(Limits.MAX_KEY_BYTES));
 
     for (int length : new int[] {24, 2000, 2001, RecordFormat.MAX_BYTES, 70_000, 24}) {
       store.put(key, createRecord(key, length, length));
       assertThat(store.get(key)).isEqualTo(createRecord(key, length, length));
       store.flush();
-      store = open();
+      store = openBlockingStore();
       assertThat(store.get(key)).isEqualTo(createRecord(key, length, length));
     }
   }
 
   @Test
   protected void putAndReadHonorOffsets() throws IOException {
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
     byte[] source = createRecord(KEY, 1, 400);
     byte[] target = new byte[20];
 
@@ -78,7 +78,7 @@ public abstract class RecordStoreContract {
 
   @Test
   protected void patchOfFlushedValueIsDurableAfterNextFlush() throws IOException {
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
     byte[] expected = createRecord(KEY, 1, 100);
     store.put(KEY, expected);
     store.flush();
@@ -89,15 +89,15 @@ public abstract class RecordStoreContract {
 
     expected[98] = 2;
     expected[99] = 3;
-    assertThat(open().get(KEY)).isEqualTo(expected);
+    assertThat(openBlockingStore().get(KEY)).isEqualTo(expected);
   }
 
   @Test
   protected void everyWaiterOfLoadFindsTheKey() throws IOException {
-    BlockingStore original = open();
+    BlockingStore original = openBlockingStore();
     original.put(KEY, createRecord(KEY, 1, 100));
     original.flush();
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
     Key absentKey = Key.of("absent");
     List<Long> handles = new ArrayList<>();
 
@@ -111,17 +111,17 @@ public abstract class RecordStoreContract {
 
   @Test
   protected void metadataSurvivesCrash() throws IOException {
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
     store.saveMetadata(new byte[] {1, 2, 3});
     store.saveMetadata(new byte[] {4});
 
-    assertThat(open().store().getInitialMetadata()).containsExactly(4);
+    assertThat(openBlockingStore().store().getInitialMetadata()).containsExactly(4);
   }
 
   @Test
   protected void expeditedFlushIsDurable() throws IOException {
-    BlockingStore store = open();
-    NavigableMap<Key, byte[]> expected = fill(store, 2000, TestRecords::createKey, 1);
+    BlockingStore store = openBlockingStore();
+    NavigableMap<Key, byte[]> expected = fillStore(store, 2000, TestRecords::createKey, 1);
 
     store.await(
         onDone -> {
@@ -129,30 +129,30 @@ public abstract class RecordStoreContract {
           store.store().expediteFlush();
         });
 
-    assertEntries(open().scanAll(100_000, (_, _) -> true), expected);
+    assertEntries(openBlockingStore().scanAll(100_000, (_, _) -> true), expected);
   }
 
   @Test
   protected void scanMergesFlushedAndUnflushedRecordsInKeyOrder() throws IOException {
-    BlockingStore original = open();
+    BlockingStore original = openBlockingStore();
     IntFunction<Key> keys = index -> index % 2 == 0 ? createKey(index) : createTaggedKey(index);
-    NavigableMap<Key, byte[]> expected = fill(original, 2000, keys, 1);
+    NavigableMap<Key, byte[]> expected = fillStore(original, 2000, keys, 1);
     original.flush();
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
 
-    expected.putAll(fill(store, 1000, index -> keys.apply(3 * index), 2));
+    expected.putAll(fillStore(store, 1000, index -> keys.apply(3 * index), 2));
 
     assertEntries(store.scanAll(20_000, (_, _) -> true), expected);
   }
 
   @Test
   protected void scanFiltersByCurrentValue() throws IOException {
-    BlockingStore original = open();
-    NavigableMap<Key, byte[]> expected = fill(original, 2000, TestRecords::createKey, 1);
+    BlockingStore original = openBlockingStore();
+    NavigableMap<Key, byte[]> expected = fillStore(original, 2000, TestRecords::createKey, 1);
     original.flush();
-    BlockingStore store = open();
+    BlockingStore store = openBlockingStore();
 
-    expected.keySet().removeAll(fill(store, 500, TestRecords::createKey, 2).keySet());
+    expected.keySet().removeAll(fillStore(store, 500, TestRecords::createKey, 2).keySet());
 
     assertEntries(
         store.scanAll(50_000, (origin, sequence) -> origin == 1 && sequence == 1), expected);
@@ -160,8 +160,8 @@ public abstract class RecordStoreContract {
 
   @Test
   protected void scanResumesAfterKeyAndBoundsThePage() throws IOException {
-    BlockingStore store = open();
-    NavigableMap<Key, byte[]> records = fill(store, 1000, TestRecords::createTaggedKey, 1);
+    BlockingStore store = openBlockingStore();
+    NavigableMap<Key, byte[]> records = fillStore(store, 1000, TestRecords::createTaggedKey, 1);
     Key afterKey = createTaggedKey(500);
 
     ScanPage page = store.scanPage(ScanPosition.after(afterKey), 10_000, (_, _) -> true);
@@ -171,11 +171,11 @@ public abstract class RecordStoreContract {
         .isLessThan(20_000);
   }
 
-  private BlockingStore open() throws IOException {
+  private BlockingStore openBlockingStore() throws IOException {
     return new BlockingStore(openStore(), this::runUntil);
   }
 
-  private static NavigableMap<Key, byte[]> fill(
+  private static NavigableMap<Key, byte[]> fillStore(
       BlockingStore store, int count, IntFunction<Key> keys, long version) {
     NavigableMap<Key, byte[]> records = new TreeMap<>();
     for (int index = 0; index < count; index++) {

@@ -78,9 +78,9 @@ final class StoreModelTest {
       if (choice < 300) {
         runWhenCached(key, () -> verifyRead(key));
       } else if (choice < 650) {
-        runWhenCached(key, () -> put(key));
+        runWhenCached(key, () -> putRecord(key));
       } else if (choice < 990) {
-        runWhenCached(key, () -> patch(key));
+        runWhenCached(key, () -> patchRecord(key));
       } else if (choice < 999) {
         startScan(key);
       } else if (flushing) {
@@ -161,7 +161,7 @@ final class StoreModelTest {
       assertThat(version).isEqualTo(currentVersions.get(key));
     }
 
-    private void put(Key key) {
+    private void putRecord(Key key) {
       verifyRead(key);
       int maxLength = random.nextInt(1000) == 0 ? 400_000 : 4000;
       int length = random.nextInt(RecordFormat.HEADER_BYTES, maxLength);
@@ -170,7 +170,7 @@ final class StoreModelTest {
       recordVersion(key, value);
     }
 
-    private void patch(Key key) {
+    private void patchRecord(Key key) {
       verifyRead(key);
       byte[] value = store.getCached(key);
       if (value == null) {

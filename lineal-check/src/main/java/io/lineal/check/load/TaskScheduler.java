@@ -30,7 +30,7 @@ final class TaskScheduler {
 
   /** Skips a start while {@code maxConcurrency} runs of {@code task} are unfinished. */
   void scheduleTask(double startsPerSecond, int maxConcurrency, Task task) {
-    schedule(startsPerSecond, maxConcurrency, maxConcurrency, task);
+    addSchedule(startsPerSecond, maxConcurrency, maxConcurrency, task);
   }
 
   /**
@@ -39,10 +39,10 @@ final class TaskScheduler {
    */
   void scheduleLowPriorityTask(double startsPerSecond, int maxConcurrency, Task task) {
     int maxBacklog = (int) Math.ceil(startsPerSecond * MAX_BACKLOG_SECONDS);
-    schedule(startsPerSecond, maxConcurrency, maxBacklog, task);
+    addSchedule(startsPerSecond, maxConcurrency, maxBacklog, task);
   }
 
-  private void schedule(double startsPerSecond, int maxConcurrency, int maxBacklog, Task task) {
+  private void addSchedule(double startsPerSecond, int maxConcurrency, int maxBacklog, Task task) {
     Semaphore runPermits = new Semaphore(maxConcurrency);
     Semaphore backlogPermits = new Semaphore(maxBacklog);
     SplittableRandom taskSeeds = seeds.split();

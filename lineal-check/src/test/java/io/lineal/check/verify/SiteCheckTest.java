@@ -83,7 +83,7 @@ final class SiteCheckTest {
   @Test
   void detectsLossAtSiteThatKeptItsQueue() {
     history.addWrite(createUpdate(), 2);
-    rebuild().addRead(AUDIT, VERSION_STEP + 1, 1);
+    createRebuildHistory().addRead(AUDIT, VERSION_STEP + 1, 1);
     assertThat(history.findViolatedProperties()).contains("F8");
   }
 
@@ -117,10 +117,10 @@ final class SiteCheckTest {
 
   private HistoryBuilder destroyAndRebuild() {
     history.addFault(Fault.Kind.DESTROY_SITE, 500, 0).advanceClock(1000);
-    return rebuild();
+    return createRebuildHistory();
   }
 
-  private HistoryBuilder rebuild() {
+  private HistoryBuilder createRebuildHistory() {
     return history.addFault(Fault.Kind.REBUILD_SITE, 500, 0).advanceClock(1000);
   }
 }

@@ -63,17 +63,18 @@ public final class WanProxy implements AutoCloseable {
   public static void main(String[] arguments) throws IOException {
     List<Integer> loopCpus = Stream.of(arguments).skip(2).map(Integer::valueOf).toList();
     try (WanProxy proxy =
-        start(() -> ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]), loopCpus)) {
+        createProxy(
+            () -> ClusterConfig.read(Path.of(arguments[0])), Path.of(arguments[1]), loopCpus)) {
       throw new IOException("the WAN proxy failed", proxy.failure.join());
     }
   }
 
   /** Listens at {@link ClusterConfig#wanProxy}, with the links that {@code stateFile} holds. */
   public static WanProxy start(ClusterConfig config, Path stateFile) throws IOException {
-    return start(() -> config, stateFile, List.of());
+    return createProxy(() -> config, stateFile, List.of());
   }
 
-  private static WanProxy start(
+  private static WanProxy createProxy(
       Supplier<ClusterConfig> configSource, Path stateFile, List<Integer> loopCpus)
       throws IOException {
     ClusterConfig config = configSource.get();

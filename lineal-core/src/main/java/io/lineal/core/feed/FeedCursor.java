@@ -32,7 +32,7 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
   public static FeedCursor parse(byte[] bytes, int siteCount, int partition, int partitionCount) {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      require(input.get() == FORMAT_VERSION, "its format version is unsupported");
+      requireValid(input.get() == FORMAT_VERSION, "its format version is unsupported");
       long clusterId = input.getLong();
       SequenceVector cursor = readVector(input, siteCount);
       if (!input.hasRemaining()) {
@@ -40,8 +40,9 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
       }
       SequenceVector base = readVector(input, siteCount);
       int slot = Short.toUnsignedInt(input.getShort());
-      require(Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
-      require(input.remaining() <= Limits.MAX_KEY_BYTES, "its key is too long");
+      requireValid(
+          Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
+      requireValid(input.remaining() <= Limits.MAX_KEY_BYTES, "its key is too long");
       byte[] afterKey = new byte[input.remaining()];
       input.get(afterKey);
       return new FeedCursor(
@@ -62,13 +63,13 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
   }
 
   private static SequenceVector readVector(ByteBuffer input, int siteCount) {
-    require(input.slice().get() == siteCount, "it has another site count");
+    requireValid(input.slice().get() == siteCount, "it has another site count");
     SequenceVector vector = SequenceVector.read(input);
-    require(vector.covers(new SequenceVector(siteCount)), "it has a negative sequence");
+    requireValid(vector.covers(new SequenceVector(siteCount)), "it has a negative sequence");
     return vector;
   }
 
-  private static void require(boolean condition, String cause) {
+  private static void requireValid(boolean condition, String cause) {
     if (!condition) {
       throw new IllegalArgumentException("the feed position is invalid: " + cause);
     }

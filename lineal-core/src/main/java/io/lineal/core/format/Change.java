@@ -70,20 +70,20 @@ public record Change(byte[] bytes, int offset) {
 
   public static Change createImage(
       Key key, byte[] record, Metadata metadata, List<RecentWrite> recentWrites) {
-    ByteSink output = start(Kind.IMAGE, key, metadata, recentWrites, record.length);
+    ByteSink output = startEncoding(Kind.IMAGE, key, metadata, recentWrites, record.length);
     return new Change(output.put(record).finish(), 0);
   }
 
   /** Encodes the header of {@code record} with {@code fieldChanges} instead of its fields. */
   public static Change createDelta(Key key, byte[] record, byte[] fieldChanges, Metadata metadata) {
     int recordLength = RecordFormat.HEADER_BYTES + fieldChanges.length;
-    ByteSink output = start(Kind.DELTA, key, metadata, List.of(), recordLength);
+    ByteSink output = startEncoding(Kind.DELTA, key, metadata, List.of(), recordLength);
     return new Change(
         output.put(record, 0, RecordFormat.HEADER_BYTES).put(fieldChanges).finish(), 0);
   }
 
   public static Change createCopy(Key key, byte[] record, List<RecentWrite> recentWrites) {
-    ByteSink output = start(Kind.COPY, key, Metadata.NONE, recentWrites, record.length);
+    ByteSink output = startEncoding(Kind.COPY, key, Metadata.NONE, recentWrites, record.length);
     return new Change(output.put(record).finish(), 0);
   }
 
@@ -99,7 +99,7 @@ public record Change(byte[] bytes, int offset) {
     return new Change(bytes, 0);
   }
 
-  private static ByteSink start(
+  private static ByteSink startEncoding(
       Kind kind, Key key, Metadata metadata, List<RecentWrite> recentWrites, int recordLength) {
     byte[] keyBytes = key.getBytes();
     int length =

@@ -34,10 +34,10 @@ final class LostRecordFilter implements RecordStore {
         progress.membership().lostRanges().stream()
             .filter(range -> progress.cursor().covers(range.site(), range.endSequence()))
             .toList();
-    lostMutations = (origin, sequence) -> contains(ranges, origin, sequence);
+    lostMutations = (origin, sequence) -> containsSequence(ranges, origin, sequence);
   }
 
-  private static boolean contains(List<LostRange> ranges, int origin, long sequence) {
+  private static boolean containsSequence(List<LostRange> ranges, int origin, long sequence) {
     for (LostRange range : ranges) {
       if (range.contains(origin, sequence)) {
         return true;

@@ -70,13 +70,13 @@ public final class RecentWrites {
   }
 
   public void add(Key key, RecentWrite write) {
-    add(key, write, clockNanos.getAsLong());
+    addWrite(key, write, clockNanos.getAsLong());
   }
 
-  private void add(Key key, RecentWrite write, long startNanos) {
+  private void addWrite(Key key, RecentWrite write, long startNanos) {
     removeExpired(startNanos);
     if (next - oldest == newestById.length) {
-      grow();
+      growTable();
     }
     int offset = getOffset(next);
     entries[offset + KEY_HASH] = key.getHash();
@@ -85,7 +85,7 @@ public final class RecentWrites {
     entries[offset + AFFECTED_COUNT] = write.affectedCount();
     entries[offset + EXPIRY_NANOS] =
         startNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
-    link(next++);
+    linkWrite(next++);
   }
 
   /** Returns the result of {@code writeId}, or null if it is not known or has expired. */
@@ -121,7 +121,7 @@ public final class RecentWrites {
   private void adoptRestored(Key key) {
     StoredWrites writes = findRestored();
     if (writes != null) {
-      writes.removeWrites(key).forEach(write -> add(key, write, restoredNanos));
+      writes.removeWrites(key).forEach(write -> addWrite(key, write, restoredNanos));
     }
   }
 
@@ -153,7 +153,7 @@ public final class RecentWrites {
         remainingMillis);
   }
 
-  private void link(long number) {
+  private void linkWrite(long number) {
     int offset = getOffset(number);
     int idBucket = getBucket(entries[offset + KEY_HASH] ^ entries[offset + WRITE_ID]);
     int keyBucket = getBucket(entries[offset + KEY_HASH]);
@@ -163,7 +163,7 @@ public final class RecentWrites {
     newestByKey[keyBucket] = number;
   }
 
-  private void grow() {
+  private void growTable() {
     long[] previousEntries = entries;
     int previousCapacity = newestById.length;
     entries = new long[2 * previousEntries.length];
@@ -172,7 +172,7 @@ public final class RecentWrites {
     for (long number = oldest; number < next; number++) {
       int previousOffset = ((int) number & (previousCapacity - 1)) * ENTRY_LENGTH;
       System.arraycopy(previousEntries, previousOffset, entries, getOffset(number), ENTRY_LENGTH);
-      link(number);
+      linkWrite(number);
     }
   }
 

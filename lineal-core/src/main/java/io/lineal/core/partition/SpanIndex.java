@@ -25,7 +25,7 @@ final class SpanIndex {
 
   void add(long number, long startOffset, long endOffset) {
     if (size() * SPAN_LENGTH == spans.length) {
-      grow();
+      growTable();
     }
     spans[getIndex(next) + FIRST_NUMBER] = number;
     spans[getIndex(next) + START_OFFSET] = startOffset;
@@ -97,7 +97,7 @@ final class SpanIndex {
   }
 
   /** Repeating the array keeps every span at its index modulo the new length. */
-  private void grow() {
+  private void growTable() {
     long[] doubled = Arrays.copyOf(spans, 2 * spans.length);
     System.arraycopy(spans, 0, doubled, spans.length, spans.length);
     spans = doubled;

@@ -160,7 +160,7 @@ final class Rebuilder {
     if (reissue.isFinished()
         && host.hasReached(retryExpiryNanos)
         && partition.checkpointer().getCheckpoint().position() >= sealedPosition) {
-      finish();
+      finishRebuild();
     }
   }
 
@@ -190,13 +190,14 @@ final class Rebuilder {
       boolean isReissued = origin == site && sequence == range.endSequence();
       boolean isMastered = RecordFormat.getMasterSite(record, 0) == site;
       if (!isReissued && (isMastered || range.contains(origin, sequence))) {
-        appender.addCopy(Change.createCopy(entry.key(), reissue(record, isMastered), List.of()));
+        appender.addCopy(
+            Change.createCopy(entry.key(), reissueRecord(record, isMastered), List.of()));
       }
     }
     appender.addBarrier(() -> onHandled.accept(true));
   }
 
-  private byte[] reissue(byte[] record, boolean raisesVersion) {
+  private byte[] reissueRecord(byte[] record, boolean raisesVersion) {
     byte[] reissued = record.clone();
     RecordFormat.setLastMutation(reissued, host.getSite(), member.getBaseSequence());
     if (raisesVersion) {
@@ -214,7 +215,7 @@ final class Rebuilder {
   }
 
   /** One entry has the sequence, the range and the phase, so no replica sees only a part. */
-  private void finish() {
+  private void finishRebuild() {
     LostRange range = createLostRange();
     LOGGER.warn(
         "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",

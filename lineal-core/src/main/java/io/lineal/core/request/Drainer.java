@@ -66,7 +66,7 @@ final class Drainer {
     if (lease.isActive() && partition.state().isServing()) {
       moveInsertRecord();
       if (drain != null) {
-        drain.tick();
+        drain.advanceScan();
       }
     }
   }
@@ -129,7 +129,7 @@ final class Drainer {
       return member.equals(getOwnMember());
     }
 
-    private void tick() {
+    private void advanceScan() {
       for (RemoteSite site : replication.getSites()) {
         if (site.getMember().isServing()
             && site.getMembership().getMember(host.getSite()).equals(member)) {

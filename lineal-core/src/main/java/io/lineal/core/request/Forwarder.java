@@ -85,14 +85,14 @@ final class Forwarder {
       // M2: the record is on its way here. The site that said so can send a copy.
       calls.watchKey(call);
       if (isRetryDue(last)) {
-        send(call, last, last.site, last.routeVersion, localVersion);
+        sendRequest(call, last, last.site, last.routeVersion, localVersion);
       }
     } else if (last.site == Call.NO_SITE || isRetryDue(last)) {
-      send(call, last, call.routeSite, call.routeVersion, localVersion);
+      sendRequest(call, last, call.routeSite, call.routeVersion, localVersion);
     }
   }
 
-  private void send(
+  private void sendRequest(
       Call call, Call.Forwarding attempt, int site, long routeVersion, long localVersion) {
     RemoteSite master = replication.getSite(site);
     if (!master.isReachable() || appender.getMembership().getMember(site).isRecovering()) {

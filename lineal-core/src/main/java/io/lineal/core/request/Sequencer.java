@@ -64,9 +64,9 @@ final class Sequencer {
     byte[] previous = pending == null ? partition.records().copyRecord(handle) : pending;
     WriteEffect effect = WriteEffect.evaluate(write, previous);
     if (effect.status() == Status.OK) {
-      admit(call, write, previous, effect);
+      admitWrite(call, write, previous, effect);
     } else {
-      reject(call, write, handle);
+      rejectWrite(call, write, handle);
     }
   }
 
@@ -84,7 +84,7 @@ final class Sequencer {
   }
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */
-  private void reject(Call call, WriteRequest write, long handle) {
+  private void rejectWrite(Call call, WriteRequest write, long handle) {
     if (call.confirmed) {
       byte[] committed = partition.records().copyRecord(handle);
       Status status = WriteEffect.evaluate(write, committed).status();
@@ -96,7 +96,7 @@ final class Sequencer {
     calls.awaitBarrier(call);
   }
 
-  private void admit(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+  private void admitWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
     boolean movesExplicitly =
         write.masterSite() != WriteRequest.AUTOMATIC_MASTER && write.masterSite() != host.getSite();
     if (!appender.hasCapacity()
@@ -110,7 +110,7 @@ final class Sequencer {
       calls.fail(call, Status.UNREACHABLE);
     } else if (!movesExplicitly || !replication.isLagging(write.masterSite())) {
       // M5: otherwise the call waits for the lagging site, which also paces bulk loads.
-      order(call, write, previous, effect);
+      orderWrite(call, write, previous, effect);
     }
   }
 
@@ -123,7 +123,7 @@ final class Sequencer {
         || replication.getSites().stream().filter(RemoteSite::isReachable).count() >= siteCount - 1;
   }
 
-  private void order(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+  private void orderWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
     Key key = write.key();
     boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
     int nextMaster =

@@ -21,7 +21,7 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
     boolean present = RecordFormat.isPresent(previous, 0);
     long version = RecordFormat.getVersion(previous, 0);
     if (!write.isConditionMet(version, present)) {
-      return reject(Status.CONDITION_FAILED);
+      return createRejection(Status.CONDITION_FAILED);
     }
     return switch (write.operation()) {
       case UPDATE -> evaluateUpdate(write.fields(), previous);
@@ -29,10 +29,10 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
       case DELETE ->
           present
               ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], 0)
-              : reject(Status.UNCHANGED);
+              : createRejection(Status.UNCHANGED);
       case MOVE ->
           version == 0 || write.masterSite() == RecordFormat.getMasterSite(previous, 0)
-              ? reject(Status.UNCHANGED)
+              ? createRejection(Status.UNCHANGED)
               : new WriteEffect(Status.OK, previous.clone(), 0);
     };
   }
@@ -44,10 +44,10 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
   private static WriteEffect evaluateUpdate(byte[] changes, byte[] previous) {
     FieldMerger merger = new FieldMerger(previous, changes, 0);
     if (!merger.hasEffect()) {
-      return reject(Status.UNCHANGED);
+      return createRejection(Status.UNCHANGED);
     }
     if (!FieldsFormat.isWithinLimits(merger.getFieldCount(), merger.getFieldsLength())) {
-      return reject(Status.TOO_LARGE);
+      return createRejection(Status.TOO_LARGE);
     }
     return new WriteEffect(Status.OK, merger.createRecord(), merger.getAffectedCount());
   }
@@ -58,7 +58,7 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
     return new WriteEffect(Status.OK, record, 0);
   }
 
-  private static WriteEffect reject(Status status) {
+  private static WriteEffect createRejection(Status status) {
     return new WriteEffect(status, Bytes.EMPTY, 0);
   }
 }

@@ -79,7 +79,7 @@ public final class Recovery implements Role {
     }
     long nextPosition = applier.getSubmittedPosition() + 1;
     if (nextPosition > writer.getRecoveredPosition()) {
-      applier.afterSubmitted(this::lead);
+      applier.afterSubmitted(this::becomeLeader);
     } else {
       writer.read(
           nextPosition,
@@ -114,7 +114,7 @@ public final class Recovery implements Role {
     }
   }
 
-  private void lead() {
+  private void becomeLeader() {
     if (!closed) {
       promoted = true;
       // F3: the fenced leader may have another failover.lease than this node.

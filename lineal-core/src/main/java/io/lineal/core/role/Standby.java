@@ -103,13 +103,13 @@ public final class Standby implements Role {
   public void handleMessage(int node, Message message) {
     switch (message) {
       case Push push -> {
-        Follower current = follow(node, push.epoch());
+        Follower current = followLeader(node, push.epoch());
         if (current != null) {
           current.handlePush(push);
         }
       }
       case Heartbeat heartbeat -> {
-        Follower current = follow(node, heartbeat.epoch());
+        Follower current = followLeader(node, heartbeat.epoch());
         if (current != null) {
           current.handleHeartbeat(heartbeat);
         }
@@ -141,7 +141,7 @@ public final class Standby implements Role {
   }
 
   /** Returns the follower of {@code epoch}, or null if a later epoch exists. */
-  private @Nullable Follower follow(int node, long epoch) {
+  private @Nullable Follower followLeader(int node, long epoch) {
     if (epoch < eligibility.getEpoch()) {
       return null;
     }

@@ -25,8 +25,8 @@ class FeedCursorTest {
     FeedCursor position = createPosition(sequence, new ScanPosition(slot, afterKey));
     FeedCursor streaming = new FeedCursor(position.clusterId(), position.cursor(), null);
 
-    assertThat(parse(position.encode())).usingRecursiveComparison().isEqualTo(position);
-    assertThat(parse(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
+    assertThat(parseCursor(position.encode())).usingRecursiveComparison().isEqualTo(position);
+    assertThat(parseCursor(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
   }
 
   @Property(seed = "1", tries = 2000)
@@ -38,7 +38,7 @@ class FeedCursorTest {
     encoding[offset] = damage;
     byte[] damaged = Arrays.copyOf(encoding, length);
     try {
-      assertThat(parse(damaged).encode()).isEqualTo(damaged);
+      assertThat(parseCursor(damaged).encode()).isEqualTo(damaged);
     } catch (IllegalArgumentException e) {
       assertThat(e).hasMessageStartingWith("the feed position is invalid");
     }
@@ -54,7 +54,7 @@ class FeedCursorTest {
         .hasMessageContaining("another site count");
   }
 
-  private static FeedCursor parse(byte[] encoding) {
+  private static FeedCursor parseCursor(byte[] encoding) {
     return FeedCursor.parse(encoding, SITE_COUNT, 0, PARTITION_COUNT);
   }
 

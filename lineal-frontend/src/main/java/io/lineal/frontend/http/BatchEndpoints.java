@@ -34,7 +34,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
         List.of("consistency", "fields", "timeout_ms", "encoding", "name_encoding"),
         this::readRecords);
     router.addRoute(
-        GET, "/v1/records", List.of("cursor", "limit", "encoding", "name_encoding"), this::scan);
+        GET,
+        "/v1/records",
+        List.of("cursor", "limit", "encoding", "name_encoding"),
+        this::scanRecords);
   }
 
   private CompletableFuture<Response> readRecords(ApiRequest request) {
@@ -115,7 +118,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
         });
   }
 
-  private CompletableFuture<Response> scan(ApiRequest request) {
+  private CompletableFuture<Response> scanRecords(ApiRequest request) {
     Parameters parameters = request.parameters();
     RecordJson json = new RecordJson(node, parameters);
     String cursor = parameters.getText("cursor");

@@ -47,14 +47,14 @@ record Conditions(@Nullable Long ifMatch, @Nullable Long ifNoneMatch) {
   }
 
   boolean isFailedBy(VersionedRecord presentRecord) {
-    return ifMatch != null && !matches(ifMatch, presentRecord);
+    return ifMatch != null && !matchesTag(ifMatch, presentRecord);
   }
 
   boolean isNotModified(VersionedRecord presentRecord) {
-    return ifNoneMatch != null && matches(ifNoneMatch, presentRecord);
+    return ifNoneMatch != null && matchesTag(ifNoneMatch, presentRecord);
   }
 
-  private static boolean matches(long tag, VersionedRecord record) {
+  private static boolean matchesTag(long tag, VersionedRecord record) {
     return tag == ANY || tag == record.getVersion();
   }
 

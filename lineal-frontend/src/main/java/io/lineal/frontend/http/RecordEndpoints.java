@@ -34,18 +34,18 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         PUT,
         PATH,
         WRITE_NAMES,
-        request -> write(request, Write.replace(readFields(request, false))));
+        request -> writeRecord(request, Write.replace(readFields(request, false))));
     router.addRoute(
         PATCH,
         PATH,
         WRITE_NAMES,
-        request -> write(request, Write.update(readFields(request, true))));
-    router.addRoute(DELETE, PATH, WRITE_NAMES, request -> write(request, Write.delete()));
+        request -> writeRecord(request, Write.update(readFields(request, true))));
+    router.addRoute(DELETE, PATH, WRITE_NAMES, request -> writeRecord(request, Write.delete()));
     router.addRoute(
         POST,
         "/v1/move/" + Router.KEY,
         List.of("site", "sites", "timeout_ms"),
-        request -> write(request, Write.move(getTargetSite(request.parameters()))));
+        request -> writeRecord(request, Write.move(getTargetSite(request.parameters()))));
   }
 
   private CompletableFuture<Response> readRecord(ApiRequest request) {
@@ -95,7 +95,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     }
   }
 
-  private CompletableFuture<Response> write(ApiRequest request, Write change) {
+  private CompletableFuture<Response> writeRecord(ApiRequest request, Write change) {
     Key key = request.getKey();
     Parameters parameters = request.parameters();
     RecordJson json = new RecordJson(node, parameters);

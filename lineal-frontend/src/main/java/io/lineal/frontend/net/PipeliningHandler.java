@@ -92,7 +92,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
-    advance(context);
+    advancePipeline(context);
   }
 
   @Override
@@ -135,11 +135,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private void scheduleAdvance(ChannelHandlerContext context) {
     if (!advanceScheduled) {
       advanceScheduled = true;
-      context.executor().execute(() -> advance(context));
+      context.executor().execute(() -> advancePipeline(context));
     }
   }
 
-  private void advance(ChannelHandlerContext context) {
+  private void advancePipeline(ChannelHandlerContext context) {
     advanceScheduled = true;
     boolean sent = false;
     do {
@@ -170,7 +170,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       started = true;
       var _ =
           execute(exchange.request, exchange.sequence, exchange.results)
-              .thenAccept(reply -> deliver(context, exchange, reply));
+              .thenAccept(reply -> deliverReply(context, exchange, reply));
     }
     return started;
   }
@@ -180,9 +180,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     return running.isEmpty() || (running.size() < windowSize && !guard.isBudgetLow());
   }
 
-  private void deliver(ChannelHandlerContext context, Exchange exchange, R reply) {
+  private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
     if (!context.executor().inEventLoop()) {
-      context.executor().execute(() -> deliver(context, exchange, reply));
+      context.executor().execute(() -> deliverReply(context, exchange, reply));
     } else if (context.channel().isActive()) {
       Encoded encoded = encode(exchange.request, reply);
       exchange.results.releaseAll();

@@ -49,7 +49,7 @@ final class CommandTable {
       return arity < 0 ? wordCount >= -arity : wordCount == arity;
     }
 
-    private Reply describe() {
+    private Reply createDescription() {
       int firstKeyIndex = keys == Keys.NONE ? 0 : 1;
       Reply empty = Reply.array();
       return Reply.array(
@@ -100,7 +100,7 @@ final class CommandTable {
       case "INFO" ->
           Reply.array(
               call.getWordCount() <= 2
-                  ? commands.values().stream().map(Command::describe).toList()
+                  ? commands.values().stream().map(Command::createDescription).toList()
                   : call.getWordsFrom(2).stream().map(this::describeCommand).toList());
       default -> throw call.createUnknownSubcommand();
     };
@@ -108,6 +108,6 @@ final class CommandTable {
 
   private Reply describeCommand(byte[] name) {
     Command command = commands.get(Call.toKeyword(name));
-    return command == null ? Reply.NULL : command.describe();
+    return command == null ? Reply.NULL : command.createDescription();
   }
 }

@@ -32,7 +32,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
     table.addLocal("READWRITE", 1, call -> setReadOnly(call, false));
     table.addLocal("ASKING", 1, _ -> Reply.OK);
     table.addLocal("QUIT", 1, _ -> Reply.OK);
-    table.addLocal("AUTH", -2, ConnectionCommands::authenticate);
+    table.addLocal("AUTH", -2, ConnectionCommands::authenticateConnection);
     table.addLocal(
         "SELECT",
         2,
@@ -74,7 +74,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
             Map.entry("modules", Reply.array())));
   }
 
-  private static Reply authenticate(Call call) {
+  private static Reply authenticateConnection(Call call) {
     if (call.getWordCount() > 3) {
       throw Call.createArityError("AUTH");
     }

@@ -27,7 +27,7 @@ final class KeyedQueue {
    */
   CompletableFuture<Reply> submit(List<Key> keys, Supplier<CompletableFuture<Reply>> task) {
     CompletableFuture<Reply> result = new CompletableFuture<>();
-    CompletableFuture<?> predecessors = enqueue(keys, result);
+    CompletableFuture<?> predecessors = enqueueCommand(keys, result);
     if (predecessors == null) {
       runTask(keys, task, result);
     } else {
@@ -44,12 +44,12 @@ final class KeyedQueue {
             .exceptionally(Errors::toReply)
             .thenAccept(
                 reply -> {
-                  dequeue(keys, result);
+                  dequeueCommand(keys, result);
                   result.complete(reply);
                 });
   }
 
-  private synchronized @Nullable CompletableFuture<?> enqueue(
+  private synchronized @Nullable CompletableFuture<?> enqueueCommand(
       List<Key> keys, CompletableFuture<Reply> result) {
     CompletableFuture<?> predecessors = null;
     for (Key key : keys) {
@@ -63,7 +63,7 @@ final class KeyedQueue {
     return predecessors;
   }
 
-  private synchronized void dequeue(List<Key> keys, CompletableFuture<Reply> result) {
+  private synchronized void dequeueCommand(List<Key> keys, CompletableFuture<Reply> result) {
     for (Key key : keys) {
       lastTasks.remove(key, result);
     }

@@ -20,18 +20,18 @@ record ReadCommands(RecordService records) {
   private static final int FIELD_OVERHEAD_BYTES = 16;
 
   void addTo(CommandTable table) {
-    add(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
-    add(table, "HMGET", -3, ReadCommands::getValues);
-    add(table, "HGETALL", 2, (_, record) -> writer -> writeHash(writer, record));
-    add(table, "HKEYS", 2, (_, record) -> writer -> writeList(writer, record, true, false));
-    add(table, "HVALS", 2, (_, record) -> writer -> writeList(writer, record, false, true));
-    add(table, "HLEN", 2, (_, record) -> Reply.integer(countFields(record)));
-    add(
+    addCommand(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
+    addCommand(table, "HMGET", -3, ReadCommands::getValues);
+    addCommand(table, "HGETALL", 2, (_, record) -> writer -> writeHash(writer, record));
+    addCommand(table, "HKEYS", 2, (_, record) -> writer -> writeList(writer, record, true, false));
+    addCommand(table, "HVALS", 2, (_, record) -> writer -> writeList(writer, record, false, true));
+    addCommand(table, "HLEN", 2, (_, record) -> Reply.integer(countFields(record)));
+    addCommand(
         table,
         "HEXISTS",
         3,
         (call, record) -> Reply.integer(record.getBytes(call.getBytes(2)) == null ? 0 : 1));
-    add(table, "TYPE", 2, (_, record) -> Reply.status(hasFields(record) ? "hash" : "none"));
+    addCommand(table, "TYPE", 2, (_, record) -> Reply.status(hasFields(record) ? "hash" : "none"));
     table.addRead("EXISTS", -2, ALL, this::countExisting);
     table.addRead("RECORD.GET", -2, FIRST, this::getRecord);
   }
@@ -40,7 +40,7 @@ record ReadCommands(RecordService records) {
     return countFields(record) > 0;
   }
 
-  private void add(
+  private void addCommand(
       CommandTable table, String name, int arity, BiFunction<Call, VersionedRecord, Reply> format) {
     table.addRead(
         name,

@@ -55,11 +55,11 @@ final class LocalRead implements Responder {
       NodeContext node, Key key, ReadOptions options, @Nullable Session session, long nowNanos) {
     long timeoutNanos = requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT).toNanos();
     LocalRead read = new LocalRead(node, key, options, session, nowNanos + timeoutNanos);
-    read.submit(nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS));
+    read.submitRead(nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS));
     return read.result;
   }
 
-  private void submit(long localDeadlineNanos) {
+  private void submitRead(long localDeadlineNanos) {
     ReadOptions local = initialToken == null ? options : initialToken.constrainRead(key, options);
     // A LATEST read may cross the WAN, which takes longer than the local attempt is allowed.
     if (local.level() == ReadLevel.LATEST) {

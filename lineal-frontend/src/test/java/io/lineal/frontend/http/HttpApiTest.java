@@ -37,8 +37,8 @@ final class HttpApiTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   /** Sends a body in which apostrophes stand for quotes, with the Content-Type of curl -d. */
-  private HttpResponse<String> send(String method, String path, String body, String... headers)
-      throws Exception {
+  private HttpResponse<String> sendRequest(
+      String method, String path, String body, String... headers) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("http://" + node.getConfig(0).getHttpAddress() + path))
             .header("Content-Type", "application/x-www-form-urlencoded")
@@ -49,8 +49,8 @@ final class HttpApiTest {
     return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  private HttpResponse<String> get(String path, String... headers) throws Exception {
-    return send("GET", path, "", headers);
+  private HttpResponse<String> sendGet(String path, String... headers) throws Exception {
+    return sendRequest("GET", path, "", headers);
   }
 
   private static void assertJson(HttpResponse<String> response, String expected)
@@ -71,89 +71,97 @@ final class HttpApiTest {
 
   @Test
   void replacesUpdatesMovesAndDeletesARecord() throws Exception {
-    assertThat(assertProblem(get(PATH), 404, "does not exist").path("version").asLong(-1)).isZero();
+    assertThat(assertProblem(sendGet(PATH), 404, "does not exist").path("version").asLong(-1))
+        .isZero();
     assertJson(
-        send("PUT", PATH, "{'a':'1','b':'2'}"), "{'key':'k','version':1,'master_site':'eu'}");
-    send("PATCH", PATH, "{'a':null,'c':'é😀'}");
-    send("POST", "/v1/move/k?site=US", "");
+        sendRequest("PUT", PATH, "{'a':'1','b':'2'}"),
+        "{'key':'k','version':1,'master_site':'eu'}");
+    sendRequest("PATCH", PATH, "{'a':null,'c':'é😀'}");
+    sendRequest("POST", "/v1/move/k?site=US", "");
 
-    HttpResponse<String> read = get(PATH);
+    HttpResponse<String> read = sendGet(PATH);
     assertJson(read, "{'key':'k','version':3,'master_site':'us','fields':{'b':'2','c':'é😀'}}");
     assertThat(read.headers().firstValue("ETag")).hasValue("\"3\"");
     assertJson(
-        get(PATH + "?fields=b,z"), "{'key':'k','version':3,'master_site':'us','fields':{'b':'2'}}");
+        sendGet(PATH + "?fields=b,z"),
+        "{'key':'k','version':3,'master_site':'us','fields':{'b':'2'}}");
 
-    assertJson(send("DELETE", PATH, ""), "{'key':'k','version':4,'master_site':'us'}");
-    assertThat(assertProblem(get(PATH), 404, "does not exist").path("version").asLong())
+    assertJson(sendRequest("DELETE", PATH, ""), "{'key':'k','version':4,'master_site':'us'}");
+    assertThat(assertProblem(sendGet(PATH), 404, "does not exist").path("version").asLong())
         .isEqualTo(4);
   }
 
   @Test
   void enforcesConditions() throws Exception {
-    assertProblem(send("PUT", PATH, "{}", "If-Match", "*"), 412, "absent");
-    assertThat(send("PUT", PATH, "{}", "If-None-Match", "*").statusCode()).isEqualTo(200);
-    assertProblem(send("PUT", PATH, "{}", "If-None-Match", "*"), 412, "present");
-    assertThat(send("PUT", PATH, "{}", "If-Match", "\"1\"").statusCode()).isEqualTo(200);
+    assertProblem(sendRequest("PUT", PATH, "{}", "If-Match", "*"), 412, "absent");
+    assertThat(sendRequest("PUT", PATH, "{}", "If-None-Match", "*").statusCode()).isEqualTo(200);
+    assertProblem(sendRequest("PUT", PATH, "{}", "If-None-Match", "*"), 412, "present");
+    assertThat(sendRequest("PUT", PATH, "{}", "If-Match", "\"1\"").statusCode()).isEqualTo(200);
     JsonNode problem =
-        assertProblem(send("DELETE", PATH, "", "If-Match", "\"1\""), 412, "version 2");
+        assertProblem(sendRequest("DELETE", PATH, "", "If-Match", "\"1\""), 412, "version 2");
     assertThat(problem.path("version").asLong()).isEqualTo(2);
 
-    assertThat(get(PATH, "If-None-Match", "\"2\"").statusCode()).isEqualTo(304);
-    assertProblem(get(PATH, "If-Match", "\"1\""), 412, "version 2");
-    assertProblem(send("PUT", PATH, "{}", "If-Match", "\"1\", \"2\""), 400, "one quoted version");
-    assertProblem(send("PUT", PATH, "{}", "If-None-Match", "\"1\""), 400, "If-None-Match: *");
+    assertThat(sendGet(PATH, "If-None-Match", "\"2\"").statusCode()).isEqualTo(304);
+    assertProblem(sendGet(PATH, "If-Match", "\"1\""), 412, "version 2");
+    assertProblem(
+        sendRequest("PUT", PATH, "{}", "If-Match", "\"1\", \"2\""), 400, "one quoted version");
+    assertProblem(
+        sendRequest("PUT", PATH, "{}", "If-None-Match", "\"1\""), 400, "If-None-Match: *");
   }
 
   @Test
   void returnsAndHonoursTheSessionToken() throws Exception {
-    send("PUT", PATH, "{}");
-    String token = get(PATH).headers().firstValue("Lineal-Session").orElseThrow();
+    sendRequest("PUT", PATH, "{}");
+    String token = sendGet(PATH).headers().firstValue("Lineal-Session").orElseThrow();
     assertThat(SessionToken.parse(token).getVersion(Key.of("k"))).isEqualTo(1);
-    assertThat(get("/none", "Lineal-Session", token).headers().firstValue("Lineal-Session"))
+    assertThat(sendGet("/none", "Lineal-Session", token).headers().firstValue("Lineal-Session"))
         .hasValue(token);
 
     String newer = SessionToken.parse(token).withVersion(Key.of("k"), 9).encode();
-    assertProblem(get(PATH, "Lineal-Session", newer), 503, "minimum version");
-    assertProblem(get(PATH, "Lineal-Session", token.substring(1)), 400, "invalid session token");
+    assertProblem(sendGet(PATH, "Lineal-Session", newer), 503, "minimum version");
     assertProblem(
-        get(PATH, "Lineal-Session", SessionToken.createEmpty(7).encode()), 400, "another cluster");
+        sendGet(PATH, "Lineal-Session", token.substring(1)), 400, "invalid session token");
+    assertProblem(
+        sendGet(PATH, "Lineal-Session", SessionToken.createEmpty(7).encode()),
+        400,
+        "another cluster");
   }
 
   @Test
   void answersForAKeyThatAnotherNodeLeads() throws Exception {
-    send("PUT", PATH, "{'a':'1'}");
+    sendRequest("PUT", PATH, "{'a':'1'}");
     node.setLeader(0, 1);
     node.setLeader(1, 1);
-    assertThat(get(PATH + "?consistency=LATEST").body()).contains("\"a\":\"1\"");
+    assertThat(sendGet(PATH + "?consistency=LATEST").body()).contains("\"a\":\"1\"");
     assertThat(node.getSite().getLastReadOptions().level()).isEqualTo(ReadLevel.LATEST);
-    assertThat(get(PATH).body()).contains("\"a\":\"1\"");
+    assertThat(sendGet(PATH).body()).contains("\"a\":\"1\"");
   }
 
   @Test
   void distinguishesARefusalFromAnUnknownOutcome() throws Exception {
     node.getSite().failNextWrite(new RefusedException(Status.UNREACHABLE));
-    assertProblem(send("PUT", PATH, "{}"), 503, "unreachable");
+    assertProblem(sendRequest("PUT", PATH, "{}"), 503, "unreachable");
     node.getSite().failNextWrite(new UnknownOutcomeException());
-    assertProblem(send("PUT", PATH, "{}"), 504, "may have been applied");
+    assertProblem(sendRequest("PUT", PATH, "{}"), 504, "may have been applied");
   }
 
   @Test
   void neverAltersBinaryData() throws Exception {
     String path = "/v1/records/%FF%2F+";
-    send("PUT", path + "?encoding=base64", "{'a':'/wA='}");
-    assertProblem(get(path), 406, "encoding=base64");
+    sendRequest("PUT", path + "?encoding=base64", "{'a':'/wA='}");
+    assertProblem(sendGet(path), 406, "encoding=base64");
     assertJson(
-        get(path + "?encoding=base64"),
+        sendGet(path + "?encoding=base64"),
         "{'key_base64':'/y8r','version':1,'master_site':'eu','fields':{'a':'/wA='}}");
 
-    send("PUT", PATH + "?name_encoding=base64", "{'/w==':'1'}");
-    assertProblem(get(PATH), 406, "name_encoding=base64");
-    assertThat(get(PATH + "?name_encoding=base64").body()).contains("{\"/w==\":\"1\"}");
+    sendRequest("PUT", PATH + "?name_encoding=base64", "{'/w==':'1'}");
+    assertProblem(sendGet(PATH), 406, "name_encoding=base64");
+    assertThat(sendGet(PATH + "?name_encoding=base64").body()).contains("{\"/w==\":\"1\"}");
   }
 
   @Test
   void acceptsAByteOrderMark() throws Exception {
-    assertThat(send("PUT", PATH, "\uFEFF{'a':'1'}\r\n").statusCode()).isEqualTo(200);
+    assertThat(sendRequest("PUT", PATH, "\uFEFF{'a':'1'}\r\n").statusCode()).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -182,28 +190,28 @@ final class HttpApiTest {
           """)
   void namesTheCauseOfABadRequest(String method, String target, String body, String cause)
       throws Exception {
-    assertProblem(send(method, "/v1/records/" + target, body), 400, cause);
+    assertProblem(sendRequest(method, "/v1/records/" + target, body), 400, cause);
     assertThat(node.getSite().get("k").getVersion()).isZero();
   }
 
   @Test
   void acceptsTheLargestRecordAndRefusesALargerOne() throws Exception {
     String escaped = "\\u0001".repeat(Limits.MAX_RECORD_BYTES - 1);
-    assertThat(send("PUT", PATH, "{'a':'" + escaped + "'}").statusCode()).isEqualTo(200);
-    assertProblem(send("PUT", PATH, "{'a':'x" + escaped + "'}"), 413, "1048577 bytes");
+    assertThat(sendRequest("PUT", PATH, "{'a':'" + escaped + "'}").statusCode()).isEqualTo(200);
+    assertProblem(sendRequest("PUT", PATH, "{'a':'x" + escaped + "'}"), 413, "1048577 bytes");
     assertProblem(
-        send("PUT", PATH, " ".repeat(RequestAssembler.MAX_BODY_BYTES + 1)),
+        sendRequest("PUT", PATH, " ".repeat(RequestAssembler.MAX_BODY_BYTES + 1)),
         413,
         "the body exceeds");
   }
 
   @Test
   void answersEachKeyOfAMultiGet() throws Exception {
-    send("PUT", "/v1/records/a", "{'f':'1'}");
-    send("PUT", "/v1/records/b?encoding=base64", "{'f':'/w=='}");
+    sendRequest("PUT", "/v1/records/a", "{'f':'1'}");
+    sendRequest("PUT", "/v1/records/b?encoding=base64", "{'f':'/w=='}");
     JsonNode records =
         MAPPER
-            .readTree(send("POST", "/v1/multi-get", "{'keys':['c','a','b']}").body())
+            .readTree(sendRequest("POST", "/v1/multi-get", "{'keys':['c','a','b']}").body())
             .path("records");
     assertThat(records.get(0).toString())
         .isEqualTo("{\"key\":\"c\",\"version\":0,\"master_site\":\"eu\"}");
@@ -211,15 +219,15 @@ final class HttpApiTest {
     assertThat(records.at("/2/error/code").asText()).isEqualTo("not_utf8");
 
     String tooMany = "{'keys':[" + String.join(",", Collections.nCopies(1001, "'a'")) + "]}";
-    assertProblem(send("POST", "/v1/multi-get", tooMany), 400, "limit of 1000");
-    assertProblem(send("POST", "/v1/multi-get", "{'keys':[1]}"), 400, "expected a body");
+    assertProblem(sendRequest("POST", "/v1/multi-get", tooMany), 400, "limit of 1000");
+    assertProblem(sendRequest("POST", "/v1/multi-get", "{'keys':[1]}"), 400, "expected a body");
   }
 
   @Test
   void limitsTheSizeOfAMultiGetResponse() throws Exception {
     node.getSite().update("a", Map.of("f", "x".repeat(1_000_000)));
     String keys = "{'keys':[" + String.join(",", Collections.nCopies(100, "'a'")) + "]}";
-    String body = send("POST", "/v1/multi-get", keys).body();
+    String body = sendRequest("POST", "/v1/multi-get", keys).body();
     assertThat(body.length()).isBetween(16_000_000, 17_000_000);
     assertThat(MAPPER.readTree(body).at("/records/99/error/code").asText())
         .isEqualTo("response_too_large");
@@ -231,37 +239,37 @@ final class HttpApiTest {
     expected.forEach(key -> node.getSite().update(key, Map.of("f", "1")));
     List<String> keys = new ArrayList<>();
     for (String query = ""; query != null; ) {
-      JsonNode page = MAPPER.readTree(get("/v1/records?limit=2" + query).body());
+      JsonNode page = MAPPER.readTree(sendGet("/v1/records?limit=2" + query).body());
       keys.addAll(page.findValuesAsText("key"));
       query =
           page.hasNonNull("next_cursor") ? "&cursor=" + page.path("next_cursor").asText() : null;
     }
     assertThat(keys).containsExactlyInAnyOrderElementsOf(expected);
-    assertProblem(get("/v1/records?cursor=1-16384-"), 400, "cursor is invalid");
+    assertProblem(sendGet("/v1/records?cursor=1-16384-"), 400, "cursor is invalid");
   }
 
   @Test
   void reportsUnknownPathsAndMethods() throws Exception {
-    assertProblem(get("/v2/records/k"), 404, "no endpoint");
-    HttpResponse<String> response = send("POST", PATH, "{}");
+    assertProblem(sendGet("/v2/records/k"), 404, "no endpoint");
+    HttpResponse<String> response = sendRequest("POST", PATH, "{}");
     assertProblem(response, 405, "PUT");
     assertThat(response.headers().firstValue("Allow")).hasValue("DELETE, GET, HEAD, PATCH, PUT");
   }
 
   @Test
   void servesProbesAndStaticFiles() throws Exception {
-    assertThat(get("/health/ready").statusCode()).isEqualTo(200);
+    assertThat(sendGet("/health/ready").statusCode()).isEqualTo(200);
     node.setReady(false);
-    assertProblem(get("/health/ready"), 503, "not caught up");
-    assertThat(get("/health/live").statusCode()).isEqualTo(200);
-    assertThat(get("/").headers().firstValue("Content-Security-Policy")).isPresent();
-    assertThat(get("/v1/openapi.yaml").body()).startsWith("openapi: 3");
+    assertProblem(sendGet("/health/ready"), 503, "not caught up");
+    assertThat(sendGet("/health/live").statusCode()).isEqualTo(200);
+    assertThat(sendGet("/").headers().firstValue("Content-Security-Policy")).isPresent();
+    assertThat(sendGet("/v1/openapi.yaml").body()).startsWith("openapi: 3");
   }
 
   @Test
   void exportsLagOnlyWhileTheReplicaLeads() throws Exception {
-    send("PUT", PATH, "{}", "If-Match", "*");
-    assertThat(get("/metrics").body())
+    sendRequest("PUT", PATH, "{}", "If-Match", "*");
+    assertThat(sendGet("/metrics").body())
         .contains(
             "lineal_lag_seconds{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 1.5",
             "lineal_copy_progress_ratio{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 0.25",
@@ -269,7 +277,7 @@ final class HttpApiTest {
             "lineal_frontend_failures_total{node=\"eu-a\",operation=\"write\",outcome=\"condition_failed\",protocol=\"http\",site=\"eu\"} 1")
         .doesNotContain("lineal_catchup_remaining_seconds");
     node.setLeader(0, 1);
-    assertThat(get("/metrics").body())
+    assertThat(sendGet("/metrics").body())
         .contains("lineal_leader{")
         .doesNotContain("lineal_lag_seconds");
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class HttpConnectionTest {
   @AutoClose private final TestNode node = new TestNode();
 
-  private String exchange(String requests) throws IOException {
+  private String exchangeText(String requests) throws IOException {
     try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
       socket.send(requests);
       socket.shutdownOutput();
@@ -31,7 +31,7 @@ final class HttpConnectionTest {
     String get = "GET /v1/records/k HTTP/1.1\r\n\r\n";
     String oversized = "PUT /v1/records/k HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n";
     assertThat(
-            exchange(
+            exchangeText(
                 get
                     + formatPut("{\"a\":\"1\"}")
                     + get
@@ -43,7 +43,7 @@ final class HttpConnectionTest {
 
   @Test
   void omitsTheBodyForHead() throws IOException {
-    assertThat(exchange("HEAD /health/live HTTP/1.1\r\n\r\n"))
+    assertThat(exchangeText("HEAD /health/live HTTP/1.1\r\n\r\n"))
         .contains("content-length: 18")
         .endsWith("\r\n\r\n");
   }
@@ -68,18 +68,20 @@ final class HttpConnectionTest {
 
   @Test
   void appliesNothingOfATruncatedRequest() throws IOException {
-    exchange("PUT /v1/records/k HTTP/1.1\r\nContent-Length: 9\r\n\r\n{}");
+    exchangeText("PUT /v1/records/k HTTP/1.1\r\nContent-Length: 9\r\n\r\n{}");
     assertThat(node.getSite().get("k").getVersion()).isZero();
   }
 
   @Test
   void namesTheCauseOfAMalformedRequest() throws IOException {
-    assertThat(exchange("HGETALL\r\n\r\n")).contains("400 Bad Request", "invalid HTTP");
-    assertThat(exchange("GET /" + "x".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
+    assertThat(exchangeText("HGETALL\r\n\r\n")).contains("400 Bad Request", "invalid HTTP");
+    assertThat(exchangeText("GET /" + "x".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
         .startsWith("HTTP/1.1 414");
-    assertThat(exchange("GET /v1/records/%zz HTTP/1.1\r\n\r\n")).contains("400 Bad Request", "hex");
-    assertThat(exchange("PUT / HTTP/1.1\r\nContent-Length: x\r\n\r\n")).contains("400 Bad Request");
-    assertThat(exchange(formatPut("{\"a\":\"\u00ff\"}")))
+    assertThat(exchangeText("GET /v1/records/%zz HTTP/1.1\r\n\r\n"))
+        .contains("400 Bad Request", "hex");
+    assertThat(exchangeText("PUT / HTTP/1.1\r\nContent-Length: x\r\n\r\n"))
+        .contains("400 Bad Request");
+    assertThat(exchangeText(formatPut("{\"a\":\"\u00ff\"}")))
         .contains("400 Bad Request", "not valid UTF-8");
   }
 
@@ -95,7 +97,8 @@ final class HttpConnectionTest {
   })
   void refusesForeignHostsAndOrigins(String host, String header, int status) throws IOException {
     assertThat(
-            exchange("GET /health/live HTTP/1.1\r\nHost: " + host + "\r\n" + header + "\r\n\r\n"))
+            exchangeText(
+                "GET /health/live HTTP/1.1\r\nHost: " + host + "\r\n" + header + "\r\n\r\n"))
         .startsWith("HTTP/1.1 " + status);
   }
 }

@@ -19,7 +19,7 @@ import net.jqwik.api.constraints.IntRange;
 
 final class RespDecoderTest {
   /** Decodes {@code input} in chunks, into lists of words and {@link RedisRequest.Rejected}s. */
-  private static List<Object> decode(String input, int chunkBytes) {
+  private static List<Object> decodeInChunks(String input, int chunkBytes) {
     EmbeddedChannel channel = new EmbeddedChannel(new RespDecoder());
     byte[] bytes = input.getBytes(ISO_8859_1);
     for (int offset = 0; offset < bytes.length; offset += chunkBytes) {
@@ -84,7 +84,7 @@ final class RespDecoderTest {
         commands.stream()
             .map(words -> TestSocket.encodeCommand(words.toArray(String[]::new)))
             .collect(Collectors.joining());
-    assertThat(decode(input, chunkBytes)).isEqualTo(commands);
+    assertThat(decodeInChunks(input, chunkBytes)).isEqualTo(commands);
   }
 
   @Property(seed = "2")
@@ -97,13 +97,13 @@ final class RespDecoderTest {
               input.append('"').append(escapes.formatHex(word.getBytes(ISO_8859_1))).append("\" "));
       input.append("\r\n\n");
     }
-    assertThat(decode(input.toString(), 7)).isEqualTo(commands);
+    assertThat(decodeInChunks(input.toString(), 7)).isEqualTo(commands);
   }
 
   @Property(seed = "3", tries = 5000)
   void decodesArbitraryInputIndependentlyOfChunks(@ForAll("fragments") String input) {
-    List<Object> requests = decode(input, 1);
-    assertThat(requests).isEqualTo(decode(input, 1000));
+    List<Object> requests = decodeInChunks(input, 1);
+    assertThat(requests).isEqualTo(decodeInChunks(input, 1000));
     assertThat(requests.reversed().stream().skip(1))
         .noneMatch(
             request -> request instanceof RedisRequest.Rejected rejected && rejected.fatal());
@@ -113,14 +113,14 @@ final class RespDecoderTest {
   void skipsACommandWithTooManyWords() {
     int wordCount = RespDecoder.MAX_WORD_COUNT + 1;
     List<Object> requests =
-        decode("*" + wordCount + "\r\n" + "$1\r\na\r\n".repeat(wordCount) + "PING\n", 100);
+        decodeInChunks("*" + wordCount + "\r\n" + "$1\r\na\r\n".repeat(wordCount) + "PING\n", 100);
     assertThat(requests).hasSize(2).endsWith(List.of("PING"));
     assertThat(((RedisRequest.Rejected) requests.getFirst()).fatal()).isFalse();
   }
 
   @Example
   void rejectsAnUnterminatedInlineCommandAtTheLimit() {
-    assertThat(decode("a".repeat(RespDecoder.MAX_INLINE_BYTES), 1000))
+    assertThat(decodeInChunks("a".repeat(RespDecoder.MAX_INLINE_BYTES), 1000))
         .containsExactly(
             new RedisRequest.Rejected(
                 "ERR Protocol error: inline command exceeds 65536 bytes", true));

@@ -57,7 +57,7 @@ final class Segment implements Closeable {
   boolean loadHeader() throws IOException {
     Header loaded =
         readChannel.size() == SEGMENT_BYTES
-            ? SegmentFormat.decodeHeader(read(0, BLOCK_BYTES))
+            ? SegmentFormat.decodeHeader(readBytes(0, BLOCK_BYTES))
             : null;
     if (loaded != null) {
       header = loaded;
@@ -80,11 +80,11 @@ final class Segment implements Closeable {
 
   /** Returns null if the bytes at {@code location} are not a valid record. */
   @Nullable JournalRecord readRecord(long location) throws IOException {
-    ByteBuffer bytes = read(Locations.getOffset(location), Locations.getSize(location));
+    ByteBuffer bytes = readBytes(Locations.getOffset(location), Locations.getSize(location));
     return SegmentFormat.decodeRecord(bytes, 0, header.salt());
   }
 
-  private ByteBuffer read(int offset, int size) throws IOException {
+  private ByteBuffer readBytes(int offset, int size) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(size);
     while (bytes.hasRemaining()) {
       if (readChannel.read(bytes, (long) offset + bytes.position()) < 0) {

@@ -46,14 +46,14 @@ final class LedgerStoreTest {
     return ByteBuffer.wrap(payload);
   }
 
-  private void add(long ledgerId, long entryId, int size) throws IOException {
+  private void addEntry(long ledgerId, long entryId, int size) throws IOException {
     store.addCopy(new EntryAddress(ledgerId, entryId), createPayload(entryId, size)).join();
   }
 
   /** Entry n gets block n + 1 of the first segment. */
   private void addThreeSmallEntries() throws IOException {
     for (int entryId = 0; entryId < 3; entryId++) {
-      add(LEDGER, entryId, SMALL);
+      addEntry(LEDGER, entryId, SMALL);
     }
   }
 
@@ -72,7 +72,7 @@ final class LedgerStoreTest {
     corruptSmallEntry(2);
 
     openStore();
-    add(LEDGER, 3, SMALL);
+    addEntry(LEDGER, 3, SMALL);
     closeStore();
     openStore();
 
@@ -114,7 +114,7 @@ final class LedgerStoreTest {
     assertThatThrownBy(() -> store.read(address)).hasMessageContaining("corrupt");
     assertThatThrownBy(() -> store.read(address)).hasMessageContaining("corrupt");
 
-    add(LEDGER, 1, SMALL);
+    addEntry(LEDGER, 1, SMALL);
     assertThat(store.read(address)).isEqualTo(createPayload(1, SMALL));
     assertThat(store.read(new EntryAddress(LEDGER, 3))).isNull();
   }
@@ -125,8 +125,8 @@ final class LedgerStoreTest {
     long nextLedger = LedgerIds.of(0, 2);
     store.fence(LEDGER);
     for (int entryId = 0; entryId < 50; entryId++) {
-      add(nextLedger, entryId, LARGE);
-      add(idleLedger, entryId, SMALL);
+      addEntry(nextLedger, entryId, LARGE);
+      addEntry(idleLedger, entryId, SMALL);
     }
     assertThat(countSegments()).isGreaterThanOrEqualTo(8);
 
@@ -151,7 +151,7 @@ final class LedgerStoreTest {
   @Test
   void reusesSegmentsUnderASteadyLoad() throws IOException {
     for (int entryId = 0; entryId < 100; entryId++) {
-      add(LEDGER, entryId, LARGE);
+      addEntry(LEDGER, entryId, LARGE);
       store.trim(new EntryAddress(LEDGER, entryId));
     }
     closeStore();

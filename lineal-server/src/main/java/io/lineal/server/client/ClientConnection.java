@@ -68,8 +68,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     this.siteCount = service.getTopology().siteNames().size();
     this.pageRequests =
         new PageRequests(
-            service, new RequestAuthorizer(principal), frame -> shard.dispatch(() -> send(frame)));
-    this.controlRequests = new ControlRequests(shard, service, principal, this::send);
+            service,
+            new RequestAuthorizer(principal),
+            frame -> shard.dispatch(() -> sendFrame(frame)));
+    this.controlRequests = new ControlRequests(shard, service, principal, this::sendFrame);
   }
 
   @Override
@@ -128,7 +130,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       return false;
     }
     bytesToSkip = Integer.BYTES + in.getUnsignedIntLE(in.readerIndex());
-    refuse(in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES), Status.TOO_LARGE);
+    refuseRequest(in.getLongLE(in.readerIndex() + Frames.HEADER_BYTES), Status.TOO_LARGE);
     return true;
   }
 
@@ -175,7 +177,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         authorizer.authorizeWrite(request);
       }
     } catch (RecordTooLargeException e) {
-      refuse(write.requestId(), Status.TOO_LARGE);
+      refuseRequest(write.requestId(), Status.TOO_LARGE);
       return;
     } catch (IllegalArgumentException | AccessException e) {
       refuseWithCause(write.requestId(), e);
@@ -187,11 +189,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private void submitRequest(Request request, Responder responder) {
     ReplicaRunner replica = service.findReplica(request.key().getSlot());
     if (replica == null) {
-      refuse(request.requestId(), Status.NOT_LEADER);
+      refuseRequest(request.requestId(), Status.NOT_LEADER);
     } else if (replica.getShard() == shard) {
       replica.handleRequest(request, responder);
     } else if (handOffBytes > MAX_HAND_OFF_BYTES) {
-      refuse(request.requestId(), Status.OVERLOADED);
+      refuseRequest(request.requestId(), Status.OVERLOADED);
     } else {
       handOffRequest(replica, request, responder);
     }
@@ -214,7 +216,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
                   connections.releaseRelayedBytes(fieldBytes);
                   responder.respond(requestId, status, affectedCount, copy, recordLength);
                 } else {
-                  refuse(requestId, Status.OVERLOADED);
+                  refuseRequest(requestId, Status.OVERLOADED);
                 }
               });
         };
@@ -223,7 +225,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   void pushTopology() {
     if (subscribedToTopology) {
-      send(service.getTopology());
+      sendFrame(service.getTopology());
     }
   }
 
@@ -237,7 +239,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     if (recordLength > RecordFormat.HEADER_BYTES
         && output.getUnsentBytes() > MAX_UNSENT_BYTES
         && status == Status.OK) {
-      refuse(requestId, Status.OVERLOADED);
+      refuseRequest(requestId, Status.OVERLOADED);
       return;
     }
     ReplyFrame.write(
@@ -249,15 +251,15 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         recordLength);
   }
 
-  private void refuse(long requestId, Status status) {
-    send(ReplyFrame.createRefusal(requestId, status));
+  private void refuseRequest(long requestId, Status status) {
+    sendFrame(ReplyFrame.createRefusal(requestId, status));
   }
 
   private void refuseWithCause(long requestId, RuntimeException cause) {
-    send(Refusals.createForException(requestId, cause));
+    sendFrame(Refusals.createForException(requestId, cause));
   }
 
-  private void send(Frame frame) {
+  private void sendFrame(Frame frame) {
     if (!isClosed()) {
       output.write(frame);
     }

@@ -55,7 +55,7 @@ class PeerLinksTest {
 
   @Test
   void messagesSentWhileConnectingArriveInOrder() throws IOException {
-    try (Listener _ = listen()) {
+    try (Listener _ = startListener()) {
       sendNumbers(0, 1000, 100);
       sendNumbers(1000, 1001, Transport.MAX_MESSAGE_BYTES);
       await().until(() -> receivedNumbers.size() == 1001);
@@ -66,7 +66,7 @@ class PeerLinksTest {
 
   @Test
   void messagesBeyondTheSendBufferAreDropped() throws IOException {
-    try (Listener _ = listen()) {
+    try (Listener _ = startListener()) {
       sendNumbers(0, 100, 1 << 20);
       await()
           .until(
@@ -82,7 +82,7 @@ class PeerLinksTest {
   void refusedConnectionReportsTheExitAndItsMessagesAreNotResent() throws IOException {
     sendNumbers(0, 1, 100);
     await().until(() -> exitedNodes.contains(target.id()));
-    try (Listener _ = listen()) {
+    try (Listener _ = startListener()) {
       sendNumbers(1, 2, 100);
       await().until(() -> !receivedNumbers.isEmpty());
     }
@@ -106,7 +106,7 @@ class PeerLinksTest {
     }
   }
 
-  private Listener listen() throws IOException {
+  private Listener startListener() throws IOException {
     NodeIdentity identity = NodeIdentity.of(config, target);
     return Listener.bind(
         target.getNativeAddress(),

@@ -26,28 +26,28 @@ class PendingRequestsTest {
   @Test
   void waitingWritesAreLimitedAndDoNotBlockReads() {
     for (long id = 0; id < 40; id++) {
-      submit(LARGE_WRITE.toRequest(id, KEY, 0, id));
+      submitRequest(LARGE_WRITE.toRequest(id, KEY, 0, id));
     }
     assertThat(admitted).hasSize(34);
     assertThat(replies.values()).hasSize(6).containsOnly(Status.OVERLOADED);
 
-    submit(new ReadRequest(100, KEY, 0, ReadLevel.ANY, 0));
+    submitRequest(new ReadRequest(100, KEY, 0, ReadLevel.ANY, 0));
     requireNonNull(admitted.get(0L)).respond(0, Status.OK, 0, Bytes.EMPTY, 0);
-    submit(LARGE_WRITE.toRequest(101, KEY, 0, 101));
+    submitRequest(LARGE_WRITE.toRequest(101, KEY, 0, 101));
     assertThat(admitted).containsKeys(100L, 101L);
   }
 
   @Test
   void stoppedReplicaLeavesTheOutcomeOfItsWritesUnknown() {
-    submit(LARGE_WRITE.toRequest(1, KEY, 0, 1));
-    submit(LARGE_WRITE.toRequest(2, KEY, 0, 2));
-    submit(new ReadRequest(3, KEY, 0, ReadLevel.LATEST, 0));
+    submitRequest(LARGE_WRITE.toRequest(1, KEY, 0, 1));
+    submitRequest(LARGE_WRITE.toRequest(2, KEY, 0, 2));
+    submitRequest(new ReadRequest(3, KEY, 0, ReadLevel.LATEST, 0));
     requireNonNull(admitted.get(1L)).respond(1, Status.OK, 0, Bytes.EMPTY, 0);
     pending.abortAll();
     assertThat(replies).isEqualTo(Map.of(1L, Status.OK, 2L, Status.UNKNOWN, 3L, Status.NOT_LEADER));
   }
 
-  private void submit(Request request) {
+  private void submitRequest(Request request) {
     pending.submit(
         (_, responder) -> admitted.put(request.requestId(), responder),
         request,
