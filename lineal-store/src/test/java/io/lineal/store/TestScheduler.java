@@ -1,6 +1,5 @@
 package io.lineal.store;
 
-import io.lineal.core.spi.Scheduler;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -11,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the test's thread the owner thread: tasks run only when the test asks for them. */
-final class TestScheduler implements Scheduler {
+final class TestScheduler implements SystemScheduler {
   private static final long TIMEOUT_SECONDS = 120;
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -19,16 +18,6 @@ final class TestScheduler implements Scheduler {
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
 
   private record Timer(long dueNanos, Runnable task) {}
-
-  @Override
-  public long getNanos() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long getWallMillis() {
-    return System.currentTimeMillis();
-  }
 
   @Override
   public void execute(Runnable task) {

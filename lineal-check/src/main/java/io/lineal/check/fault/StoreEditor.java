@@ -3,12 +3,12 @@ package io.lineal.check.fault;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
-import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.store.PartitionStore;
 import io.lineal.store.StoreEngine;
+import io.lineal.store.SystemScheduler;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,16 +22,7 @@ public final class StoreEditor {
   private static final long CACHE_BYTES = 16 * Units.MIB;
   private static final long TIMEOUT_MINUTES = 2;
 
-  private record OwnerThread(ScheduledExecutorService executor) implements Scheduler {
-    @Override
-    public long getNanos() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public long getWallMillis() {
-      return System.currentTimeMillis();
-    }
+  private record OwnerThread(ScheduledExecutorService executor) implements SystemScheduler {
 
     @Override
     public void execute(Runnable task) {

@@ -1,14 +1,14 @@
 package io.lineal.server.replica;
 
-import io.lineal.core.spi.Scheduler;
 import io.lineal.server.net.Shard;
+import io.lineal.store.SystemScheduler;
 import java.util.function.Consumer;
 
 /**
  * The scheduler of one run of a replica. It reports a task that throws (X5), and drops every task
  * once the run has ended. {@link #execute} may be called on any thread.
  */
-final class ReplicaScheduler implements Scheduler {
+final class ReplicaScheduler implements SystemScheduler {
   private final Shard shard;
   private final Consumer<Throwable> onFailure;
   private boolean stopped;
@@ -16,16 +16,6 @@ final class ReplicaScheduler implements Scheduler {
   ReplicaScheduler(Shard shard, Consumer<Throwable> onFailure) {
     this.shard = shard;
     this.onFailure = onFailure;
-  }
-
-  @Override
-  public long getNanos() {
-    return System.nanoTime();
-  }
-
-  @Override
-  public long getWallMillis() {
-    return System.currentTimeMillis();
   }
 
   @Override

@@ -1,0 +1,16 @@
+package io.lineal.store;
+
+import io.lineal.core.spi.Scheduler;
+
+/** A scheduler on this machine's clocks, which {@code lineal-core} itself never reads. */
+public interface SystemScheduler extends Scheduler {
+  @Override
+  default long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  default long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+}
