@@ -86,6 +86,17 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests mostly wait for their clusters, so one class runs for every 10 cores. A
+               class that needs fixed ports takes its own, above the range that Ports searches. -->
+          <forkCount>0.1C</forkCount>
+          <environmentVariables>
+            <LINEAL_NO_PINNING>1</LINEAL_NO_PINNING>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
         <configuration>

@@ -18,7 +18,7 @@ public final class Ports {
 
   // All ranges end below 16,384: some systems assign ephemeral ports from there up.
   private static final int FIRST_SEARCH_PORT = 9_000;
-  private static final int SEARCH_RANGE_COUNT = 14;
+  private static final int SEARCH_RANGE_COUNT = 10;
 
   private Ports() {}
 
