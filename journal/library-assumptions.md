@@ -106,6 +106,7 @@ The same reader went through each warning in the documents, except those on back
 | Warning | Result |
 | --- | --- |
 | `SCAN`: "scan again if a leader changed meanwhile", which a client cannot know | Fixed. A cursor remembers the slot map, and after a change the scan covers all slots. An error would have ended stock clients' scans, and repeats are allowed. A change between two nodes' scans is still not seen. `RedisCommandsTest` |
+| `verify`: "an identity with excluded fields does not compare those", and it printed `PASSED` | Nodes refuse digests to such an identity, so the result is `INCOMPLETE` with the cause. `AccessRightsTest` |
 | Certificates expire after a year, "and no alert warns" | A metric and an alert. Queue nodes report no expiry |
 | Redis reads are `MONOTONIC`, and clients repeat writes | Kept: no answer breaks its stated level, and the protocol has no request ID |
 | `insecure`, the WAN proxy's control port, file modes, tokens on command lines | The defaults are safe: loopback only, owner only, and no such option |

@@ -108,6 +108,17 @@ final class AccessRightsTest {
   }
 
   @Test
+  void verifiesOnlyWithEveryField() {
+    try (LinealClient complete = secured.createBuilder(reader).connect();
+        LinealClient restricted = secured.createBuilder(profile).connect()) {
+      int node = complete.getAdmin().getReplicas(0).getFirst();
+      ScanPosition start = ScanPosition.atSlot(0);
+      assertThat(complete.getAdmin().scanDigestsAsync(node, start).join()).isNotNull();
+      assertForbidden(restricted.getAdmin().scanDigestsAsync(node, start), "excluded fields");
+    }
+  }
+
+  @Test
   void answersNoPlaintextRequest() throws IOException {
     for (Address address : secured.getNode().getAddresses()) {
       try (Socket socket = SecuredCluster.connectPlain(address.port())) {

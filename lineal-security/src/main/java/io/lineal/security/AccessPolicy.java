@@ -115,6 +115,13 @@ public final class AccessPolicy {
     }
   }
 
+  /** Digests without the excluded fields would pass replicas that differ in those. */
+  public void checkDigests() {
+    if (hasExcludedFields()) {
+      throw createRefusal("cannot compare replicas, because it has excluded fields");
+    }
+  }
+
   /**
    * Returns a copy of the {@link RecordFormat} encoding at index 0, without the excluded fields.
    */

@@ -23,8 +23,7 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
     Consumer<Frame> onAnswer;
     try {
       RequestValidator.validateScan(scan);
-      // A digest is computed last, so that it reveals nothing about excluded fields.
-      onAnswer = authorizer.authorizeScan(scan.digestsOnly() ? this::sendDigests : sender);
+      onAnswer = authorizer.authorizeScan(scan, scan.digestsOnly() ? this::sendDigests : sender);
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(scan.requestId(), e));
       return;

@@ -7,6 +7,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
+import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
@@ -34,8 +35,11 @@ record RequestAuthorizer(Principal principal) {
   }
 
   /** Like {@link #authorizeRead}, for the reply to a scan. */
-  Consumer<Frame> authorizeScan(Consumer<Frame> target) {
+  Consumer<Frame> authorizeScan(ScanFrame scan, Consumer<Frame> target) {
     AccessPolicy policy = getReadPolicy();
+    if (scan.digestsOnly()) {
+      policy.checkDigests();
+    }
     if (!policy.hasExcludedFields()) {
       return target;
     }
