@@ -9,17 +9,45 @@ import java.util.List;
  * @param cursor the replica's cursor, read before {@code digest}
  */
 record Copy(Replica replica, List<Long> cursor, RecordDigest digest) {
+  /** F8: the sequences of a site's incarnation n start at n times this. */
+  static final long SEQUENCES_PER_INCARNATION = 1L << 48;
+
   /** Returns true if lag cannot explain the difference between the two copies. */
   boolean conflictsWith(Copy other) {
+    if (awaitsRebuildKnownTo(other) || other.awaitsRebuildKnownTo(this)) {
+      return false;
+    }
     return digest.version() == other.digest.version()
         ? !digest.equals(other.digest)
         : hasSkipped(other.digest) || other.hasSkipped(digest);
   }
 
+  /**
+   * F8: returns true if the record's origin has been rebuilt, and only {@code other} has the
+   * result. The rebuild may have removed the record, or reissued its version with another sequence.
+   */
+  private boolean awaitsRebuildKnownTo(Copy other) {
+    int origin = digest.origin();
+    if (digest.version() == 0 || !isValidOrigin(origin)) {
+      return false;
+    }
+    // A reissue can be newer than the cursor, which was read first.
+    boolean isReissue =
+        other.digest.origin() == origin && other.digest.sequence() % SEQUENCES_PER_INCARNATION == 0;
+    long otherSequence =
+        Math.max(other.cursor.get(origin), isReissue ? other.digest.sequence() : 0);
+    return otherSequence / SEQUENCES_PER_INCARNATION
+        > cursor.get(origin) / SEQUENCES_PER_INCARNATION;
+  }
+
+  private boolean isValidOrigin(int origin) {
+    return origin >= 0 && origin < cursor.size();
+  }
+
   /** Returns true if the replica had applied the mutation of {@code later}, yet is older. */
   private boolean hasSkipped(RecordDigest later) {
-    boolean isValidOrigin = later.origin() >= 0 && later.origin() < cursor.size();
+
     return digest.version() < later.version()
-        && (!isValidOrigin || cursor.get(later.origin()) >= later.sequence());
+        && (!isValidOrigin(later.origin()) || cursor.get(later.origin()) >= later.sequence());
   }
 }

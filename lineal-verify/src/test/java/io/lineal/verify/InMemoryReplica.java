@@ -24,7 +24,7 @@ final class InMemoryReplica implements Replica {
   private final Queue<Mutation> backlog;
   private final String name;
   private final int site;
-  private long cursor;
+  long cursor;
   int mutationsPerRequest;
   int remainingRequestCount = Integer.MAX_VALUE;
 

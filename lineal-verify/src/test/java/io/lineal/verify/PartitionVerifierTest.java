@@ -89,6 +89,22 @@ final class PartitionVerifierTest {
   }
 
   @Test
+  void rebuildIsNoDifferenceUntilTheReplicaHasCopiedIt() throws InterruptedException {
+    applyLog();
+    for (InMemoryReplica rebuilt : replicas.subList(0, 3)) {
+      rebuilt.cursor = Copy.SEQUENCES_PER_INCARNATION;
+      rebuilt.records.put(KEY, new RecordDigest(3, 0, Copy.SEQUENCES_PER_INCARNATION, -1));
+      rebuilt.records.remove(createKey(8));
+    }
+
+    assertThat(compareReplicas(replicas).differences()).isEmpty();
+    replicas.get(3).cursor = Copy.SEQUENCES_PER_INCARNATION;
+    assertThat(compareReplicas(replicas).differences())
+        .map(Difference::key)
+        .containsExactlyInAnyOrder("key-7", "key-8");
+  }
+
+  @Test
   void thereIsNoSuspectWithoutAMajority() throws InterruptedException {
     replicas.subList(0, 3).forEach(replica -> replica.applyMutations(MUTATION_COUNT));
     replicas.get(3).applyMutations(KEY_COUNT);
