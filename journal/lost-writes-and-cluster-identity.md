@@ -84,3 +84,13 @@ changes could not cause that; they had only shifted the schedule. A site that ha
 log, and took an ordinary copy meanwhile. Its other empty replica then skipped the log too, led, and resumed that copy (S3)
 after pages that lay in the skipped entries. Its cursor claimed records that it lacked. The copy had no use, since the
 rebuild copies everything again, so an exporting site now takes none. `RebuildScenarioTest` scripts the case.
+
+## The other warnings in the documents
+
+| Warning | Result |
+| --- | --- |
+| "Run `verify` only after" the other sites have copied a rebuild. The background verifier cannot, and would report a lost insert or a reissued version as damage | Fixed: a record whose origin's rebuild only the other replica has counts as lag |
+| "A line may be cut short" by a crash of `watch`. With `>>`, the next run's first event joined that line, and a reader that skips invalid lines lost it | Fixed: `watch` first ends the line |
+| `restore` does not know of restores from other directories | Left. No cluster outlives a restore to keep that record. Tokens and positions are now refused anyway; a version is not |
+| A position covers what `watch` has written to a pipe, not what the reader has processed | Left: a pipe has no acknowledgement |
+| A destroyed site's old nodes must not run again | Left: until they hear from another site they are a site that is cut off, which F6 lets write |

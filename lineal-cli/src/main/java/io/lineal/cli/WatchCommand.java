@@ -11,6 +11,7 @@ import io.lineal.transfer.EventPrinter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,6 +53,7 @@ final class WatchCommand extends ClientCommand {
   int runWith(LinealClient client) throws IOException, InterruptedException {
     ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
     savePosition(feed);
+    endPartialLine();
     EventPrinter printer = new EventPrinter(output, client.getSiteNames());
     long endMillis = Long.MAX_VALUE;
     while (feed.getWatermark().toEpochMilli() < endMillis) {
@@ -77,6 +79,20 @@ final class WatchCommand extends ClientCommand {
       return FeedPosition.parse(Files.readString(positionFile, ISO_8859_1));
     } catch (IllegalArgumentException e) {
       throw new IOException(positionFile + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** After a crash, the first event would otherwise join a partial line, and be lost with it. */
+  private void endPartialLine() throws IOException {
+    if (Files.isRegularFile(STANDARD_OUTPUT)
+        && Files.isReadable(STANDARD_OUTPUT)
+        && Files.size(STANDARD_OUTPUT) > 0) {
+      try (InputStream input = Files.newInputStream(STANDARD_OUTPUT)) {
+        input.skipNBytes(Files.size(STANDARD_OUTPUT) - 1);
+        if (input.read() != '\n') {
+          output.write('\n');
+        }
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class WatchAndBackupTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String PARTIAL_LINE = "{\"type\":\"repl";
   private static final ClusterOptions OPTIONS =
       ClusterOptions.forTemporaryDirectory()
           .withStorageNodeCount(1)
@@ -60,6 +61,7 @@ final class WatchAndBackupTest {
       runUntilSuccess(cluster, "set", "{watched}" + index, "filler=" + "x".repeat(100_000));
     }
 
+    Files.writeString(directory.resolve("second"), PARTIAL_LINE);
     List<JsonNode> events =
         runWatch("second", "--position-file", positionFile, "--site", "us-east").stream()
             .filter(event -> event.path("key").asText().equals("watched"))
@@ -187,12 +189,14 @@ final class WatchAndBackupTest {
     }
     List<JsonNode> events = new ArrayList<>();
     for (String line : Files.readAllLines(directory.resolve(name))) {
-      events.add(new ObjectMapper().readTree(line));
+      if (!line.equals(PARTIAL_LINE)) {
+        events.add(new ObjectMapper().readTree(line));
+      }
     }
     return events;
   }
 
-  /** Runs in a process of its own, with its standard output in the file {@code name}. */
+  /** Runs in a process of its own, and appends its standard output to the file {@code name}. */
   private Process startWatch(String name, Object... options) throws IOException {
     Stream<Object> command =
         Stream.of(
@@ -208,7 +212,7 @@ final class WatchAndBackupTest {
             cluster.getDirectory());
     return new ProcessBuilder(
             Stream.concat(command, Stream.of(options)).map(String::valueOf).toList())
-        .redirectOutput(directory.resolve(name).toFile())
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve(name).toFile()))
         .redirectError(directory.resolve(name + ".errors").toFile())
         .start();
   }
