@@ -34,6 +34,7 @@ public final class JvmOptionsPrinter {
       }
       if (runs
           && (parser.getCommand() instanceof BenchCommand
+              || parser.getCommand() instanceof CheckCommand
               || parser.getCommand() instanceof DemoCommand)) {
         return JvmOptions.forGenerator(Machine.detect());
       }

@@ -86,13 +86,16 @@ public final class JvmOptions {
         COMMON, OPTIMIZING_COMPILER, List.of("-XX:+UseSerialGC", "-Xms512m", "-Xmn384m", "-Xmx1g"));
   }
 
-  /** Returns the options of a command that runs for long, such as a fault check. */
+  /** Returns the options of a command that runs for long, such as a comparison of replicas. */
   public static List<String> forTool(Machine machine) {
     List<String> heap = List.of("-Xmx" + computeToolHeapBytes(machine) / Units.MIB + "m");
     return concatenate(COMMON, heap, machine.isSmall() ? MINIMAL_RUNTIME : getZgcOptions(2));
   }
 
-  /** Returns the options of a load generator, whose pauses would count as latency. */
+  /**
+   * Returns the options of a load generator or a fault check, whose pauses would count as latency
+   * or as failed requests (journal/rolling-restart.md).
+   */
   public static List<String> forGenerator(Machine machine) {
     return concatenate(
         forTool(machine),
