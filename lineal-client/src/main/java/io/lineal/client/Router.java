@@ -85,8 +85,12 @@ final class Router {
     routes = newRoutes;
   }
 
+  /** The last view may be that of a removed node, in which no replica is readable. */
   void removeView(Connection source) {
     if (views.remove(source) != null) {
+      if (!views.isEmpty() && !views.containsValue(topology)) {
+        topology = views.values().iterator().next();
+      }
       updateRoutes();
     }
   }

@@ -69,6 +69,19 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void topologyOfAClosedConnectionIsReplaced() {
+    Topology currentView = createTopology(1, 5);
+    standby.publishTopology(currentView);
+    await().until(() -> client.getAdmin().getTopology().equals(currentView));
+    Topology staleView = createTopology(0, 4);
+    leader.publishTopology(staleView);
+    await().until(() -> client.getAdmin().getTopology().equals(staleView));
+
+    leader.close();
+    await().until(() -> client.getAdmin().getTopology().equals(currentView));
+  }
+
+  @Test
   void anyReadFallsBackToStandbyWhenLeaderIsSilent() throws Exception {
     awaitRoundTrip();
     leader.freeze();
