@@ -48,6 +48,11 @@ public record Workload(
   /** The {@code [sizes]} table. */
   public record Sizes(int updateFieldCount, int multiReadKeyCount) {}
 
+  /** A long run is judged window by window, so it waits until the JVMs have finished compiling. */
+  static int computeDefaultWarmupSeconds(int durationSeconds) {
+    return Math.clamp(durationSeconds / 8, 20, 75);
+  }
+
   public int getSiteCount() {
     return sites.weights().size();
   }
@@ -71,8 +76,11 @@ public record Workload(
     return copy(seed, value, durationSeconds, warmupSeconds);
   }
 
+  /** A warm-up of the default length follows the duration. */
   public Workload withDurationSeconds(int value) {
-    return copy(seed, recordCount, value, warmupSeconds);
+    boolean isDefault = warmupSeconds == computeDefaultWarmupSeconds(durationSeconds);
+    return copy(
+        seed, recordCount, value, isDefault ? computeDefaultWarmupSeconds(value) : warmupSeconds);
   }
 
   public Workload withWarmupSeconds(int value) {

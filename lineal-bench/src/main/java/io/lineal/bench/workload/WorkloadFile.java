@@ -56,13 +56,16 @@ public final class WorkloadFile {
                 "operations",
                 "sizes");
     Workload.RecordShape shape = readShape(root.getSection("record"));
+    int durationSeconds =
+        root.findValue("duration_seconds", createIntegerParser(1, Workload.MAX_SECONDS)).orElse(60);
     return new Workload(
         root.findValue("name", String::strip).orElse(String.valueOf(file.getFileName())),
         root.findValue("seed", text -> parseInteger(text, Long.MIN_VALUE, Long.MAX_VALUE))
             .orElse(1L),
         root.getValue("record_count", createIntegerParser(1, Workload.MAX_RECORD_COUNT)),
-        root.findValue("duration_seconds", createIntegerParser(1, Workload.MAX_SECONDS)).orElse(60),
-        root.findValue("warmup_seconds", createIntegerParser(0, Workload.MAX_SECONDS)).orElse(20),
+        durationSeconds,
+        root.findValue("warmup_seconds", createIntegerParser(0, Workload.MAX_SECONDS))
+            .orElse(Workload.computeDefaultWarmupSeconds(durationSeconds)),
         readBurst(root.getSection("burst")),
         shape,
         readKeys(root.getSection("keys")),

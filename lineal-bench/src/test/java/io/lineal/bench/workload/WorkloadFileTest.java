@@ -19,6 +19,15 @@ class WorkloadFileTest {
   @TempDir Path directory;
 
   @Test
+  void onlyTheDefaultWarmupFollowsTheDuration() throws IOException {
+    Workload peak = WorkloadFile.readPeak();
+
+    assertThat(peak.warmupSeconds()).isEqualTo(75);
+    assertThat(peak.withDurationSeconds(10).warmupSeconds()).isEqualTo(20);
+    assertThat(peak.withWarmupSeconds(5).withDurationSeconds(10).warmupSeconds()).isEqualTo(5);
+  }
+
+  @Test
   void readsEveryShippedWorkload() throws IOException {
     try (Stream<Path> files = Files.list(WORKLOADS)) {
       assertThat(files)
