@@ -4,6 +4,8 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class ScratchLoad {
   private static final int FIELD_COUNT = 16;
   private static final int MAX_VALUE_LENGTH = 200;
   private static final int MAX_BATCH_SIZE = 200;
+  private static final int SCAN_LIMIT = 10;
   private static final int REQUESTS_PER_WRITE = 6;
 
   private static final List<ReadOptions> READS =
@@ -59,6 +62,8 @@ final class ScratchLoad {
       // Failed conditions and missing versions are among the intended results.
       results.add(result.exceptionally(_ -> null));
     }
+    ScanPosition position = ScanPosition.atSlot(random.nextInt(Slots.COUNT));
+    results.add(drawClient().scanAsync(position, SCAN_LIMIT));
     waitForAll(results);
     return results.size();
   }

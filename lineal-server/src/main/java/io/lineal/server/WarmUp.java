@@ -10,6 +10,11 @@ import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.placement.SiteView;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +28,7 @@ final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LOAD_DURATION = Duration.ofSeconds(4);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int BATCHES_PER_FENCE = 40;
+  private static final Duration QUEUE_ROUND_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterConfig config;
   private final StorageNodeConfig self;
@@ -71,7 +76,7 @@ final class WarmUp implements AutoCloseable {
         running = true;
         runLoad(monitor);
       }
-    } catch (IOException | QueueMismatchException | InterruptedException | RuntimeException e) {
+    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
       LOG.warn("The warm-up failed, so this node will be slow when it first leads", e);
     } finally {
       running = false;
@@ -83,20 +88,32 @@ final class WarmUp implements AutoCloseable {
     return !closed && !monitor.getView().leaders().contains(self.id());
   }
 
-  private void runLoad(SiteMonitor monitor) throws IOException, QueueMismatchException {
+  private void runLoad(SiteMonitor monitor)
+      throws IOException, ExecutionException, InterruptedException {
     LOG.info("Warming up. The threads named warm-up log the events of a scratch cluster");
     long requestCount = 0;
-    try (ScratchCluster cluster = ScratchCluster.start(config, self, security)) {
+    try (ScratchCluster cluster = ScratchCluster.start(config, self, security);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       ScratchLoad load = new ScratchLoad(cluster.getClients());
       load.insertRecords();
       long endNanos = System.nanoTime() + LOAD_DURATION.toNanos();
-      for (int batch = 0; isNeeded(monitor) && System.nanoTime() - endNanos < 0; batch++) {
+      BooleanSupplier isActive = () -> isNeeded(monitor) && System.nanoTime() - endNanos < 0;
+      Future<Integer> roundCount = executor.submit(() -> warmUpQueue(isActive));
+      while (isActive.getAsBoolean()) {
         requestCount += load.runBatch();
-        if (batch % BATCHES_PER_FENCE == 0) {
-          queue.repeatWarmUp();
-        }
       }
+      LOG.info("Warmed up with {} requests and {} queue rounds", requestCount, roundCount.get());
     }
-    LOG.info("Warmed up with {} requests", requestCount);
+  }
+
+  /** The scratch logs are in memory, so the queue's client needs work of its own. */
+  private int warmUpQueue(BooleanSupplier isActive)
+      throws QueueMismatchException, InterruptedException {
+    int roundCount = 0;
+    for (; isActive.getAsBoolean(); roundCount++) {
+      queue.repeatWarmUp();
+      Thread.sleep(QUEUE_ROUND_INTERVAL);
+    }
+    return roundCount;
   }
 }
