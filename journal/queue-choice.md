@@ -33,6 +33,7 @@ Its storage is replaced (queue-disk-use.md). Its metadata layer is replaced too:
   rollover during a ZooKeeper outage cannot occur. The price is one rule: recovery reads forward from
   the committed position carried by the last stored entry, so the writer never trims past that.
   Otherwise a fully trimmed ledger would look empty, and positions would be reused.
+- Neither of these two was enforced at first; [library-assumptions.md](library-assumptions.md) has the faults and the fixes.
 - **One ZooKeeper session per peer.** A single session stays with a frozen peer for two thirds of its
   timeout, and then sleeps before it reconnects. Requests are repeated at the next peer after 40 ms.
 

@@ -36,6 +36,9 @@ found were mostly constructors, options and `with` methods.
 
 ## Left
 
+This is the list at the end of that review. Later entries resolve most of it; the libraries are in
+[library-assumptions.md](library-assumptions.md).
+
 - A backup that holds an insert which a rebuild lost restores it, because no event removes it. The rebuild
   cannot name that key. The documents say to start a new backup directory.
 - Rebuild n raises versions by n × 10^9. After 45 rebuilds of one site, or 20 of each of five, they reach the

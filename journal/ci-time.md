@@ -1,0 +1,24 @@
+# The time of CI
+
+`.ci/run` took 23 minutes on 32 cores and used 6 of them on average. The aim was 15, with every check kept.
+
+| Stage | Time | Cause |
+| --- | --- | --- |
+| `lineal-cli` | 9:29 | Twelve classes, one after another, that mostly wait for their clusters |
+| The modules before and after it | 8:18 | Maven tests a module before it compiles the next. About 3 minutes of that are static checks |
+| The installation test | 4:40 | Two demos and four builds, after everything else |
+
+| Option | Verdict |
+| --- | --- |
+| Share clusters between classes | No. Most classes kill nodes, change members or need other settings |
+| Two lanes, each with half of the CPUs | No. A cluster sizes itself by its cores, and the five-site check would run its full traffic on 16 |
+| The installation test beside the tests | No. Its demo uses up to 20 cores, and some tests require that no request fails |
+| The installation test beside the compilation | Chosen, from 16 cores. It works in a clone, and the demo fails only on a wrong answer. The tests then compile nothing |
+| One test JVM of `lineal-cli` per 10 cores | Chosen. Below 20 cores nothing changes |
+
+Concurrent classes needed two changes. Every cluster pinned its threads to the first CPUs, so three would have
+shared 12 of 32; `LINEAL_NO_PINNING` turns that off for these tests, and the demo and the later modules still
+pin. And the search for free ports covered the fixed ports of three classes, so it now ends at 13,999.
+
+With three JVMs, `lineal-cli` passed in both of two runs, in 4:08 and 5:25, on a machine that seven other jobs
+kept at a load of 55 to 80. From the earlier run's times I expect 13 to 14 minutes for the whole; I did not run it.
