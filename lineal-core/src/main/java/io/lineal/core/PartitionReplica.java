@@ -79,7 +79,7 @@ public final class PartitionReplica implements Replica {
   public void start(Runnable onRoutingChange) {
     this.onRoutingChange = onRoutingChange;
     role.start();
-    tick();
+    runTick();
   }
 
   @Override
@@ -211,11 +211,11 @@ public final class PartitionReplica implements Replica {
     return eligibility.isReadable() && partition.state().isServing() && !stopped;
   }
 
-  private void tick() {
+  private void runTick() {
     if (stopped) {
       return;
     }
-    host.scheduler().schedule(TICK_NANOS, this::tick);
+    host.scheduler().schedule(TICK_NANOS, this::runTick);
     role.tick();
     copyReceiver.tick();
     partition.checkpointer().tick();

@@ -19,10 +19,11 @@ final class NativeMemory {
   private static final int MADV_HUGEPAGE = 14;
 
   private static final MethodHandle ALIGNED_ALLOC =
-      link("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+      linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
   private static final MethodHandle MADVISE =
-      link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+      linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle FREE =
+      linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
 
   private NativeMemory() {}
 
@@ -52,7 +53,7 @@ final class NativeMemory {
     }
   }
 
-  private static MethodHandle link(String name, FunctionDescriptor descriptor) {
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }

@@ -65,14 +65,17 @@ final class RocksResources implements AutoCloseable {
   RocksResources(Path libraryDirectory, long memtableBytes) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toAbsolutePath().toString());
     RocksDB.loadLibrary();
-    options = register(createOptions(memtableBytes));
+    options = registerObject(createOptions(memtableBytes));
     rewriteOptions =
-        register(new Options(options).setTableFormatConfig(createTableFormat(REWRITE_BLOCK_BYTES)));
-    fileOptions = register(new EnvOptions().setUseDirectWrites(true));
-    writeOptions = register(new WriteOptions().setDisableWAL(true));
-    flushOptions = register(new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true));
+        registerObject(
+            new Options(options).setTableFormatConfig(createTableFormat(REWRITE_BLOCK_BYTES)));
+    fileOptions = registerObject(new EnvOptions().setUseDirectWrites(true));
+    writeOptions = registerObject(new WriteOptions().setDisableWAL(true));
+    flushOptions =
+        registerObject(new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true));
     ingestOptions =
-        register(new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false));
+        registerObject(
+            new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false));
   }
 
   RocksDB openDatabase(Path directory) throws RocksDBException {
@@ -118,7 +121,7 @@ final class RocksResources implements AutoCloseable {
         .setNoBlockCache(true)
         .setBlockSize(blockBytes)
         .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
-        .setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
+        .setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
   }
 
   private Options createOptions(long memtableBytes) throws IOException {
@@ -132,12 +135,13 @@ final class RocksResources implements AutoCloseable {
         .setMaxOpenFiles(-1)
         .setWriteBufferSize(MEMTABLE_BYTES)
         .setWriteBufferManager(
-            register(new WriteBufferManager(memtableBytes, register(new LRUCache(memtableBytes)))))
+            registerObject(
+                new WriteBufferManager(memtableBytes, registerObject(new LRUCache(memtableBytes)))))
         .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
         .setLevelCompactionDynamicLevelBytes(true)
         .setSstPartitionerFactory(
-            register(new SstPartitionerFixedPrefixFactory(StoredKeys.GENERATION_BYTES)))
-        .setSstFileManager(register(createFileManager()))
+            registerObject(new SstPartitionerFixedPrefixFactory(StoredKeys.GENERATION_BYTES)))
+        .setSstFileManager(registerObject(createFileManager()))
         .setAvoidFlushDuringShutdown(true)
         .setMaxManifestFileSize(MAX_MANIFEST_BYTES)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -155,7 +159,7 @@ final class RocksResources implements AutoCloseable {
     }
   }
 
-  private <T extends AbstractNativeReference> T register(T nativeObject) {
+  private <T extends AbstractNativeReference> T registerObject(T nativeObject) {
     nativeObjects.push(nativeObject);
     return nativeObject;
   }

@@ -69,25 +69,25 @@ public record Workload(
   }
 
   public Workload withSeed(long value) {
-    return copy(value, recordCount, durationSeconds, warmupSeconds);
+    return copyWith(value, recordCount, durationSeconds, warmupSeconds);
   }
 
   public Workload withRecordCount(int value) {
-    return copy(seed, value, durationSeconds, warmupSeconds);
+    return copyWith(seed, value, durationSeconds, warmupSeconds);
   }
 
   /** A warm-up of the default length follows the duration. */
   public Workload withDurationSeconds(int value) {
     boolean isDefault = warmupSeconds == computeDefaultWarmupSeconds(durationSeconds);
-    return copy(
+    return copyWith(
         seed, recordCount, value, isDefault ? computeDefaultWarmupSeconds(value) : warmupSeconds);
   }
 
   public Workload withWarmupSeconds(int value) {
-    return copy(seed, recordCount, durationSeconds, value);
+    return copyWith(seed, recordCount, durationSeconds, value);
   }
 
-  private Workload copy(long newSeed, int newRecordCount, int newDuration, int newWarmup) {
+  private Workload copyWith(long newSeed, int newRecordCount, int newDuration, int newWarmup) {
     return new Workload(
         name,
         newSeed,

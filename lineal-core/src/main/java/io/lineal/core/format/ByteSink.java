@@ -27,7 +27,7 @@ public final class ByteSink {
   }
 
   public ByteSink putByte(int value) {
-    int offset = reserve(Byte.BYTES);
+    int offset = reserveBytes(Byte.BYTES);
     bytes[offset] = (byte) value;
     return this;
   }
@@ -37,25 +37,25 @@ public final class ByteSink {
   }
 
   public ByteSink putShort(int value) {
-    int offset = reserve(Short.BYTES);
+    int offset = reserveBytes(Short.BYTES);
     Bytes.putShort(bytes, offset, value);
     return this;
   }
 
   public ByteSink putInt(int value) {
-    int offset = reserve(Integer.BYTES);
+    int offset = reserveBytes(Integer.BYTES);
     Bytes.putInt(bytes, offset, value);
     return this;
   }
 
   public ByteSink putLong(long value) {
-    int offset = reserve(Long.BYTES);
+    int offset = reserveBytes(Long.BYTES);
     Bytes.putLong(bytes, offset, value);
     return this;
   }
 
   public ByteSink put(byte[] source, int sourceOffset, int length) {
-    int offset = reserve(length);
+    int offset = reserveBytes(length);
     System.arraycopy(source, sourceOffset, bytes, offset, length);
     return this;
   }
@@ -78,7 +78,7 @@ public final class ByteSink {
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
-  private int reserve(int length) {
+  private int reserveBytes(int length) {
     int offset = size;
     size += length;
     ensureCapacity(size);

@@ -208,7 +208,7 @@ public final class Appender implements PartitionLog.Listener {
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
-      host.scheduler().execute(this::flush);
+      host.scheduler().execute(this::flushEntry);
     }
   }
 
@@ -238,11 +238,11 @@ public final class Appender implements PartitionLog.Listener {
   private void countItem(boolean isAwaited) {
     if (itemCount++ == 0 || (isAwaited && !awaited)) {
       awaited = isAwaited;
-      host.scheduler().execute(this::flush);
+      host.scheduler().execute(this::flushEntry);
     }
   }
 
-  private void flush() {
+  private void flushEntry() {
     if (closed) {
       return;
     }
@@ -273,7 +273,7 @@ public final class Appender implements PartitionLog.Listener {
   private void handleTimer(long dueNanos) {
     if (dueNanos == timerNanos) {
       timerSet = false;
-      flush();
+      flushEntry();
     }
   }
 
@@ -328,7 +328,7 @@ public final class Appender implements PartitionLog.Listener {
       lease.extend(batch.sentNanos);
       partition.applier().submitEntry(batch.entry, this::handleApplied);
     }
-    flush();
+    flushEntry();
   }
 
   @Override

@@ -60,7 +60,7 @@ public final class Applier {
   /** Submits the committed entry that follows {@link #getSubmittedPosition}. */
   public void submitEntry(LogEntry entry, Runnable onApplied) {
     submittedPosition++;
-    submit(
+    submitBatch(
         entry.readChanges(),
         () -> {
           state.finishEntry(entry);
@@ -70,7 +70,7 @@ public final class Applier {
 
   /** Submits committed changes from this site's leader that alter records, but not the progress. */
   public void submitAhead(ChangeReader changes, Runnable onApplied) {
-    submit(new Batch(changes, /* ahead= */ true, onApplied));
+    submitBatch(new Batch(changes, /* ahead= */ true, onApplied));
   }
 
   /** Submits the end of a copy from a replica of this site that had reached {@code source}. */
@@ -85,14 +85,14 @@ public final class Applier {
 
   /** Runs {@code callback} once everything submitted so far is applied. */
   public void afterSubmitted(Runnable callback) {
-    submit(new ChangeReader(Bytes.EMPTY, 0), callback);
+    submitBatch(new ChangeReader(Bytes.EMPTY, 0), callback);
   }
 
-  private void submit(ChangeReader changes, Runnable onApplied) {
-    submit(new Batch(changes, /* ahead= */ false, onApplied));
+  private void submitBatch(ChangeReader changes, Runnable onApplied) {
+    submitBatch(new Batch(changes, /* ahead= */ false, onApplied));
   }
 
-  private void submit(Batch batch) {
+  private void submitBatch(Batch batch) {
     batches.add(batch);
     unrequestedChanges.add(batch.changes());
     if (!running) {

@@ -148,7 +148,7 @@ final class PendingCalls {
   }
 
   void replyWithRecord(Call call, long handle) {
-    if (finish(call)) {
+    if (finishCall(call)) {
       partition.records().respond(handle, call.request.requestId(), call.responder);
     }
   }
@@ -162,7 +162,7 @@ final class PendingCalls {
   }
 
   void reply(Call call, Status status, int affectedCount, byte[] record, int length) {
-    if (!finish(call)) {
+    if (!finishCall(call)) {
       return;
     }
     if (isDefinite(call, status, record)) {
@@ -181,7 +181,7 @@ final class PendingCalls {
             && write.isObsoleteAt(RecordFormat.getVersion(record, 0)));
   }
 
-  private boolean finish(Call call) {
+  private boolean finishCall(Call call) {
     if (call.finished) {
       return false;
     }

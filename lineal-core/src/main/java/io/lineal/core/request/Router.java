@@ -24,8 +24,8 @@ import io.lineal.protocol.WriteRequest;
 /**
  * Decides what a leader does with a request: answer, order, forward, redirect or wait.
  *
- * <p>{@link #route} decides from the current state alone, and may run any number of times. Events
- * that a call waits for run it again, and so does every tick, so no wait outlives its cause.
+ * <p>{@link #routeCall} decides from the current state alone, and may run any number of times.
+ * Events that a call waits for run it again, and so does every tick, so no wait outlives its cause.
  */
 public final class Router {
   private final Partition partition;
@@ -57,7 +57,7 @@ public final class Router {
     this.lease = lease;
     this.replication = replication;
     this.copySource = copySource;
-    this.calls = new PendingCalls(partition, appender, this::route);
+    this.calls = new PendingCalls(partition, appender, this::routeCall);
     this.sequencer = new Sequencer(partition, appender, replication, calls);
     this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
     this.drainer = new Drainer(partition, epoch, appender, lease, replication, calls);
@@ -110,7 +110,7 @@ public final class Router {
   }
 
   public void routeAll() {
-    calls.getAll().forEach(this::route);
+    calls.getAll().forEach(this::routeCall);
   }
 
   public void tick() {
@@ -137,7 +137,7 @@ public final class Router {
     calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));
   }
 
-  private void route(Call call) {
+  private void routeCall(Call call) {
     if (host.hasReached(call.request.deadlineNanos())) {
       calls.fail(call, Status.DEADLINE_EXCEEDED); // T2
     }

@@ -156,11 +156,11 @@ final class Follower {
         && !uncommitted.isEmpty()
         && applier.getSubmittedPosition() < committedPosition) {
       LogEntry entry = uncommitted.removeFirst();
-      applier.submitEntry(entry, () -> acknowledge(entry));
+      applier.submitEntry(entry, () -> acknowledgeEntry(entry));
     }
   }
 
-  private void acknowledge(LogEntry entry) {
+  private void acknowledgeEntry(LogEntry entry) {
     unacknowledgedBytes += entry.bytes().length;
     if (!closed && unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES) {
       sendStatus();
@@ -215,7 +215,7 @@ final class Follower {
         }
         target = next; // Before an acknowledgement can report it.
         for (LogEntry entry : entries) {
-          applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledge(entry));
+          applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledgeEntry(entry));
         }
       }
     }

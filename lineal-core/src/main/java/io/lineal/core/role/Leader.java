@@ -80,11 +80,11 @@ public final class Leader implements Role, Appender.Listener {
     logLeaseDuration(Math.max(lease.getDurationNanos(), appender.getMembership().leaseNanos()));
     replication.initializeSites(context.statusInbox());
     partition.applier().setChangeListener(router::handleRecordChange);
-    host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::activate);
+    host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::endLeaseWait);
     tick();
   }
 
-  private void activate() {
+  private void endLeaseWait() {
     if (closed) {
       return;
     }
@@ -108,7 +108,7 @@ public final class Leader implements Role, Appender.Listener {
     standbys.tick();
     replication.tick();
     router.tick();
-    rebalance();
+    rebalanceLeadership();
     if (!closed && successor == null && lease.isActive() && writer.needsNewEpoch()) {
       successor = host.settings().node();
       startHandover();
@@ -176,7 +176,7 @@ public final class Leader implements Role, Appender.Listener {
           host.settings().partition(),
           writer.getEpoch(),
           cause.toString());
-      resign(
+      resignLeadership(
           standbys.findSuccessor(),
           context.eligibility().computeBackoffNanos(host.getNanos() - activationNanos));
     }
@@ -213,7 +213,7 @@ public final class Leader implements Role, Appender.Listener {
     context.eligibility().setProblem(complete ? "" : "fetching imports again from other sites");
   }
 
-  private void rebalance() {
+  private void rebalanceLeadership() {
     if (successor == null) {
       successor = handoverPolicy.selectSuccessor();
       if (successor != null) {
@@ -235,11 +235,11 @@ public final class Leader implements Role, Appender.Listener {
           writer.getEpoch(),
           successor);
       standbys.sendHeartbeats();
-      resign(successor, 0);
+      resignLeadership(successor, 0);
     }
   }
 
-  private void resign(@Nullable Integer nextLeader, long backoffNanos) {
+  private void resignLeadership(@Nullable Integer nextLeader, long backoffNanos) {
     if (nextLeader != null && nextLeader == host.settings().node()) {
       context
           .transition()

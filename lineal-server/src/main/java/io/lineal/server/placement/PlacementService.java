@@ -139,7 +139,7 @@ public final class PlacementService {
       reportLoads(coordinator);
     }
     if (coordinator == self.id()) {
-      rebalance(view);
+      rebalanceReplicas(view);
       if (roundCount % ROUNDS_PER_REPORT == 0) {
         sendToOtherSites(stored.getCached());
       }
@@ -193,7 +193,7 @@ public final class PlacementService {
     }
   }
 
-  private void rebalance(SiteView view) throws IOException {
+  private void rebalanceReplicas(SiteView view) throws IOException {
     SitePlacement current = view.getLocalPlacement();
     SitePlacement planned =
         new Rebalancer(config, current, view.health(), loadMeter.getAverages()).planPlacement();

@@ -66,10 +66,10 @@ public final class ReplicaRunner {
     this.sampler = new LatencySampler(environment.latencies());
     int shardIndex = environment.getShardIndex(partition);
     this.shard = environment.shards().get(shardIndex);
-    this.scheduler = new ReplicaScheduler(shard, this::terminate);
+    this.scheduler = new ReplicaScheduler(shard, this::terminateReplica);
     this.transport = environment.createTransport(partition, shardIndex);
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler));
-    this.store = environment.openStore(partition, scheduler, this::terminate);
+    this.store = environment.openStore(partition, scheduler, this::terminateReplica);
     try {
       this.replica = CompletableFuture.supplyAsync(this::createReplica, shard).join();
     } catch (CompletionException e) {
@@ -103,8 +103,9 @@ public final class ReplicaRunner {
   void stop() {
     scheduler.execute(
         () -> {
-          scheduler.schedule(HANDOVER_TIMEOUT.toNanos(), () -> terminate(null));
-          replica.stop(() -> scheduler.schedule(STOP_DELAY.toNanos(), () -> terminate(null)));
+          scheduler.schedule(HANDOVER_TIMEOUT.toNanos(), () -> terminateReplica(null));
+          replica.stop(
+              () -> scheduler.schedule(STOP_DELAY.toNanos(), () -> terminateReplica(null)));
         });
   }
 
@@ -129,7 +130,7 @@ public final class ReplicaRunner {
       pendingRequests.submit(
           replica::handleRequest, request, sampler.wrapResponder(request, responder));
     } catch (Throwable failure) {
-      terminate(failure);
+      terminateReplica(failure);
     }
   }
 
@@ -259,7 +260,7 @@ public final class ReplicaRunner {
             status.checkpointPosition() > 0));
   }
 
-  private void terminate(@Nullable Throwable failure) {
+  private void terminateReplica(@Nullable Throwable failure) {
     if (scheduler.isStopped()) {
       return;
     }
