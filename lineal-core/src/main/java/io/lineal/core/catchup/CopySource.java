@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves record copies and the pages of checkpoint copies, from a leader. */
 public final class CopySource {
-  private static final int SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
-  private static final int PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES + SCAN_BYTES;
+  private static final int REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
+  private static final int REMOTE_PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES + REMOTE_SCAN_BYTES;
+
+  // A standby has one page in flight, so its copy needs larger ones.
+  private static final int LOCAL_SCAN_BYTES = 128 << 10;
+  private static final int LOCAL_PAGE_BYTES = 512 << 10;
   private static final int MAX_CONCURRENT_PAGES = 192;
 
   // X6: each scan in progress adds its time to every request that the thread serves meanwhile.
@@ -97,7 +101,7 @@ public final class CopySource {
   private void startWaitingScans() {
     while (activeScanCount < MAX_CONCURRENT_SCANS && !waitingScans.isEmpty()) {
       activeScanCount++;
-      host.scheduler().executeInBackground(waitingScans.removeFirst()); // X7
+      waitingScans.removeFirst().run();
     }
   }
 
@@ -105,20 +109,36 @@ public final class CopySource {
   private final class PageScan {
     private final int node;
     private final CopyRequest request;
-    private final ByteSink copies = new ByteSink(PAGE_BYTES);
+    private final int scanBytes;
+    private final int pageBytes;
+    private final ByteSink copies;
     private final long deadlineNanos = host.getNanos() + MAX_PAGE_NANOS;
 
     private PageScan(int node, CopyRequest request) {
       this.node = node;
       this.request = request;
+      this.scanBytes = isLocal() ? LOCAL_SCAN_BYTES : REMOTE_SCAN_BYTES;
+      this.pageBytes = isLocal() ? LOCAL_PAGE_BYTES : REMOTE_PAGE_BYTES;
+      this.copies = new ByteSink(pageBytes);
     }
 
+    /**
+     * X7: a standby's copy does not wait for spare time, since the log is not trimmed meanwhile.
+     */
     private void startScan(ScanPosition from) {
+      if (isLocal()) {
+        scanRecords(from);
+      } else {
+        host.scheduler().executeInBackground(() -> scanRecords(from));
+      }
+    }
+
+    private void scanRecords(ScanPosition from) {
       partition
           .store()
           .scan(
               from,
-              SCAN_BYTES,
+              scanBytes,
               (origin, sequence) -> !request.base().covers(origin, sequence),
               page -> {
                 int previousSize = copies.size();
@@ -135,7 +155,7 @@ public final class CopySource {
           sendPage(null);
           return;
         }
-        Change copy = copies.size() < PAGE_BYTES ? encodeEntry(entry) : null;
+        Change copy = copies.size() < pageBytes ? encodeEntry(entry) : null;
         if (copy == null && copies.size() == 0) {
           activePageCount--; // With no reply, the receiver backs off before it asks again.
           return;
@@ -150,7 +170,7 @@ public final class CopySource {
       ScanPosition next = page.next();
       if (next == null || next.slot() >= request.endSlot()) {
         sendPage(null);
-      } else if (copies.size() + SCAN_BYTES > PAGE_BYTES || host.hasReached(deadlineNanos)) {
+      } else if (copies.size() + scanBytes > pageBytes || host.hasReached(deadlineNanos)) {
         sendPage(next);
       } else {
         // First in line: pages that all ended together would leave the link idle until then.
