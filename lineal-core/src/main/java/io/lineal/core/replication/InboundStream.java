@@ -19,7 +19,7 @@ final class InboundStream {
   private final Appender appender;
   private final RemoteSite origin;
   private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
-  private final LiveShare liveShare = new LiveShare(0);
+  private final LiveShare liveShare;
   private RemoteSite source;
   private long generation = 1;
   private long receivedSequence;
@@ -32,6 +32,7 @@ final class InboundStream {
     this.host = host;
     this.appender = appender;
     this.origin = origin;
+    this.liveShare = new LiveShare(host);
     this.source = origin;
     this.receivedSequence = getAppendedSequence();
     this.activityNanos = host.getNanos();
@@ -66,7 +67,11 @@ final class InboundStream {
   /** Runs once per tick. */
   void sampleBacklog() {
     behind = getAppendedSequence() < liveShare.getOriginSequence();
-    liveShare.startInterval(getAppendedSequence(), origin.getLastSequence());
+    if (behind) {
+      liveShare.update(getAppendedSequence(), origin.getLastSequence());
+    } else {
+      liveShare.reset(getAppendedSequence(), origin.getLastSequence());
+    }
   }
 
   /** Returns true if mutations have arrived that {@link #importLiveMutations} may leave. */

@@ -1,29 +1,46 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
 /**
- * X7: the part of a lagging stream that counts as live traffic: in each interval, as many mutations
- * as the origin committed in the last. Pacing the rest therefore never makes the lag grow.
+ * X7: the part of a lagging stream that counts as live traffic: as many mutations as its origin
+ * commits. Pacing the rest therefore never makes the lag grow.
  */
 final class LiveShare {
-  private long originSequence;
-  private long lastLiveSequence;
+  // What the stream has not taken by the end of an interval joins the backlog.
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  LiveShare(long originSequence) {
-    this.originSequence = originSequence;
+  private final Host host;
+  private long originSequence;
+  private long backlogCount;
+  private long intervalEndNanos;
+
+  LiveShare(Host host) {
+    this.host = host;
+    reset(0, 0);
   }
 
-  /** Starts an interval in which the stream continues after {@code streamSequence}. */
-  void startInterval(long streamSequence, long latestOriginSequence) {
-    lastLiveSequence = streamSequence + latestOriginSequence - originSequence;
+  /** Declares everything between the two sequences a backlog. */
+  void reset(long streamSequence, long latestOriginSequence) {
+    originSequence = latestOriginSequence;
+    backlogCount = latestOriginSequence - streamSequence;
+    intervalEndNanos = host.getNanos() + INTERVAL_NANOS;
+  }
+
+  void update(long streamSequence, long latestOriginSequence) {
+    if (host.hasReached(intervalEndNanos)) {
+      reset(streamSequence, originSequence);
+    }
     originSequence = latestOriginSequence;
   }
 
-  /** Returns the origin's sequence at the start of this interval. */
+  /** Returns the origin's sequence at the last call. */
   long getOriginSequence() {
     return originSequence;
   }
 
   long getLastLiveSequence() {
-    return lastLiveSequence;
+    return originSequence - backlogCount;
   }
 }

@@ -60,12 +60,13 @@ final class OutboundStream {
     this.subscriber = subscriber;
     this.origin = origin;
     this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
-    this.liveShare = new LiveShare(getLastSequence());
+    this.liveShare = new LiveShare(host);
     this.subscriberEpoch = subscriber.getEpoch();
     this.generation = subscriber.getStatus().generations().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
     this.nextSequence = acknowledgedSequence + 1;
     this.progressNanos = host.getNanos();
+    liveShare.reset(acknowledgedSequence, getLastSequence());
   }
 
   /** Returns true if the subscriber's last status still asks for this generation. */
@@ -89,7 +90,7 @@ final class OutboundStream {
     }
     acknowledgedSequence = sequence;
     window.acknowledge(sequence);
-    liveShare.startInterval(nextSequence - 1, getLastSequence());
+    liveShare.update(nextSequence - 1, getLastSequence());
   }
 
   void sendMutations() {
@@ -101,7 +102,7 @@ final class OutboundStream {
         sendBatch(endSequence, mutations);
         pacer.add(mutations.size());
       } else if (origin == host.getSite()) {
-        scheduleLogRead();
+        startLogRead();
       } else {
         reportUnavailable();
       }
@@ -135,10 +136,10 @@ final class OutboundStream {
   }
 
   /** X7: a replay from the queue is catch-up work, except for its live share. */
-  private void scheduleLogRead() {
+  private void startLogRead() {
     readingLog = true;
     if (nextSequence <= liveShare.getLastLiveSequence()) {
-      host.scheduler().execute(this::readLog);
+      readLog();
     } else {
       host.scheduler().executeInBackground(this::readLog);
     }
