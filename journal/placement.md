@@ -98,6 +98,43 @@ for 3.9 s. The test froze the new ZooKeeper leader while the node before it was 
 matches a follower waiting out the 3 s `initLimit`. A resumed node reports ready before it notices its lost quorum.
 With a wait for a committed session at every node, the longest of 152 rounds took 1.5 s.
 
+## Spreading standbys
+
+Partition p was on nodes p and p + 1, so a failed node's load went to [one neighbour](scale-out.md#what-does-not-shrink-with-the-cluster).
+The standby's distance from its leader now grows with each round of partitions. Every round is still a permutation,
+so each thread keeps one leader and one standby. The thread that takes over therefore still carries two partitions;
+only the load of the nodes is spread.
+
+Rebalancing has to keep that. In the model, with loads that differ by up to 20%, this is the most partitions that
+one node passes to one other, after growing and after shrinking again:
+
+| Nodes; partitions | Best possible | Load only | Spread ranks the moves (built) | Spread also justifies a move |
+| --- | --- | --- | --- | --- |
+| 3 to 6; 12 | 1, 2 | 2, 3 | 1, 2 | 1, 2 |
+| 3 to 6; 24 | 1, 4 | 2, 5 | 2, 4 | 1, 4 |
+| 10 to 21; 42 | 1, 1 | 1, 2 | 1, 1 | 1, 1 |
+| 4 to 8; 64 | 2, 6 | 4, 9 | 2, 6 | 2, 6 |
+
+Ranking needed no additional move. The last column gains in one case, but trades load for spread: it left 7 to 9
+leaders on a node where the others left 8.
+
+## Moves that gain nothing
+
+Replicas moved during a bulk load and the benchmark after it. Every step lowers the sum of the squared loads by a
+margin, so constant loads cannot cycle; the inputs had to be changing. I suspected hot keys, and modelled an hour
+at 650,000 requests/s with new hot keys every minute. They moved nothing, even with the old code. Sizes did,
+because they were not averaged. If a tenth of the samples show twice the size, which is my assumption for a rewrite:
+
+| Copies in one hour | 3 nodes, 24 partitions | 10, 40 | 21, 42 |
+| --- | --- | --- | --- |
+| As it was | 27 | 1,013 | 2,316 |
+| A margin of 0.25 instead of 0.1 while the site is stable | 0 | 140 | 1,802 |
+| Sizes averaged over 30 minutes, and all averages started at 0 | 0 | 0 | 0 |
+| Both (built) | 0 | 0 | 0 |
+
+The model's copies take one round, so a real site would make fewer. The larger margin stays because a smaller
+imbalance is not worth a pause. The price of the average is that a partition which really is larger moves only after many minutes.
+
 ## Not done
 
 - The throttle counts copies, not bytes. Its effect on a nearly saturated leader is not measured.
@@ -111,3 +148,4 @@ Two sites, `peak.toml` at 30,000 operations/s on 400,000 records, one run each, 
 other 18 CPUs. Resizing from 3 to 6 nodes and back refused 1,111 requests as `OVERLOADED`, with a longest write
 gap of 1.4 s and a read p99 of 55 ms. Replacing a queue node failed no request, and missed only the multi-read
 bound (21.6 ms against 20). So the resize's misses are not just those of a machine shared with other work.
+[A warm-up](warm-up.md) removed the refusals.

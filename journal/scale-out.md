@@ -82,4 +82,4 @@ in a socket, 4.7% of that socket's bytes were retransmitted, and the bare exchan
   at 6 ms. So a site should have no more partitions than shard threads.
 - **A failed node's load** goes to one neighbour, because the first placement puts all its standbys there.
   After the power loss that neighbour carried twice its load, and 5 to 14% of the two partitions' requests were
-  refused until the run ended. Spreading a node's standbys over the site was not built.
+  refused until the run ended. Standbys have [since been spread](placement.md#spreading-standbys).
