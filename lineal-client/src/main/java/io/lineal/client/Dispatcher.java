@@ -145,7 +145,7 @@ final class Dispatcher {
 
   /** A refusal here costs the overloaded server nothing (journal/overload.md). */
   private boolean isBacklogTooLong(Call<?> call) {
-    long backlogNanos = call.node == Call.ROUTED ? router.getBacklogNanos(call.partition) : 0;
+    long backlogNanos = call.node == Call.ROUTED ? router.getBacklogNanos(call) : 0;
     return backlogNanos >= MIN_BACKLOG_NANOS
         && backlogNanos * TIMEOUT_PER_BACKLOG > call.deadlineNanos - System.nanoTime();
   }

@@ -57,10 +57,10 @@ final class Router {
     return routes.get(partition).leaderNode();
   }
 
-  /** Returns the backlog of the connection that serves {@code partition}. For any thread. */
-  long getBacklogNanos(int partition) {
-    List<Connection> readers = routes.get(partition).readers();
-    return readers.isEmpty() ? 0 : readers.get(0).getBacklogNanos();
+  /** Returns the backlog of the connection that a routed call tries first. For any thread. */
+  long getBacklogNanos(Call<?> call) {
+    List<Connection> readers = routes.get(call.partition).readers();
+    return readers.isEmpty() ? 0 : readers.get(selectFirstReader(call, readers)).getBacklogNanos();
   }
 
   /**
@@ -103,14 +103,24 @@ final class Router {
     Route route = routes.get(call.partition);
     List<Connection> readers = route.readers();
     int count = call.isStandbyAllowed() ? readers.size() : route.leaderNode() == NO_LEADER ? 0 : 1;
+    // Adding retryCount passes over a replica that has just refused the call.
+    int firstIndex = selectFirstReader(call, readers) + call.retryCount;
     for (int index = 0; index < count; index++) {
-      // Starting at retryCount passes over a replica that has just refused the call.
-      Connection connection = readers.get((call.retryCount + index) % count);
+      Connection connection = readers.get((firstIndex + index) % count);
       if (connection.prepareToSend()) {
         return connection;
       }
     }
     return null;
+  }
+
+  /** A standby relieves a leader that has a hot key or a slow machine (journal/scale-out.md). */
+  private static int selectFirstReader(Call<?> call, List<Connection> readers) {
+    boolean prefersStandby =
+        call.isStandbyAllowed()
+            && readers.size() > 1
+            && readers.get(0).getBacklogNanos() > readers.get(1).getBacklogNanos();
+    return prefersStandby ? 1 : 0;
   }
 
   private @Nullable Connection selectNodeConnection(int node, int partition) {

@@ -42,6 +42,26 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void anyReadGoesToStandbyWhileLeaderHasBacklog() throws Exception {
+    ReadOptions options = ReadOptions.MONOTONIC.withTimeout(Duration.ofSeconds(10));
+    CompletableFuture<VersionedRecord> admitted = client.getAsync(KEY, options);
+    ScriptedNode.Attempt attempt = leader.takeAttempt();
+    leader.setHandler(next -> next.reply(Status.OK, 2));
+    standby.setHandler(next -> next.reply(Status.OK, 3));
+    leader.holdPongs();
+    await()
+        .untilAsserted(
+            () -> assertRefused(client.getAsync(KEY, ReadOptions.MONOTONIC), Status.OVERLOADED));
+
+    await().until(() -> client.get(KEY, ReadOptions.ANY).getVersion() == 3);
+
+    leader.releasePongs();
+    attempt.reply(Status.OK, 1);
+    assertThat(admitted.join().getVersion()).isEqualTo(1);
+    await().until(() -> client.get(KEY, ReadOptions.ANY).getVersion() == 2);
+  }
+
+  @Test
   void onlyConnectionThatAwaitsReplyIsPingedFrequently() throws Exception {
     CompletableFuture<VersionedRecord> read = client.getAsync(KEY, ReadOptions.MONOTONIC);
     ScriptedNode.Attempt attempt = leader.takeAttempt();
