@@ -36,7 +36,7 @@ public final class JvmOptionsPrinter {
           && (parser.getCommand() instanceof BenchCommand
               || parser.getCommand() instanceof CheckCommand
               || parser.getCommand() instanceof DemoCommand)) {
-        return JvmOptions.forGenerator(Machine.detect());
+        return JvmOptions.forGenerator(Machine.detect(), !command.hasMatchedOption("--config"));
       }
     } catch (ParameterException | ConfigException reportedByTheCommand) {
       // The command meets the same error, and reports it with the right exit code.

@@ -88,19 +88,25 @@ public final class JvmOptions {
 
   /** Returns the options of a command that runs for long, such as a comparison of replicas. */
   public static List<String> forTool(Machine machine) {
-    List<String> heap = List.of("-Xmx" + computeToolHeapBytes(machine) / Units.MIB + "m");
-    return concatenate(COMMON, heap, machine.isSmall() ? MINIMAL_RUNTIME : getZgcOptions(2));
+    return getToolOptions(machine, machine.isSmall());
   }
 
   /**
    * Returns the options of a load generator or a fault check, whose pauses would count as latency
-   * or as failed requests (journal/rolling-restart.md).
+   * or as failed requests (journal/rolling-restart.md). Only one that shares a small machine with
+   * its cluster leaves the cores to the nodes (journal/scale-out.md).
    */
-  public static List<String> forGenerator(Machine machine) {
+  public static List<String> forGenerator(Machine machine, boolean isClusterLocal) {
+    boolean minimal = isClusterLocal && machine.isSmall();
     return concatenate(
-        forTool(machine),
+        getToolOptions(machine, minimal),
         NO_SPECULATION,
-        machine.isSmall() ? List.of() : getWorkingHeapOptions(computeToolHeapBytes(machine) / 3));
+        minimal ? List.of() : getWorkingHeapOptions(computeToolHeapBytes(machine) / 3));
+  }
+
+  private static List<String> getToolOptions(Machine machine, boolean minimal) {
+    List<String> heap = List.of("-Xmx" + computeToolHeapBytes(machine) / Units.MIB + "m");
+    return concatenate(COMMON, heap, minimal ? MINIMAL_RUNTIME : getZgcOptions(2));
   }
 
   private static long computeToolHeapBytes(Machine machine) {
