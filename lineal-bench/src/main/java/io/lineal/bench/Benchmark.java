@@ -83,6 +83,8 @@ public final class Benchmark {
 
     printProgress("Auditing every replica");
     List<String> failures = new ArrayList<>();
+    // A restarted node may still be copying. Replicas that do not return are reported below.
+    var _ = Polling.waitUntil(CONVERGENCE_TIMEOUT, () -> countReplicas() >= initialReplicaCount);
     if (!Polling.waitUntil(CONVERGENCE_TIMEOUT, driver::isConverged)) {
       failures.add(describeConvergenceTimeout());
     }

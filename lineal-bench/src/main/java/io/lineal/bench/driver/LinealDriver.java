@@ -114,6 +114,11 @@ public final class LinealDriver implements Driver {
   }
 
   @Override
+  public Duration getBatchInterval() {
+    return config.settings().batchInterval();
+  }
+
+  @Override
   public int getPartitionCount() {
     return config.partitionCount();
   }

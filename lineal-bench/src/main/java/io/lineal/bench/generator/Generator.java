@@ -11,7 +11,7 @@ import java.util.List;
 /** The open loop of one worker: on every tick it sends whatever is due, answered or not. */
 final class Generator {
   /** Requests that are due within one tick share their system calls. */
-  private static final long TICK_NANOS = 800_000;
+  private static final long MIN_TICK_NANOS = 800_000;
 
   /** Lets the thread receive answers while it works off a backlog. */
   private static final int MAX_REQUESTS_PER_TICK = 1024;
@@ -27,6 +27,7 @@ final class Generator {
   private final KeyTable table;
   private final ReadSender reads;
   private final WriteSender writes;
+  private final long tickNanos;
   private final long rampNanos;
   private final long endNanos;
   private double rampCredit;
@@ -45,6 +46,7 @@ final class Generator {
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);
     Workload workload = state.getWorkload();
+    tickNanos = Math.max(MIN_TICK_NANOS, driver.getBatchInterval().toNanos());
     rampNanos = (long) (workload.warmupSeconds() * 1e9 * RAMP_FRACTION);
     endNanos = (workload.warmupSeconds() + workload.durationSeconds()) * 1_000_000_000L;
   }
@@ -61,7 +63,7 @@ final class Generator {
       worker.scheduleTask(this::runTick, 0);
     } else if (nowNanos < endNanos) {
       // At a low rate, ticks with nothing to send would take a third of a two-core machine.
-      worker.scheduleTask(this::runTick, Math.max(TICK_NANOS, stream.getNextDueNanos() - nowNanos));
+      worker.scheduleTask(this::runTick, Math.max(tickNanos, stream.getNextDueNanos() - nowNanos));
     }
   }
 

@@ -146,15 +146,25 @@ final class ReadSender {
         return;
       }
       Route finalRoute = route;
-      if (type == OperationType.READ_LATEST && !KeySpace.isMissing(keyId)) {
-        int user = (int) keyId;
-        int masterSite = record.getMasterSite();
-        finalRoute = masters.reviseRoute(route, user, scheduledNanos, masterSite, false);
-        int version = (int) state.toRelativeVersion(user, record.getVersion());
-        masters.recordAnswer(user, version, masterSite, nowNanos);
+      boolean isUser = !KeySpace.isMissing(keyId);
+      int user = (int) keyId;
+      if (isUser && type == OperationType.READ_LATEST) {
+        finalRoute =
+            masters.reviseRoute(route, user, scheduledNanos, record.getMasterSite(), false);
+        recordMaster(user, record, nowNanos);
+      } else if (isUser
+          && type == OperationType.READ_SESSION
+          && !state.getOwnership().ownsUser(user)) {
+        // The acknowledgements of this hot key go to another share's generator.
+        recordMaster(user, record, nowNanos);
       }
       Tally tally = worker.recordAnswer(finalRoute, scheduledNanos, nowNanos);
       checkRecord(type, keyId, minVersion, record, tally);
+    }
+
+    private void recordMaster(int user, VersionedRecord record, long nowNanos) {
+      int version = (int) state.toRelativeVersion(user, record.getVersion());
+      masters.recordAnswer(user, version, record.getMasterSite(), nowNanos);
     }
   }
 }

@@ -115,6 +115,7 @@ public final class Traffic implements AutoCloseable {
                 rate,
                 state.getHomes(),
                 state.getOwnership(),
+                driver.getShare(),
                 site,
                 index,
                 threadCounts[site]));

@@ -117,7 +117,7 @@ public final class ExpectedState {
     return workload.recordCount() + insertedKeys.getCount();
   }
 
-  /** Returns false for the unused row of another generator's user. */
+  /** Returns false for the row of another generator's user. */
   boolean ownsRow(int row) {
     return row >= workload.recordCount() || ownership.ownsUser(row);
   }

@@ -30,9 +30,9 @@ public final class ReadChecker {
     if (KeySpace.isMissing(keyId)) {
       return 0;
     }
-    return type == OperationType.READ_ANY || !state.ownsRow((int) keyId)
+    return type == OperationType.READ_ANY
         ? 1
-        : table.getInt((int) keyId, getMinVersionColumn(type, site));
+        : Math.max(1, table.getInt((int) keyId, getMinVersionColumn(type, site)));
   }
 
   /** Checks the answer to a read of a user's key or of a key that never existed. */
@@ -55,8 +55,10 @@ public final class ReadChecker {
           keyId,
           "version %d at site %d; expected %d or higher".formatted(version, site, minVersion));
     } else if (!state.ownsRow(row)) {
-      // A multi-read spans all shares, and only a key's own generator knows its writes.
+      // Only a key's own generator knows its writes. Earlier reads still give a minimum (R2, R3).
       decodeRecord(keyId, record);
+      table.raiseInt(
+          row, getMinVersionColumn(type, site), Math.clamp(version, 0, Integer.MAX_VALUE));
     } else if (checkRecord(keyId, row, version, record)) {
       table.raiseInt(row, KeyTable.SEEN_VERSION, (int) version);
       table.raiseInt(row, getMinVersionColumn(type, site), (int) version);

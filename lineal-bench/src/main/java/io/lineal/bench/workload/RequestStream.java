@@ -20,6 +20,7 @@ public final class RequestStream {
   private final Workload workload;
   private final UserHomes homes;
   private final KeyOwnership ownership;
+  private final HotReadSpread hotReads;
   private final int site;
   private final int stride;
   private final int siteCount;
@@ -34,6 +35,7 @@ public final class RequestStream {
   private final long[] numbers = new long[BATCH_SIZE];
   private final long[] randoms = new long[BATCH_SIZE];
   private final int[] typeIndexes = new int[BATCH_SIZE];
+  private final int[] ranks = new int[BATCH_SIZE];
   private final int[] users = new int[BATCH_SIZE];
   private final int[] homeSites = new int[BATCH_SIZE];
 
@@ -50,6 +52,7 @@ public final class RequestStream {
       double rate,
       UserHomes homes,
       KeyOwnership ownership,
+      Share share,
       int site,
       int index,
       int stride) {
@@ -58,6 +61,7 @@ public final class RequestStream {
     this.ownership = ownership;
     this.site = site;
     this.stride = stride;
+    hotReads = new HotReadSpread(workload, share);
     siteCount = workload.getSiteCount();
     seed = Hashes.computeHash(workload.seed(), 0);
     schedule = new Schedule(workload, rate);
@@ -112,7 +116,8 @@ public final class RequestStream {
       numbers[slot] = nextNumber;
       randoms[slot] = Hashes.computeHash(seed, nextNumber);
       typeIndexes[slot] = types.drawIndex(randoms[slot]);
-      users[slot] = drawUser(slot, 0);
+      ranks[slot] = drawRank(slot, 0);
+      users[slot] = ranking.getUser(ranks[slot]);
       nextNumber += stride;
     }
     for (int slot = 0; slot < slotCount; slot++) {
@@ -121,7 +126,7 @@ public final class RequestStream {
     int ownCount = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       ownSlots[ownCount] = slot;
-      if (ownership.ownsUser(users[slot])) {
+      if (isSentByShare(slot)) {
         ownCount += ((drawSite(slot) ^ site) - 1) >>> 31;
       }
     }
@@ -148,12 +153,18 @@ public final class RequestStream {
     if (random >>> 32 < missingThreshold) {
       return KeySpace.FIRST_MISSING_ID + (random & UNSIGNED_INT_MASK);
     }
-    return position == 0 ? users[slot] : drawUser(slot, position);
+    return position == 0 ? users[slot] : ranking.getUser(drawRank(slot, position));
   }
 
-  private int drawUser(int slot, int position) {
+  private boolean isSentByShare(int slot) {
+    return hotReads.isSpread(ranks[slot], TYPES[typeIndexes[slot]])
+        ? hotReads.isSentByShare(ranks[slot], Hashes.computeHash(~seed, numbers[slot]))
+        : ownership.ownsUser(users[slot]);
+  }
+
+  private int drawRank(int slot, int position) {
     long random = Hashes.computeHash(randoms[slot], position);
-    return ranking.getUser(samplersByType[typeIndexes[slot]].drawRank(random));
+    return samplersByType[typeIndexes[slot]].drawRank(random);
   }
 
   private int drawSite(int slot) {

@@ -54,7 +54,8 @@ class DistributionTest {
     for (int thread = 0; thread < 10; thread++) {
       int site = thread / 2;
       RequestStream stream =
-          new RequestStream(workload, DRAW_COUNT, homes, ownership, site, thread % 2, 2);
+          new RequestStream(
+              workload, DRAW_COUNT, homes, ownership, Share.WHOLE, site, thread % 2, 2);
       while (stream.hasBacklog(1_000_000_000)) {
         int requestCount = stream.drawBatch(1_000_000_000);
         for (int index = 0; index < requestCount; index++) {
@@ -71,6 +72,31 @@ class DistributionTest {
     assertThat(remoteCounts[0] / counts[0]).isCloseTo(0.3, within(0.002));
     assertThat(remoteCounts[1] / counts[1]).isCloseTo(0.1, within(0.005));
     assertThat(missingCount / DRAW_COUNT).isCloseTo(0.02, within(0.001));
+  }
+
+  @Test
+  void sharesPartitionTheScheduleAndSpreadTheHottestKey() throws IOException {
+    Workload workload = WorkloadFile.readPeak().withRecordCount(100_000);
+    int shareCount = 20;
+    int rate = 100_000;
+    UserHomes homes = new UserHomes(workload);
+    int[] counts = new int[shareCount];
+    for (int shareIndex = 0; shareIndex < shareCount; shareIndex++) {
+      Share share = new Share(shareIndex + 1, shareCount);
+      KeyOwnership ownership =
+          new KeyOwnership(workload, key -> key.getSlot() % shareCount == share.number() - 1);
+      for (int site = 0; site < workload.getSiteCount(); site++) {
+        RequestStream stream =
+            new RequestStream(workload, rate, homes, ownership, share, site, 0, 1);
+        while (stream.hasBacklog(1_000_000_000)) {
+          counts[shareIndex] += stream.drawBatch(1_000_000_000);
+        }
+      }
+    }
+
+    assertThat(IntStream.of(counts).sum()).isEqualTo(rate);
+    // The hottest key alone has 1.45 times the mean share's requests.
+    assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(3 * rate / shareCount / 2);
   }
 
   @Test
