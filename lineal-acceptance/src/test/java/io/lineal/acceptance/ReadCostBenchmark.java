@@ -119,16 +119,16 @@ final class ReadCostBenchmark {
 
   /** Sends {@code depth} requests at a time, and returns the number of replies. */
   private long runConnection(Protocol protocol, int depth, int shard) throws IOException {
-    // Only a native client knows a key's shard.
+    // Native and Redis clients learn each key's shard from the topology.
     List<byte[]> requests =
         keys.stream()
-            .filter(key -> protocol != Protocol.NATIVE || getShard(key) == shard)
+            .filter(key -> protocol == Protocol.HTTP || getShard(key) == shard)
             .map(key -> encodeRequest(protocol, key))
             .toList();
     Address address =
         switch (protocol) {
           case NATIVE -> node.getNativeAddress();
-          case REDIS -> node.getRespAddress();
+          case REDIS -> node.getRespAddresses().get(shard);
           case HTTP -> node.getHttpAddress();
         };
     try (Socket socket = new Socket(address.host(), address.port())) {

@@ -16,8 +16,14 @@ import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.StatefulRedisClusterConnection;
 import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
+import io.lettuce.core.cluster.models.partitions.Partitions;
+import io.lettuce.core.cluster.models.partitions.RedisClusterNode;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.config.Address;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.Placement;
+import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
@@ -50,7 +56,10 @@ final class FrontendClusterTest {
   @AutoClose
   private final LocalCluster cluster =
       LocalCluster.start(
-          ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1));
+          ClusterOptions.forTemporaryDirectory()
+              .withSiteCount(2)
+              .withQueueNodeCount(1)
+              .withSetting(Settings.THREADS, "2"));
 
   @AutoClose
   private final HttpClient http =
@@ -124,7 +133,7 @@ final class FrontendClusterTest {
 
       cluster.killNode(
           getNodes(0).stream()
-              .filter(node -> node.respPort() == port)
+              .filter(node -> node.getRespAddresses().contains(new Address(node.host(), port)))
               .findAny()
               .orElseThrow()
               .name());
@@ -150,6 +159,25 @@ final class FrontendClusterTest {
                               connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3))
                               .stream())
                       .containsExactlyInAnyOrderElementsOf(keys));
+    }
+  }
+
+  @Test
+  void slotsMapToThePortOfTheirThread() {
+    ClusterConfig config = cluster.getConfig();
+    Placement placement = Placement.createInitial(config);
+    try (RedisClusterClient client = createDefaultLettuce()) {
+      Partitions masters = client.getPartitions();
+      assertThat(masters)
+          .extracting(RedisClusterNode::getNodeId)
+          .hasSize(4)
+          .doesNotHaveDuplicates();
+      for (int partition = 0; partition < config.partitionCount(); partition++) {
+        int slot = Slots.getFirstSlot(partition, config.partitionCount());
+        int shard = placement.getShard(getNodes(0).getFirst(), partition, 2);
+        assertThat(masters.getMasterBySlot(slot).getUri().getPort())
+            .isIn(getNodes(0).stream().map(node -> node.respPort() + shard).toList());
+      }
     }
   }
 

@@ -38,11 +38,11 @@ final class ClusterPlanner {
 
   // Site s owns the 100 ports from base + 100 s: storage nodes first, then queue nodes.
   private static final int PORTS_PER_SITE = MAX_PORT_COUNT / SITE_NAMES.size();
-  private static final int PORTS_PER_STORAGE_NODE = 3;
+  private static final int NATIVE_AND_HTTP_PORT_COUNT = 2;
   private static final int PORTS_PER_QUEUE_NODE = 5;
   private static final int QUEUE_PORT_OFFSET = 70;
   private static final int PROXY_PORT_OFFSET = 98;
-  private static final int MAX_STORAGE_NODE_COUNT = QUEUE_PORT_OFFSET / PORTS_PER_STORAGE_NODE;
+  private static final int MAX_STORAGE_NODE_COUNT = computeMaxStorageNodeCount(1);
   private static final int MAX_QUEUE_NODE_COUNT = 5;
   private static final int MIN_BASE_PORT = 1024;
 
@@ -76,6 +76,10 @@ final class ClusterPlanner {
 
   ClusterConfig createConfig(Machine machine, long freeDiskBytes) {
     Settings settings = createSettings(machine, freeDiskBytes).withOverrides(options.settings());
+    int respPortCount =
+        Math.min(
+            settings.storageThreads(),
+            QUEUE_PORT_OFFSET / storageNodeCount - NATIVE_AND_HTTP_PORT_COUNT);
     return new ClusterConfig(
         // Nodes refuse peers of another name, such as a later cluster on the same ports.
         "local-" + UUID.randomUUID().toString().substring(0, 8),
@@ -85,7 +89,7 @@ final class ClusterPlanner {
         options.secure() ? Optional.of(directory.getSecurityDirectory()) : Optional.empty(),
         Optional.of(new Address(HOST, basePort + PROXY_PORT_OFFSET)),
         settings,
-        IntStream.range(0, siteCount).mapToObj(this::createSite).toList());
+        IntStream.range(0, siteCount).mapToObj(site -> createSite(site, respPortCount)).toList());
   }
 
   /** Applies the settings of {@code options} to an existing cluster, whose shape is fixed. */
@@ -117,14 +121,16 @@ final class ClusterPlanner {
             directory);
     int id =
         config.getStorageNodes().stream().mapToInt(StorageNodeConfig::id).max().orElseThrow() + 1;
-    int maxCount = role == Role.STORAGE ? MAX_STORAGE_NODE_COUNT : MAX_QUEUE_NODE_COUNT;
+    int respPortCount = config.getStorageNodes().getFirst().respPortCount();
+    int maxCount =
+        role == Role.STORAGE ? computeMaxStorageNodeCount(respPortCount) : MAX_QUEUE_NODE_COUNT;
     List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
     String host = findLocalHost(config);
     return IntStream.range(0, maxCount)
         .<NodeConfig>mapToObj(
             index ->
                 role == Role.STORAGE
-                    ? planner.createStorageNode(id, site, index, host)
+                    ? planner.createStorageNode(id, site, index, host, respPortCount)
                     : planner.createQueueNode(site, index, host))
         .filter(node -> !usedNames.contains(node.name()))
         .findFirst()
@@ -141,6 +147,10 @@ final class ClusterPlanner {
         .map(NodeConfig::host)
         .findFirst()
         .orElseThrow(() -> new ConfigException("the configuration has no node on this machine"));
+  }
+
+  private static int computeMaxStorageNodeCount(int respPortCount) {
+    return QUEUE_PORT_OFFSET / (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
   }
 
   private static int getBasePort(ClusterConfig config) {
@@ -182,12 +192,13 @@ final class ClusterPlanner {
         defaults.generation());
   }
 
-  private SiteConfig createSite(int site) {
+  private SiteConfig createSite(int site, int respPortCount) {
     String siteName = SITE_NAMES.get(site);
 
     List<StorageNodeConfig> storageNodes = new ArrayList<>();
     for (int index = 0; index < storageNodeCount; index++) {
-      storageNodes.add(createStorageNode(site * storageNodeCount + index, site, index, HOST));
+      storageNodes.add(
+          createStorageNode(site * storageNodeCount + index, site, index, HOST, respPortCount));
     }
     List<QueueNodeConfig> queueNodes = new ArrayList<>();
     for (int index = 0; index < queueNodeCount; index++) {
@@ -200,11 +211,21 @@ final class ClusterPlanner {
     return new SiteConfig(site, siteName, storageNodes, queueNodes, roundTrips);
   }
 
-  private StorageNodeConfig createStorageNode(int id, int site, int index, String host) {
+  private StorageNodeConfig createStorageNode(
+      int id, int site, int index, String host, int respPortCount) {
     String name = SITE_NAMES.get(site) + "-storage-" + (index + 1);
-    int port = basePort + site * PORTS_PER_SITE + index * PORTS_PER_STORAGE_NODE;
+    int port =
+        basePort + site * PORTS_PER_SITE + index * (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
     return new StorageNodeConfig(
-        id, site, name, host, port, port + 1, port + 2, directory.getDataDirectory(name));
+        id,
+        site,
+        name,
+        host,
+        port,
+        port + 1,
+        port + 2,
+        respPortCount,
+        directory.getDataDirectory(name));
   }
 
   private QueueNodeConfig createQueueNode(int site, int index, String host) {

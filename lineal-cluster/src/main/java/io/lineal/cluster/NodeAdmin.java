@@ -47,6 +47,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
               storage.nativePort(),
               storage.httpPort(),
               storage.respPort(),
+              storage.respPortCount(),
               storage.dataDirectory());
       case QueueNodeConfig queue ->
           runCommand(

@@ -23,6 +23,7 @@ class ClusterPlannerTest {
     assertThat(config.getNodes()).hasSize(25);
     assertThat(config.partitionCount()).isEqualTo(4);
     assertThat(config.settings().storageThreads()).isEqualTo(2);
+    assertThat(config.getStorageNodes()).allMatch(node -> node.respPortCount() == 2);
     assertThat(config.settings().cacheBytes()).isEqualTo(6 * GIB);
     assertThat(config.settings().maxLogBytes()).isEqualTo(6 * GIB);
     assertThat(JvmOptions.forNode(config, config.getNode("us-west-storage-1"), LARGE))

@@ -120,7 +120,14 @@ final class ConfigReader {
 
   private StorageNodeConfig readStorageNode(TomlSection section) {
     section.checkKeys(
-        "id", "name", "host", "native_port", "http_port", "resp_port", "data_directory");
+        "id",
+        "name",
+        "host",
+        "native_port",
+        "http_port",
+        "resp_port",
+        "resp_port_count",
+        "data_directory");
     int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultId++);
     StorageNodeConfig node =
         new StorageNodeConfig(
@@ -131,6 +138,10 @@ final class ConfigReader {
             readPort(section, "native_port"),
             readPort(section, "http_port"),
             readPort(section, "resp_port"),
+            section
+                .findValue(
+                    "resp_port_count", createCountParser(StorageNodeConfig.MAX_RESP_PORT_COUNT))
+                .orElse(StorageNodeConfig.DEFAULT_RESP_PORT_COUNT),
             section.getValue("data_directory", text -> resolveDirectory(file, text)));
     return section.createValidated(() -> validator.addNode(node));
   }

@@ -42,6 +42,7 @@ final class ConfigWriter {
       appendValue("native_port", node.nativePort());
       appendValue("http_port", node.httpPort());
       appendValue("resp_port", node.respPort());
+      appendValue("resp_port_count", node.respPortCount());
     }
     for (QueueNodeConfig node : site.queueNodes()) {
       appendNode("queue_nodes", node);

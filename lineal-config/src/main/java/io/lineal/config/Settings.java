@@ -56,7 +56,7 @@ public record Settings(
   public static final String FEED_RETENTION = "feed.retention_time";
   public static final String GENERATION = "restore.generation";
 
-  private static final int MAX_THREADS = 256;
+  static final int MAX_THREADS = 256;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
   private static final Duration MAX_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);

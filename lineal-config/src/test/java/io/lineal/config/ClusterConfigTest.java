@@ -140,6 +140,16 @@ class ClusterConfigTest {
         .hasMessageContaining(cause);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, resp_port_count: the value must be from 1",
+    "9, 1010 is already used by node west-0"
+  })
+  void refusesAnInvalidRespPortCount(int count, String cause) {
+    String text = VALID.replace("http_port = 1001", "http_port = 1001\nresp_port_count = " + count);
+    assertThatThrownBy(() -> readText(text)).hasMessageContaining(cause);
+  }
+
   @Test
   void acceptsOtherHostsOnlyIfInsecure() throws IOException {
     String remote = VALID.replace("host = \"127.0.0.1\"", "host = \"storage.test\"");

@@ -47,11 +47,7 @@ public final class Frontend implements AutoCloseable {
                 config,
                 node.view()::getPlacement,
                 new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())));
-    RedisProtocol redisProtocol =
-        new RedisProtocol(
-            node,
-            new RecordService(node, metrics.createRequestTimers("redis")),
-            redis::getConnectionCount);
+    RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
     Frontend frontend = new Frontend(http, redis, httpProtocol);
     try {
       http.bind(
@@ -59,11 +55,13 @@ public final class Frontend implements AutoCloseable {
           loops.http(),
           loops.serverChannelClass(),
           httpProtocol);
-      redis.bind(
-          self.getRespAddress().toSocketAddress(),
-          loops.redis(),
-          loops.serverChannelClass(),
-          redisProtocol);
+      for (int index = 0; index < self.respPortCount(); index++) {
+        redis.bind(
+            self.getRespAddresses().get(index).toSocketAddress(),
+            loops.redis().get(index),
+            loops.serverChannelClass(),
+            new RedisProtocol(node, index, redisRecords, redis::getConnectionCount));
+      }
     } catch (IOException exception) {
       frontend.close();
       throw exception;
@@ -82,7 +80,7 @@ public final class Frontend implements AutoCloseable {
     redis.closeIdleConnections(Limits.MAX_TIMEOUT);
   }
 
-  /** Closes both ports and their connections. Must not be called on an event loop. */
+  /** Closes all ports and their connections. Must not be called on an event loop. */
   @Override
   public void close() {
     http.close();

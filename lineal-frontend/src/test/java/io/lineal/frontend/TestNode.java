@@ -71,7 +71,8 @@ public final class TestNode implements NodeView, AutoCloseable {
           new NodeContext(cluster, cluster.getStorageNodes().getFirst(), site, this, null);
       return Frontend.start(
           node,
-          new EventLoops(group, group, NioSocketChannel.class, NioServerSocketChannel.class),
+          new EventLoops(
+              group, List.of(group), NioSocketChannel.class, NioServerSocketChannel.class),
           limits);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

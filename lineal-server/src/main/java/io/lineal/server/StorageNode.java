@@ -164,7 +164,7 @@ public final class StorageNode implements AutoCloseable {
     EventLoops loops =
         new EventLoops(
             group,
-            new ShardGroup(shards),
+            ShardGroup.createForRespPorts(self, shards),
             Sockets.getChannelClass(),
             Sockets.getServerChannelClass());
     Frontend frontend =

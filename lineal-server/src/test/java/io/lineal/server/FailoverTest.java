@@ -113,6 +113,7 @@ class FailoverTest {
             removed.nativePort(),
             removed.httpPort(),
             removed.respPort(),
+            removed.respPortCount(),
             removed.dataDirectory());
         cluster.startAll();
         await().atMost(TestCluster.TIMEOUT).until(() -> countReplicas(cluster, 0, 1, 2) == 2);

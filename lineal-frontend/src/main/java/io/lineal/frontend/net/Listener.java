@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** A server socket whose connections share one set of {@link ConnectionLimits}. */
+/** One or more server sockets whose connections share one set of {@link ConnectionLimits}. */
 public final class Listener implements AutoCloseable {
   /** Adds a protocol's handlers to a new connection. */
   @FunctionalInterface

@@ -5,7 +5,6 @@ import static io.lineal.frontend.redis.Reply.bulk;
 import static io.lineal.frontend.redis.Reply.integer;
 import static java.util.stream.Collectors.joining;
 
-import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.redis.SlotMap.Range;
 import io.lineal.protocol.Slots;
@@ -14,8 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The {@code CLUSTER} command. Every node is listed as a master without replicas: a storage node
- * leads some partitions and follows others, and Redis clients allow one role for each node.
+ * The {@code CLUSTER} command. Every endpoint is listed as a master without replicas: a storage
+ * node leads some partitions and follows others, and Redis clients allow one role for each node.
  */
 record ClusterCommands(NodeContext node, SlotMap slots) {
   void addTo(CommandTable table) {
@@ -34,7 +33,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
                   .map(peer -> describeNode(peer, ranges))
                   .collect(joining()));
       case "INFO" -> bulk(describeCluster(ranges));
-      case "MYID" -> bulk(getNodeId(node.self()));
+      case "MYID" -> bulk(getNodeId(slots.getSelf()));
       case "KEYSLOT" -> integer(Slots.computeSlot(call.getBytes(2)));
       default -> throw call.createUnknownSubcommand();
     };
@@ -45,33 +44,34 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
    * for a node until that node leaves the list (journal/redis-frontend.md). An owner in {@code
    * ranges} stays, so that a failure since they were computed leaves no slot uncovered.
    */
-  private List<StorageNodeConfig> listPeers(List<Range> ranges) {
+  private List<Endpoint> listPeers(List<Range> ranges) {
     return node.view().getPlacement().getSite(node.self().site()).nodes().stream()
+        .flatMap(Endpoint::listEndpoints)
         .filter(
             peer ->
-                node.view().isReachable(peer.id())
+                node.view().isReachable(peer.node().id())
                     || selectRanges(ranges, peer).findAny().isPresent())
         .toList();
   }
 
   /** Returns 40 hexadecimal digits, the form of a Redis node ID. */
-  private String getNodeId(StorageNodeConfig peer) {
-    return "%08x%032x".formatted(peer.id(), node.config().name().hashCode());
+  private String getNodeId(Endpoint peer) {
+    return "%08x%032x".formatted(peer.getId(), node.config().name().hashCode());
   }
 
-  private static Stream<Range> selectRanges(List<Range> ranges, StorageNodeConfig peer) {
-    return ranges.stream().filter(range -> range.owner().id() == peer.id());
+  private static Stream<Range> selectRanges(List<Range> ranges, Endpoint peer) {
+    return ranges.stream().filter(range -> range.owner().getId() == peer.getId());
   }
 
   private Reply describeRange(Range range) {
-    StorageNodeConfig owner = range.owner();
+    Endpoint owner = range.owner();
     return array(
         integer(range.first()),
         integer(range.last()),
-        array(bulk(owner.host()), integer(owner.respPort()), bulk(getNodeId(owner))));
+        array(bulk(owner.getHost()), integer(owner.getPort()), bulk(getNodeId(owner))));
   }
 
-  private Reply describeShard(StorageNodeConfig peer, List<Range> ranges) {
+  private Reply describeShard(Endpoint peer, List<Range> ranges) {
     List<Reply> bounds =
         selectRanges(ranges, peer)
             .flatMap(range -> Stream.of(integer(range.first()), integer(range.last())))
@@ -80,9 +80,9 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
         Reply.map(
             List.of(
                 Map.entry("id", bulk(getNodeId(peer))),
-                Map.entry("port", integer(peer.respPort())),
-                Map.entry("ip", bulk(peer.host())),
-                Map.entry("endpoint", bulk(peer.host())),
+                Map.entry("port", integer(peer.getPort())),
+                Map.entry("ip", bulk(peer.getHost())),
+                Map.entry("endpoint", bulk(peer.getHost())),
                 Map.entry("role", bulk("master")),
                 Map.entry("replication-offset", integer(0)),
                 Map.entry("health", bulk("online"))));
@@ -90,15 +90,15 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
         List.of(Map.entry("slots", array(bounds)), Map.entry("nodes", array(description))));
   }
 
-  private String describeNode(StorageNodeConfig peer, List<Range> ranges) {
+  private String describeNode(Endpoint peer, List<Range> ranges) {
     return "%s %s:%d@%d %smaster - 0 0 %d connected%s\n"
         .formatted(
             getNodeId(peer),
-            peer.host(),
-            peer.respPort(),
-            peer.nativePort(),
-            peer.id() == node.self().id() ? "myself," : "",
-            peer.id() + 1,
+            peer.getHost(),
+            peer.getPort(),
+            peer.node().nativePort(),
+            peer.getId() == slots.getSelf().getId() ? "myself," : "",
+            peer.getId() + 1,
             selectRanges(ranges, peer)
                 .map(range -> " " + range.first() + "-" + range.last())
                 .collect(joining()));

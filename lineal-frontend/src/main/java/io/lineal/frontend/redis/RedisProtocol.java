@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Presents a site as a Redis Cluster of hashes. docs/redis.md describes it. */
+/** Presents a site as a Redis Cluster of hashes, on one port. docs/redis.md describes it. */
 public final class RedisProtocol implements Listener.Protocol {
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
@@ -19,8 +19,9 @@ public final class RedisProtocol implements Listener.Protocol {
   private final @Nullable Authenticator authenticator;
   private final ReadOptions defaultReadOptions;
 
-  public RedisProtocol(NodeContext node, RecordService records, IntSupplier connectionCount) {
-    slots = new SlotMap(node);
+  public RedisProtocol(
+      NodeContext node, int portIndex, RecordService records, IntSupplier connectionCount) {
+    slots = new SlotMap(node, portIndex);
     authenticator = node.security() == null ? null : node.security().authenticator();
     defaultReadOptions =
         node.config().settings().redisReadsLatest() ? ReadOptions.LATEST : ReadOptions.MONOTONIC;

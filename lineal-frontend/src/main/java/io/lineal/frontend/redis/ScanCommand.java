@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** {@code SCAN}. It covers this node's slots, because cluster clients scan each node in turn. */
+/**
+ * {@code SCAN}. It covers this endpoint's slots, because cluster clients scan each master in turn.
+ */
 final class ScanCommand {
   private static final int DEFAULT_COUNT = 10;
 

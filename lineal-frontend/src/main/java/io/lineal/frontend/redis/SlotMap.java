@@ -1,5 +1,6 @@
 package io.lineal.frontend.redis;
 
+import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.NodeContext;
 import io.lineal.protocol.Slots;
@@ -8,22 +9,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which node Redis clients should use for each slot: the leader of its partition or, while no live
- * leader is known, this node, which then waits out the failover for them. {@code MOVED}, {@code
- * SCAN} and the topology commands all use this map, so they agree.
+ * Which endpoint Redis clients should use for each slot: one of the leader of its partition or,
+ * while no live leader is known, of this node, which then waits out the failover for them. {@code
+ * MOVED}, {@code SCAN} and the topology commands all use this map, so they agree.
  */
 final class SlotMap {
   /** The slots from {@code first} to {@code last}, both included. */
-  record Range(int first, int last, StorageNodeConfig owner) {}
+  record Range(int first, int last, Endpoint owner) {}
 
   private final NodeContext node;
-
+  private final Endpoint self;
   private final int partitionCount;
 
-  SlotMap(NodeContext node) {
+  SlotMap(NodeContext node, int portIndex) {
     this.node = node;
-
+    this.self = new Endpoint(node.self(), portIndex);
     this.partitionCount = node.config().partitionCount();
+  }
+
+  Endpoint getSelf() {
+    return self;
   }
 
   /** Returns one range for each partition, in slot order. */
@@ -39,33 +44,46 @@ final class SlotMap {
 
   /** Returns the ID of each partition's owner. */
   List<Integer> getOwnerIds() {
-    return getRanges().stream().map(range -> range.owner().id()).toList();
+    return getRanges().stream().map(range -> range.owner().getId()).toList();
   }
 
   /**
-   * Returns the first slot from {@code slot} on that {@code ownerIds} gives to this node, or {@link
-   * Slots#COUNT}.
+   * Returns the first slot from {@code slot} on that {@code ownerIds} gives to this endpoint, or
+   * {@link Slots#COUNT}.
    */
   int findOwnedSlot(int slot, List<Integer> ownerIds) {
     int result = slot;
     while (result < Slots.COUNT
-        && ownerIds.get(Slots.getPartition(result, partitionCount)) != node.self().id()) {
+        && ownerIds.get(Slots.getPartition(result, partitionCount)) != self.getId()) {
       result = Slots.getFirstSlot(Slots.getPartition(result, partitionCount) + 1, partitionCount);
     }
     return result;
   }
 
-  /** Returns a {@code MOVED} error, or null if this node serves {@code slot}. */
+  /**
+   * Returns a {@code MOVED} error, or null if this node serves {@code slot}. It does so on each of
+   * its ports, for clients that follow no redirects.
+   */
   @Nullable Reply findRedirect(int slot) {
-    StorageNodeConfig owner = getOwner(slot);
-    return owner.id() == node.self().id()
+    if (node.view().getLeader(Slots.getPartition(slot, partitionCount)) == self.node().id()) {
+      return null;
+    }
+    Endpoint owner = getOwner(slot);
+    return owner.node().id() == self.node().id()
         ? null
-        : new Reply.Refusal("MOVED " + slot + " " + owner.host() + ":" + owner.respPort());
+        : new Reply.Refusal("MOVED " + slot + " " + owner.getHost() + ":" + owner.getPort());
   }
 
-  private StorageNodeConfig getOwner(int slot) {
-    int leader = node.view().getLeader(Slots.getPartition(slot, partitionCount));
-    StorageNodeConfig owner = node.view().getPlacement().findNode(leader);
-    return owner != null && node.view().isReachable(leader) ? owner : node.self();
+  private Endpoint getOwner(int slot) {
+    int partition = Slots.getPartition(slot, partitionCount);
+    Placement placement = node.view().getPlacement();
+    int leaderId = node.view().getLeader(partition);
+    StorageNodeConfig leader = placement.findNode(leaderId);
+    StorageNodeConfig owner =
+        leader != null && leaderId != self.node().id() && node.view().isReachable(leaderId)
+            ? leader
+            : self.node();
+    int shard = placement.getShard(owner, partition, node.config().settings().storageThreads());
+    return new Endpoint(owner, owner.getRespPortIndex(shard));
   }
 }

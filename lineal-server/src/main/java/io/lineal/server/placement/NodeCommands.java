@@ -75,7 +75,7 @@ public final class NodeCommands {
   }
 
   private void addStorageNode(List<String> words) throws IOException {
-    checkArgumentCount(words, 7);
+    checkArgumentCount(words, 8);
     List<Integer> ports = parsePorts(words.get(3), words.subList(4, 7));
     StorageNodeConfig node =
         new StorageNodeConfig(
@@ -86,7 +86,8 @@ public final class NodeCommands {
             ports.get(0),
             ports.get(1),
             ports.get(2),
-            Path.of(words.get(7)));
+            Units.parseInteger(words.get(7)),
+            Path.of(words.get(8)));
     var _ =
         placement.update(
             current -> {

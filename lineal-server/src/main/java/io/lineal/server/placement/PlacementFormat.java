@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** The stored form of a {@link Placement}, and the form in which a site sends its own part. */
 public final class PlacementFormat {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   static final SharedValue.Format<SitePlacement> SITE =
       new SharedValue.Format<>(VERSION, PlacementFormat::writeSite, PlacementFormat::readSite);
@@ -54,6 +54,7 @@ public final class PlacementFormat {
     output.writeShort(node.nativePort());
     output.writeShort(node.httpPort());
     output.writeShort(node.respPort());
+    output.writeShort(node.respPortCount());
     output.writeUTF(node.dataDirectory().toString());
   }
 
@@ -63,6 +64,7 @@ public final class PlacementFormat {
         site,
         input.readUTF(),
         input.readUTF(),
+        input.readUnsignedShort(),
         input.readUnsignedShort(),
         input.readUnsignedShort(),
         input.readUnsignedShort(),
