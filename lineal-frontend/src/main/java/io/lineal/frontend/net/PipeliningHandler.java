@@ -196,18 +196,28 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
   }
 
+  /**
+   * Writes the replies that are next in order. Only the last has a promise, for all their bytes.
+   */
   private boolean sendReplies(ChannelHandlerContext context) {
-    boolean sent = false;
-    for (Exchange head = running.peek();
-        head != null && head.reply != null;
-        head = running.peek()) {
-      running.remove();
-      long chargedBytes = head.chargedBytes;
-      context.write(head.reply).addListener(_ -> guard.release(chargedBytes));
+    boolean sent = isNextReplyReady();
+    long batchBytes = 0;
+    while (isNextReplyReady()) {
+      Exchange head = running.remove();
+      batchBytes += head.chargedBytes;
+      if (isNextReplyReady()) {
+        var _ = context.write(head.reply, context.voidPromise());
+      } else {
+        long chargedBytes = batchBytes;
+        context.write(head.reply).addListener(_ -> guard.release(chargedBytes));
+      }
       handleReplySent(head.sequence, receivedCount);
-      sent = true;
     }
     return sent;
+  }
+
+  private boolean isNextReplyReady() {
+    return !running.isEmpty() && running.element().reply != null;
   }
 
   /**

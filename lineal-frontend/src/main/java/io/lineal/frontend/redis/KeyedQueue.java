@@ -1,11 +1,12 @@
 package io.lineal.frontend.redis;
 
 import io.lineal.protocol.Key;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * size is bounded by the windows of the connections that submit to it.
  */
 final class KeyedQueue {
-  private final Map<Key, CompletableFuture<?>> lastTasks = new HashMap<>();
+  private final Map<Key, CompletableFuture<?>> lastTasks = new ConcurrentHashMap<>();
   private final Executor executor;
 
   /** Creates a queue that starts a task on {@code executor} if the task had to wait. */
@@ -25,32 +26,33 @@ final class KeyedQueue {
   /**
    * Submits {@code task}. The result is an error reply if the task fails, and never fails itself.
    */
-  CompletableFuture<Reply> submit(List<Key> keys, Supplier<CompletableFuture<Reply>> task) {
-    CompletableFuture<Reply> result = new CompletableFuture<>();
-    CompletableFuture<?> predecessors = enqueueCommand(keys, result);
-    if (predecessors == null) {
-      runTask(keys, task, result);
-    } else {
-      var _ = predecessors.thenRunAsync(() -> runTask(keys, task, result), executor);
+  synchronized CompletableFuture<Reply> submit(
+      List<Key> keys, Supplier<CompletableFuture<Reply>> task) {
+    CompletableFuture<?> predecessors = findPredecessors(keys);
+    CompletableFuture<Reply> result =
+        predecessors == null
+            ? runTask(task)
+            : predecessors.thenComposeAsync(_ -> runTask(task), executor);
+    // Most reads end inside the call, and never touch the map.
+    if (!result.isDone()) {
+      keys.forEach(key -> lastTasks.put(key, result));
+      var _ = result.thenRun(() -> keys.forEach(key -> lastTasks.remove(key, result)));
     }
     return result;
   }
 
-  private void runTask(
-      List<Key> keys, Supplier<CompletableFuture<Reply>> task, CompletableFuture<Reply> result) {
-    var _ =
-        CompletableFuture.completedFuture(task)
-            .thenCompose(Supplier::get)
-            .exceptionally(Errors::toReply)
-            .thenAccept(
-                reply -> {
-                  dequeueCommand(keys, result);
-                  result.complete(reply);
-                });
+  private static CompletableFuture<Reply> runTask(Supplier<CompletableFuture<Reply>> task) {
+    try {
+      CompletableFuture<Reply> result = task.get();
+      return result.state() == Future.State.SUCCESS
+          ? result
+          : result.exceptionally(Errors::toReply);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.completedFuture(Errors.toReply(failure));
+    }
   }
 
-  private synchronized @Nullable CompletableFuture<?> enqueueCommand(
-      List<Key> keys, CompletableFuture<Reply> result) {
+  private @Nullable CompletableFuture<?> findPredecessors(List<Key> keys) {
     CompletableFuture<?> predecessors = null;
     for (Key key : keys) {
       CompletableFuture<?> previous = lastTasks.get(key);
@@ -59,13 +61,6 @@ final class KeyedQueue {
             predecessors == null ? previous : CompletableFuture.allOf(predecessors, previous);
       }
     }
-    keys.forEach(key -> lastTasks.put(key, result));
     return predecessors;
-  }
-
-  private synchronized void dequeueCommand(List<Key> keys, CompletableFuture<Reply> result) {
-    for (Key key : keys) {
-      lastTasks.remove(key, result);
-    }
   }
 }

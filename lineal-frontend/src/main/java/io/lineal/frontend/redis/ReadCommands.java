@@ -16,9 +16,6 @@ import java.util.function.BiFunction;
 
 /** The commands that read records. As in Redis, a hash without fields does not exist. */
 record ReadCommands(RecordService records) {
-  /** Two bulk headers and terminators are at most this much longer than a directory entry. */
-  private static final int FIELD_OVERHEAD_BYTES = 16;
-
   void addTo(CommandTable table) {
     addCommand(table, "HGET", 3, (call, record) -> getValue(record, call.getBytes(2)));
     addCommand(table, "HMGET", -3, ReadCommands::getValues);
@@ -133,7 +130,6 @@ record ReadCommands(RecordService records) {
   private static void writeFields(
       RespWriter writer, VersionedRecord record, boolean names, boolean values) {
     byte[] bytes = record.getEncoding();
-    writer.reserve(bytes.length + countFields(record) * FIELD_OVERHEAD_BYTES);
     for (FieldCursor field = record.createCursor(); field.next(); ) {
       if (names) {
         writer.writeBulk(bytes, field.getNameOffset(), field.getNameLength());

@@ -135,9 +135,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected Encoded encode(RedisRequest request, Result result) {
-    RespWriter writer = new RespWriter(result.resp3());
-    result.reply().writeTo(writer);
-    ByteBuf output = writer.toBuffer();
+    ByteBuf output = RespWriter.encodeReply(result.reply(), result.resp3());
     return new Encoded(output, output.readableBytes());
   }
 

@@ -3,7 +3,8 @@ package io.lineal.frontend.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
 
 /**
@@ -11,25 +12,36 @@ import java.util.Arrays;
  * pieces and a {@link ByteBuf} checks its state for each (journal/frontend-read-path.md).
  */
 final class RespWriter {
-  private static final int INITIAL_BYTES = 32;
+  private static final int LINE_END_BYTES = 2;
+
+  /** A type, ten digits and a line end. */
+  private static final int MAX_HEADER_BYTES = 13;
+
+  private static final int SCRATCH_BYTES = 16 << 10;
+
+  /** Reused, because a new array for each reply would be written to cold cache lines. */
+  private static final FastThreadLocal<byte[]> SCRATCH =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[SCRATCH_BYTES];
+        }
+      };
 
   private final boolean resp3;
-  private byte[] output = new byte[INITIAL_BYTES];
+  private byte[] output = SCRATCH.get();
   private int length;
 
-  RespWriter(boolean resp3) {
+  private RespWriter(boolean resp3) {
     this.resp3 = resp3;
   }
 
-  ByteBuf toBuffer() {
-    return Unpooled.wrappedBuffer(output, 0, length);
-  }
-
-  /** Ensures capacity for {@code byteCount} more bytes. Callers use it to avoid repeated growth. */
-  void reserve(int byteCount) {
-    if (byteCount > output.length - length) {
-      output = Arrays.copyOf(output, Math.max(length + byteCount, 2 * output.length));
-    }
+  static ByteBuf encodeReply(Reply reply, boolean resp3) {
+    RespWriter writer = new RespWriter(resp3);
+    reply.writeTo(writer);
+    return PooledByteBufAllocator.DEFAULT
+        .directBuffer(writer.length)
+        .writeBytes(writer.output, 0, writer.length);
   }
 
   void writeStatus(String text) {
@@ -46,8 +58,10 @@ final class RespWriter {
   }
 
   void writeBulk(byte[] bytes, int offset, int byteCount) {
-    writeHeader('$', byteCount);
-    writeLine(bytes, offset, byteCount);
+    byte[] target = reserve(MAX_HEADER_BYTES + byteCount + LINE_END_BYTES);
+    int index = putHeader(target, length, '$', byteCount);
+    System.arraycopy(bytes, offset, target, index, byteCount);
+    length = putLineEnd(target, index + byteCount);
   }
 
   void writeNull() {
@@ -63,33 +77,38 @@ final class RespWriter {
   }
 
   private void writeText(String text) {
-    byte[] bytes = text.getBytes(UTF_8);
-    writeLine(bytes, 0, bytes.length);
-  }
-
-  private void writeLine(byte[] bytes, int offset, int byteCount) {
-    reserve(byteCount + 2);
-    System.arraycopy(bytes, offset, output, length, byteCount);
-    length += byteCount;
-    endLine();
+    byte[] bytes = (text + "\r\n").getBytes(UTF_8);
+    System.arraycopy(bytes, 0, reserve(bytes.length), length, bytes.length);
+    length += bytes.length;
   }
 
   private void writeHeader(char type, int count) {
-    int digitCount = 1;
-    for (int rest = count; rest >= 10; rest /= 10) {
-      digitCount++;
-    }
-    reserve(1 + digitCount + 2);
-    output[length] = (byte) type;
-    for (int index = digitCount, rest = count; index > 0; index--, rest /= 10) {
-      output[length + index] = (byte) ('0' + rest % 10);
-    }
-    length += 1 + digitCount;
-    endLine();
+    length = putHeader(reserve(MAX_HEADER_BYTES), length, type, count);
   }
 
-  private void endLine() {
-    output[length++] = '\r';
-    output[length++] = '\n';
+  /** Returns the output, with capacity for {@code byteCount} more bytes. */
+  private byte[] reserve(int byteCount) {
+    if (byteCount > output.length - length) {
+      output = Arrays.copyOf(output, Math.max(length + byteCount, 2 * output.length));
+    }
+    return output;
+  }
+
+  /** Returns the index after the header. */
+  private static int putHeader(byte[] target, int index, char type, int count) {
+    target[index] = (byte) type;
+    return putLineEnd(target, putDigits(target, index + 1, count));
+  }
+
+  private static int putDigits(byte[] target, int index, int number) {
+    int lastIndex = number < 10 ? index : putDigits(target, index, number / 10);
+    target[lastIndex] = (byte) ('0' + number % 10);
+    return lastIndex + 1;
+  }
+
+  private static int putLineEnd(byte[] target, int index) {
+    target[index] = '\r';
+    target[index + 1] = '\n';
+    return index + 2;
   }
 }
