@@ -15,6 +15,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.DoubleStream;
 
 /** The latency and the failures of one protocol's record operations. */
@@ -34,8 +35,14 @@ public final class RequestTimers {
   private record Meters(Timer latency, Counter conditionFailed, Counter refused, Counter unknown) {}
 
   private final Map<Operation, Meters> meters = new EnumMap<>(Operation.class);
+  private final Counter immediateCount;
 
   RequestTimers(MeterRegistry registry, String protocol) {
+    immediateCount =
+        Counter.builder("lineal.frontend.immediate.reads")
+            .description("Reads that were answered without waiting")
+            .tag("protocol", protocol)
+            .register(registry);
     for (Operation operation : Operation.values()) {
       Tags tags =
           Tags.of("protocol", protocol, "operation", operation.name().toLowerCase(Locale.ROOT));
@@ -46,7 +53,7 @@ public final class RequestTimers {
               .withRegistry(registry);
       Timer latency =
           Timer.builder("lineal.frontend.request")
-              .description("Latency of HTTP and Redis record operations")
+              .description("Latency of HTTP and Redis record operations, except immediate reads")
               .serviceLevelObjectives(BUCKETS)
               .tags(tags)
               .register(registry);
@@ -58,6 +65,18 @@ public final class RequestTimers {
               failures.withTag("outcome", "refused"),
               failures.withTag("outcome", "unknown")));
     }
+  }
+
+  /**
+   * Like {@link #measure}, but only counts a read that has been answered already. Timing it would
+   * cost a tenth of its CPU time (journal/frontend-read-path.md).
+   */
+  public <T> CompletableFuture<T> measureRead(long startNanos, CompletableFuture<T> result) {
+    if (result.state() != Future.State.SUCCESS) {
+      return measure(Operation.READ, startNanos, result);
+    }
+    immediateCount.increment();
+    return result;
   }
 
   /** Records an operation that started at {@code startNanos}, once it has ended. */

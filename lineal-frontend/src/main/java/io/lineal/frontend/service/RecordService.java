@@ -33,10 +33,8 @@ public final class RecordService {
       Caller caller, Key key, ReadOptions options, @Nullable Session session) {
     caller.policy().checkRight(Right.READ);
     long now = System.nanoTime();
-    return timers.measure(
-        Operation.READ,
-        now,
-        LocalRead.start(node, key, options, session, now).thenApply(caller::admitRecord));
+    return timers.measureRead(
+        now, LocalRead.start(node, key, options, session, now).thenApply(caller::admitRecord));
   }
 
   /**

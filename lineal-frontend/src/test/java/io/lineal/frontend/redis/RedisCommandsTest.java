@@ -213,6 +213,18 @@ final class RedisCommandsTest {
   }
 
   @Test
+  void countsImmediateReadsAndTimesOtherOperations() throws IOException {
+    assertThat(socket.call("HSET a x 1")).isEqualTo(":1");
+    assertThat(socket.call("HGET a x")).isEqualTo("1");
+    try (TestSocket http = new TestSocket(node.getConfig(0).httpPort())) {
+      http.send("GET /metrics HTTP/1.0\r\n\r\n");
+      assertThat(http.readToEnd())
+          .containsPattern("frontend_immediate_reads_total.*\"redis\".*} 1")
+          .containsPattern("frontend_request_seconds_count.*\"write\".*\"redis\".*} 1");
+    }
+  }
+
+  @Test
   void neverInvitesARetryOfAWriteThatMayHaveApplied() throws IOException {
     node.getSite().failNextWrite(new UnknownOutcomeException());
     assertThat(socket.call("HINCRBY a n 1")).startsWith("-UNKNOWN");
