@@ -1,6 +1,8 @@
 package io.lineal.cli;
 
 import io.lineal.client.LinealClient;
+import io.lineal.config.Units;
+import io.lineal.protocol.Limits;
 import io.lineal.transfer.CsvReader;
 import io.lineal.transfer.Importer;
 import io.lineal.transfer.JsonLinesReader;
@@ -15,13 +17,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "import",
+    defaultValueProvider = ImportCommand.Defaults.class,
     description =
         "Insert records from JSON Lines or CSV. Keys that exist or were deleted are skipped.")
 final class ImportCommand extends TransferCommand implements Importer.Listener {
+  /** A full window can wait for seconds at a cold cluster, and a retry would add to its load. */
+  static final class Defaults implements IDefaultValueProvider {
+    @Override
+    public @Nullable String defaultValue(ArgSpec argument) {
+      return argument instanceof OptionSpec option && option.longestName().equals("--timeout")
+          ? Units.formatDuration(Limits.MAX_TIMEOUT)
+          : null;
+    }
+  }
+
   @Option(
       names = "--key-column",
       paramLabel = "NAME",

@@ -21,10 +21,15 @@ import java.util.concurrent.CompletionException;
  * every write must have a condition that makes repeating it safe.
  */
 public final class WriteWindow {
-  /** Enough for 100,000 writes/s at a round trip of 150 ms to the site that orders inserts. */
-  private static final int MAX_WRITE_COUNT = 16_384;
+  /**
+   * Enough for 50,000 writes/s of 2 KB while the slowest takes 600 ms. An insert takes about 200 ms
+   * across the WAN, and twice that at a busy cluster (journal/import-speed.md).
+   */
+  private static final int MAX_WRITE_COUNT = 32_768;
 
-  private static final int MAX_BYTES = 32 << 20;
+  /** Below the client's default {@code maxInFlightBytes} by more than one record. */
+  private static final int MAX_BYTES = 60 << 20;
+
   private static final int MAX_RETRY_COUNT = 6;
   private static final long FIRST_BACKOFF_MILLIS = 50;
 
