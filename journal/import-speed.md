@@ -41,9 +41,9 @@ Once compiled, after about five seconds, those three imports ran at 67,000, 66,0
   hand-offs for line numbers and resumption.
 - **Connecting to every site**, as `bench` does, to send each insert to the site that orders it (M4).
   In a local cluster that skips the WAN proxy, but a real import crosses the WAN either way.
-- **A larger window.** 16,384 rows cover 100,000 rows/s at 150 ms. On the overloaded machine, replies
-  took over 700 ms, after which a site forwards a write again: up to 22% more forwards than rows. A larger
-  window would add to that.
+- **A larger window**, at first. 16,384 rows cover 100,000 rows/s at 150 ms. On the overloaded machine, replies
+  took over 700 ms, after which a site forwards a write again: up to 22% more forwards than rows. It was
+  doubled later; see below.
 
 ## Delimiters
 
@@ -60,3 +60,34 @@ site, had the same SHA-256.
 With nothing else running, a million rows into five new sites took 41 s: 25,000 rows/s while the JVMs were
 cold and 35,000 after. `bench` loaded 39,000 a second that hour, so the cluster sets the limit, not the
 importer. The goal of 50,000 is met at one site and missed at five.
+
+## What limits five sites
+
+No quiet 32-core machine was available for this part, so the limits were separated on an 8-core machine: two sites 150 ms
+apart, with one queue node each. The importer printed its rate, the share of time that it waited for its window, and each
+partition's latency. One run for each row; rates are those of the last 8 s.
+
+| Partitions | Window, rows | Other change | Rows/s | Remote insert, mean | Idle CPU |
+| --- | --- | --- | --- | --- | --- |
+| 2 | 8,192 | | 34,000-37,000 | 190 ms | 31% |
+| 2 | 15,000 | | 33,000-35,000 | 270-300 ms | 32% |
+| 2 | 15,000 | Imports' share of the log's pipeline 4 MiB, not 1 | 30,000-36,000 | 280-330 ms | 34% |
+| 2 | 15,000 | Stream window 16 MiB, not 8 | 38,000-44,000 | 310-350 ms | 12% |
+| 4 | 16,384 | | 30,000-38,000 | 310-430 ms | 7% |
+| 4 | 40,000 | Stream window 32 MiB | 36,000-48,000 | 480-760 ms | 8% |
+
+- **A stream carries about 17,500 inserts/s**: 8 MiB for each round trip and status tick. Four partitions therefore allow
+  70,000/s, so this is not what stopped five sites at 35,000, and the window stays. More partitions raise it.
+- **The imports' share of the pipeline**, my first suspect, is no limit.
+- **The importer's window is one once the cluster is short of CPU.** Rows leave it in order, so the rate is its size over
+  the slowest insert's latency. 16,384 rows give 70,000/s on an unsaturated cluster, and 35,000/s at 450 ms.
+- **A new cluster is short of CPU.** In a five-site run at a load average of 60 to 80, C2 had 52% of a storage node's
+  samples about 20 s into the import, and the replicas' threads 32%. No method of the write path had over 4% by itself. The WAN proxy
+  used 0.3 to 0.45 cores at 15,000 to 20,000 rows/s, of the two that it has. A local cluster that pins its threads also keeps
+  9 of 32 CPUs for a load generator, which an import does not have.
+- **The 2 s timeout made it worse.** With four partitions, the cold cluster caused 14,000 to 86,000 retries in a million
+  rows. With a window of 40,000, up to 6,869 rows were then reported as skipped, although the import itself had written
+  them. With 10 s, the runs with two partitions skipped none.
+
+So the window is now 32,768 rows or 60 MiB, and `import` defaults to the longest timeout. The explanation of the five-site
+figure is an inference from these runs; [the performance page](../docs/performance.md) has the latest quiet run.

@@ -75,7 +75,7 @@ become 32,000 queued objects, so each request is now charged 256 bytes as well.
 
 ## Stock programs
 
-`StockClientsCheck`, one run on two sites at a load average of about 170:
+The first check, run by hand once on two sites at a load average of about 170:
 
 | Program | Events | Result |
 | --- | --- | --- |
@@ -84,3 +84,11 @@ become 32,000 queued objects, so each request is now charged 256 bytes as well.
 | `valkey-benchmark` 9.1 with `--cluster` | A move, `SIGSTOP` of a leader until its failover, `SIGCONT` | Ran its 20 s and exited with 0 |
 
 `valkey-benchmark` cannot run through a `SIGKILL` with any server: its read handler calls `exit(1)` when a connection closes.
+
+`StockClientsTest` now runs in CI. It uses the one crash that `valkey-benchmark` can survive: its inserts are ordered
+at the other site (M4), and that site's leader is killed. The program ignores error replies in cluster mode, so its exit
+code proves little; the test waits until the partition has taken more writes than can be in flight.
+
+My first version moved one key and waited for three more writes to it, and timed out once. The program picks one hash tag
+for each pipeline, so at depth 64 it wrote about five keys a second, out of 4,096. The test now moves 100 keys, uses
+depth 4, and counts the writes of the whole partition.
