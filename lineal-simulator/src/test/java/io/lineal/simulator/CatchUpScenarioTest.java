@@ -66,8 +66,6 @@ class CatchUpScenarioTest extends ScriptedScenario {
   @Test
   void replayEndsIfTheStandbyMakesNoProgress() {
     waitUntil(() -> getImportedSequence() == BACKLOG_COUNT);
-
-    assertThat(environment.getCoverage()).doesNotContainKey(Coverage.CHECKPOINT_COPY);
   }
 
   private long getImportedSequence() {

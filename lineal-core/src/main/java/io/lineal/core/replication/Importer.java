@@ -37,7 +37,6 @@ final class Importer {
   private final List<RemoteSite> sites;
   private final LogTrimmer trimmer;
   private final List<InboundStream> streams;
-  private final CatchUpBudget budget = new CatchUpBudget();
   private @Nullable SiteCopy copy;
   private long copySourceNanos;
   private boolean catchUpTurnScheduled;
@@ -110,25 +109,15 @@ final class Importer {
       return; // The commit, status or tick that ends this condition schedules the next turn.
     }
     cancelCopyIfDisallowed();
-    boolean imported = false;
-    if (copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES)) {
-      finishTurn();
-      imported = true;
-    }
+    boolean imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
+    appender.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
-      if (stream.importMutations(TURN_BYTES)) {
-        finishTurn();
-        imported = true;
-      }
+      imported |= stream.importMutations(TURN_BYTES);
+      appender.appendCatchUpEntryIfFull();
     }
     if (imported) {
       importChanges();
     }
-  }
-
-  private void finishTurn() {
-    budget.countTurn();
-    appender.appendCatchUpEntryIfFull();
   }
 
   private boolean hasBacklog() {
@@ -146,10 +135,7 @@ final class Importer {
 
   /** X7: outrunning a standby would leave the site without one, until that had copied too. */
   private boolean hasCatchUpCapacity() {
-    return mayImport()
-        && budget.isAvailable()
-        && appender.hasCatchUpCapacity()
-        && !standbys.isAnyBacklogged();
+    return mayImport() && appender.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
   }
 
   private boolean isCopyPaused() {
@@ -215,12 +201,6 @@ final class Importer {
       stream.restartIfStalled();
       stream.sampleBacklog();
     }
-    budget.startTick(
-        streams.stream()
-            .filter(InboundStream::isBehind)
-            .mapToLong(stream -> stream.getSource().getQueueingDelayNanos())
-            .max()
-            .orElse(0));
     if (copy == null) {
       findCopySource().ifPresent(this::startCopy);
     } else if (!copy.getSources().isEmpty()) {

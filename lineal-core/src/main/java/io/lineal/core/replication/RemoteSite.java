@@ -19,7 +19,6 @@ public final class RemoteSite {
 
   private final Host host;
   private SiteStatus status;
-  private DelayMeter delayMeter = new DelayMeter(0, 0);
   private int leaderNode = UNKNOWN_NODE;
   private long statusNanos;
   private long contactNanos;
@@ -114,11 +113,6 @@ public final class RemoteSite {
     return host.getNanos() - statusNanos;
   }
 
-  /** X7: returns how long messages from the site queue, or 0 if it is silent. */
-  long getQueueingDelayNanos() {
-    return isReceiving() ? delayMeter.getStandingDelayNanos() : 0;
-  }
-
   boolean isReceiving() {
     return getSilenceNanos() < REACHABILITY_TIMEOUT_NANOS;
   }
@@ -128,11 +122,6 @@ public final class RemoteSite {
     if (latest.epoch() < status.epoch()
         || (latest.epoch() == status.epoch() && latest.clockNanos() - status.clockNanos() < 0)) {
       return false;
-    }
-    if (latest.epoch() == status.epoch()) {
-      delayMeter.addSample(latest.clockNanos(), host.getNanos());
-    } else {
-      delayMeter = new DelayMeter(latest.clockNanos(), host.getNanos());
     }
     status = latest;
     leaderNode = node;
@@ -148,7 +137,6 @@ public final class RemoteSite {
     status = item.status();
     leaderNode = item.node();
     statusNanos = item.receivedNanos();
-    delayMeter = new DelayMeter(status.clockNanos(), statusNanos);
   }
 
   /**
