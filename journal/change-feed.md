@@ -70,7 +70,8 @@ simulated clocks differ by minutes, and it expected writes that committed after 
 | Start only with all predecessors | 1 |
 
 The watermark is checked only for progress there. A replaced leader that still runs can overstate it;
-making it exact would need a barrier per poll at every site.
+making it exact would need a barrier per poll at every site. (That was wrong: one per second is enough, and
+[it is built now](lost-writes-and-cluster-identity.md).)
 
 ## Fault scenarios
 

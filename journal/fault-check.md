@@ -287,7 +287,8 @@ within two seconds, at two sites, while a queue node of a third was starting. Th
 no wrong answer. Writes at the other sites slowed down too, the checker started only half its calls,
 and one 2 s timeout took 2.9 s. So the likely cause is that the whole machine was short of CPU, but no
 scheduler trace proves it. It was not rerun. P20 held twice at three secured sites (seeds 2021 and
-3002); **at five sites it has no passing run**, and needs one on a machine with idle cores.
+3002); **at five sites it has no passing run**, and needs one on a machine with idle cores. (It has
+[two since](rolling-restart.md#the-five-site-failure-was-in-the-checkers-process).)
 
 The run with one machine per node was not repeated, so real power loss, clock steps and cuts inside a
 site have not been checked on this code.

@@ -77,6 +77,16 @@ Each fix was removed again, to see its tests fail. Without the refusal and the b
 9 of 5,000 seeds that all lose sites: 4 on a lost insert and 5 on the watermark. None of the 1,000 fixed seeds did, which
 is why the scripts exist. With the fixes, all 5,000 passed, and 84 of them restarted a refused consumer.
 
+`check --scenario feed-rebuild` is new: a consumer and a backup get writes that are then lost with their site. One run each, with
+`--duration 10 --rate 300`, on a busy machine:
+
+| Build | Sites | Acknowledged writes lost | Result |
+| --- | --- | --- | --- |
+| Without the refusal | 3 | 248 | 92 violations: keys that the consumer or the backup had, and the store lacked |
+| With it | 3; 5 | 165; 3,983 | None. The consumer at a surviving site was not refused |
+
+`feed-resume`, `site-rebuild` and `storage-rebuild` passed again at three sites, and `backup-restore` at five.
+
 ## A fifth fault, found by the planted bugs
 
 A tenth seed of that run stopped a replica: "mutation 27 has version 5, but its record has version 0". The planted
@@ -84,6 +94,17 @@ changes could not cause that; they had only shifted the schedule. A site that ha
 log, and took an ordinary copy meanwhile. Its other empty replica then skipped the log too, led, and resumed that copy (S3)
 after pages that lay in the skipped entries. Its cursor claimed records that it lacked. The copy had no use, since the
 rebuild copies everything again, so an exporting site now takes none. `RebuildScenarioTest` scripts the case.
+
+## The benchmark on such clusters
+
+`bench` keeps a key's versions in ints, so that a row is one cache line, and refused raised versions. Longs would double
+the row. Taking versions modulo 10^9 would miss a read from before a rebuild. Each row now has, in spare bits of its flags,
+the index of its base: the multiple of 10^9 that the initial scan found. At 30,000 operations/s, alternating on a busy machine,
+the generator used 0.405, 0.436 and 0.409 cores before, and 0.438, 0.435 and 0.406 after.
+
+It then ran with no violation on a cluster of two sites that had been restored, and again after a rebuild. In that test I
+stopped the whole cluster with SIGTERM before wiping one site, and the rebuild lost all of that site's writes, which were under
+two minutes old. A stop takes no checkpoint, so it forgets imports by reference as a crash does (`site-rebuild.md`).
 
 ## The other warnings in the documents
 

@@ -36,6 +36,8 @@ found were mostly constructors, options and `with` methods.
 
 ## Left
 
+The first three were [fixed later](lost-writes-and-cluster-identity.md).
+
 This is the list at the end of that review. Later entries resolve most of it; the libraries are in
 [library-assumptions.md](library-assumptions.md).
 

@@ -30,8 +30,7 @@ The five-site runs (`--set storage.threads=1`) had a load average of 80 to 160 o
 cold JVMs caused unplanned leader changes. These explain the failures by time and, in the first run,
 by site: 27 of the 28 came in the first 27 s, 14 of them before any restart, and the other at a site that
 was not being restarted. An unplanned failover may leave outcomes unknown, so the scenario needs a
-machine that is not starved. I left the check as strict as it was. Five sites have not yet been run on
-a quiet machine.
+machine that is not starved. I left the check as strict as it was. The last section has later runs at five sites.
 
 The restart of a queue node needed no change.
 
@@ -76,3 +75,24 @@ the peer messages had none; `MessageCodecTest` now pins them.
 The next pair of commits worked. With `bench --workload workloads/two-sites.toml --records 100000 --rate
 2000 --warmup 5 --duration 200` running from the old build, the new build's `cluster restart` replaced
 all ten nodes in 164 s: no error, no violation. A secured cluster was upgraded too, in 210 s.
+
+## The five-site failure was in the checker's process
+
+One run on 8 cores had 23 timeouts in 651,130 calls (`fault-check.md`), and the guess was a shortage of CPU everywhere.
+Its history says more. Completions per 100 ms, by site and interface, show that every thread of the checker stopped at
+74.5 s, and that they came back one after another: the Java clients of the sites at about 75.0, 75.4, 76.1, 76.2 and 76.9 s,
+and the HTTP client, for all sites at once, at 76.3 s. From 75.1 s on, the storage nodes of the site with most timeouts
+answered Redis calls, mostly in under 150 ms, while its Java client ran nothing for 1.8 s more. The servers had not failed those calls.
+
+Threads that resume in turn wait for a lock. The checker's heap started small, and ZGC commits memory as it allocates a page.
+Flight recordings of the checker during the traffic, on a busy 32-core machine:
+
+| Checker's heap | Sites | Allocations that committed memory and took over 1 ms | Their total | The longest | Result |
+| --- | --- | --- | --- | --- | --- |
+| Grows on demand | 3 | 804 | 5.1 s | 85 ms | Passed, 543,152 calls |
+| A third is mapped at the start, as for `bench` | 5 | 27 | 1.2 s | 101 ms | Passed, 1,126,815 calls |
+
+The long ones come in groups of threads, clients included, that wait together. That is the pattern of the failure, but I did
+not reproduce a stall of 2 s, so this is a likely cause and not a proved one. The heap can still outgrow the mapped part.
+The scenario's limits, timing and traffic are unchanged. A second five-site run, on a later commit with the
+warm-up of starting nodes and at a load average of 80 to 95, passed too: 1,174,786 calls, and a longest write gap of 572 ms.

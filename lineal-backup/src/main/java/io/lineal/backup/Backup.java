@@ -65,7 +65,6 @@ public final class Backup {
   private Result writeIncrement(Path target, @Nullable Manifest previous, boolean lostWrites)
       throws IOException, InterruptedException {
     int partitionCount = client.getAdmin().getPartitionCount();
-
     FeedPosition position =
         previous == null
             ? FeedPosition.createEmpty(client)

@@ -39,7 +39,6 @@ public final class ChangeFeed {
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
   private final Function<PullRequest, CompletableFuture<ChangePage>> source;
-
   private final boolean withSnapshot;
   private final boolean forBackup;
   private final List<Partition> partitions = new ArrayList<>();
@@ -68,7 +67,6 @@ public final class ChangeFeed {
       boolean withSnapshot,
       boolean forBackup) {
     this.source = source;
-
     this.withSnapshot = withSnapshot;
     this.forBackup = forBackup;
     position

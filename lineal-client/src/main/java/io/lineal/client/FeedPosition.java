@@ -17,7 +17,6 @@ public final class FeedPosition {
   private final List<byte[]> partitions;
 
   FeedPosition(List<byte[]> partitions) {
-
     this.partitions = List.copyOf(partitions);
   }
 
@@ -64,7 +63,6 @@ public final class FeedPosition {
     if (input.get() != FORMAT_VERSION) {
       throw new IllegalArgumentException("its format version is unsupported");
     }
-
     List<byte[]> partitions = new ArrayList<>();
     while (input.remaining() > Integer.BYTES) {
       byte[] position = new byte[Short.toUnsignedInt(input.getShort())];

@@ -46,7 +46,6 @@ record Copy(Replica replica, List<Long> cursor, RecordDigest digest) {
 
   /** Returns true if the replica had applied the mutation of {@code later}, yet is older. */
   private boolean hasSkipped(RecordDigest later) {
-
     return digest.version() < later.version()
         && (!isValidOrigin(later.origin()) || cursor.get(later.origin()) >= later.sequence());
   }

@@ -79,7 +79,6 @@ public final class LinealDriver implements Driver {
     for (LinealClient client : clients) {
       SiteReport report = new SiteAdmin(client).fetchReport();
       for (SiteReport.PartitionReport partition : report.partitions()) {
-
         if (report.site().equals(partition.insertSite())) {
           sites[partition.partition()] = client.getSite();
         }

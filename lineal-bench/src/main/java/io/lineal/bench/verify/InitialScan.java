@@ -61,7 +61,6 @@ public final class InitialScan {
       state.reserveInsertId(keyId);
     } else if (keyId != KeySpace.FOREIGN_ID && keyId < userCount) {
       int user = (int) keyId;
-
       state.initializeUser(user, record.getVersion(), record.getMasterSite());
       if (!fixedMasters) {
         state.getHomes().setHome(user, record.getMasterSite());
