@@ -28,6 +28,7 @@ public final class CopySource {
   // A standby has one page in flight, so its copy needs larger ones.
   private static final int LOCAL_SCAN_BYTES = 128 << 10;
   private static final int LOCAL_PAGE_BYTES = 512 << 10;
+
   private static final int MAX_CONCURRENT_PAGES = 192;
 
   // X6: each scan in progress adds its time to every request that the thread serves meanwhile.

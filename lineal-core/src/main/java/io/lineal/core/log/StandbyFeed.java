@@ -81,7 +81,7 @@ public final class StandbyFeed {
 
   /**
    * X7: returns true if the standby is applying pushes, but more slowly than entries are appended.
-   * That holds well before it falls out of the history, and so needs a copy.
+   * The limit is well within the history, beyond which the standby would need a copy.
    */
   boolean isBacklogged() {
     long maxBytes = Math.min(MAX_BACKLOG_BYTES, host.settings().historyBytes() / 2);
