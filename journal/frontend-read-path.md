@@ -128,4 +128,47 @@ is first touched on the other core; hardware counters were not read.
 
 The remaining option is to avoid it as the native client does: one Redis port for each thread, each listed in
 `CLUSTER SLOTS` as a master of its own. That changes the configuration's ports and what clients see as a node, and it
-was not built. By the last table it would bring the ratio to about 2, not safely below.
+was not built at first. By the last table it would bring the ratio to about 2, not safely below.
+
+## One port for each thread
+
+It was built next. These runs had an 8-core virtual machine to themselves, but its host was shared: a native read at
+depth 32 cost from 1.5 to 6 µs at different times, so only ratios within a round are comparable.
+
+| Choice | Reason |
+| --- | --- |
+| A count in each node's configuration, not `storage.threads` itself | The count is in the placement, so during a rolling change of the threads no node advertises a port that another does not have yet |
+| The default is one port | A port that opens by itself is blocked by the operator's firewall, and clients are then redirected to it. Local clusters and the example configuration set the count |
+| No `MOVED` between the ports of a node | Cluster clients find the right port in the topology anyway, and a client without redirects keeps working |
+| Batch the hand-offs instead, on one port | Not built. It does nothing for a client without pipelining, and a batch splits into as many pieces as there are threads |
+
+Each row adds to the one before it, unless it is marked. The ratio is `HGETALL` over native at depth 32.
+
+| Change | Ratio, by round | Rounds |
+| --- | --- | --- |
+| Before | 1.9-3.3 | 3 |
+| A port for each thread | 1.9-3.0 | 3 |
+| Encode in a reused array, then one pooled direct buffer | 1.9-2.7 | 21 |
+| Alone, not kept: copy the replies into 32 KiB chunks before the socket | 2.1-2.5 | 12 |
+| One capacity check for each string | 1.3-1.7, while the host was slow | 6 |
+| Keep finished reads out of the key queue's map; one write promise for each batch | 1.6-2.2 | 12 |
+| Count a read that is answered at once, instead of timing it | 1.8-2.1 | 6 |
+| Instead of that, not kept: encode straight into shared chunks | 1.8-2.4 | 6 |
+| Instead of that, not kept: encode from the replica's own array (a bound; unsafe as written) | 1.5-2.1 | 6 |
+
+A slow host lowers the ratio, because it inflates the system calls that both protocols make. Apart from the port, no single
+step is clear of the noise; the profile was the guide. It gave the timer 6 to 7%, and its clock reads 2% more.
+
+I guessed that `writev` was slow for 32 small buffers. It was not: with chunks it cost 1.2 times a native read's, as without.
+
+The old and the final code, alternately, three runs of three rounds each. Median and range:
+
+| Depth | Code | Native, µs | `HGETALL`, µs | Ratio | HTTP, µs |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Old | 24.5 (19-26) | 34 (30-40) | 1.5 (1.3-1.6) | 68 (47-90) |
+| 1 | New | 26 (21-30) | 29 (23-31) | 1.0 (1.0-1.4) | 69 (60-133) |
+| 32 | Old | 2.1 (1.5-2.5) | 7.1 (5.2-7.8) | 3.4 (2.5-4.2) | 60 (51-78) |
+| 32 | New | 2.2 (1.7-3.0) | 4.7 (2.9-5.3) | 2.1 (1.6-2.6) | 64 (48-103) |
+
+So the target is met without pipelining, and missed by about 5% with it. What remains is two more copies of the record than a
+native read makes, 40 string headers, and a Netty write for each reply.
