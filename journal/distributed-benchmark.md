@@ -19,7 +19,24 @@ master, its history. At the target's size it would have to receive 5.5 GB/s, and
 Every generator evaluates the whole schedule and keeps its own requests. A multi-read keeps its 20 keys
 from all partitions, because drawing them from one share would have removed its fan-out. That decision
 cost the most: with 42 shares those keys are a fifth of the reads, and hardly two share a packet. A key
-of another share can be checked only for intact fields.
+of another share cannot be checked against its writes.
+
+## Hot keys
+
+Division by partition sends all reads of the hottest key over one connection per site: 70,000 a second
+from its home at the peak, where [one pair of machines carried 26,000](scale-out.md#the-limit-was-between-pairs-of-machines).
+Real clients are many, so this was the benchmark's own limit.
+
+| Option | Verdict |
+| --- | --- |
+| Every generator sends a part of every key's reads | No generator could check a read against the writes. Not built |
+| Every generator sends a part of the hottest keys' reads | 42 more busy connections into the busiest node. Not built |
+| As many generators as keep one key under an eighth of a share | Chosen: 18 of 42 for the hottest key, and fewer for the next 17 |
+
+Each request keeps its key, site, level and time. Writes and `LATEST` reads stay with the key's own generator.
+The others cannot check a version against acknowledgements, which weakens the check of about a sixth of the
+single reads at 42 shares. They now check it against their own earlier reads, as they do for the keys of multi-reads,
+whose versions went unchecked before.
 
 ## Starting together
 
@@ -57,5 +74,8 @@ regained its partitions up to 16 times, until I replaced it.
   One move deleted a replica during its scan, which ended that generator. Scans are now repeated.
 - After loading even six records, a generator scans everything again. With 24 million records on one node
   that took 11 minutes. Not fixed.
-- The audit lists replicas when the traffic ends. A restarted node that is still copying is reported as
-  not audited, instead of being awaited. Not fixed.
+- The audit listed replicas when the traffic ended, and omitted a restarted node that was still copying. It
+  now waits for it.
+- A generator on a machine of its own with 4 cores ran with the first-tier compiler and the serial collector,
+  which are meant for a small machine that it shares with a cluster. Its pauses counted as latency in all of the
+  first runs.

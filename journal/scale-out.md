@@ -74,8 +74,7 @@ in a socket, 4.7% of that socket's bytes were retransmitted, and the bare exchan
 ## What does not shrink with the cluster
 
 - **The hottest key** takes about 5% of all reads at any size. At 2.15 million operations/s the two
-  shares that had it in turn had half of all errors. Spreading
-  `ANY` reads over standbys would relieve the server, and was not built.
+  shares that had it in turn had half of all errors. [Below](#the-limit-was-between-pairs-of-machines) is why.
 - **Multi-reads** lose their batching. With 10 partitions a generator sent 11,000 packets a second, and with
   42 it sent 15,500, for slightly fewer operations.
 - **Appends** follow the partitions, not the writes: about 80 a second per log at a 10 ms interval, and 150
@@ -83,3 +82,70 @@ in a socket, 4.7% of that socket's bytes were retransmitted, and the bare exchan
 - **A failed node's load** goes to one neighbour, because the first placement puts all its standbys there.
   After the power loss that neighbour carried twice its load, and 5 to 14% of the two partitions' requests were
   refused until the run ended. Standbys have [since been spread](placement.md#spreading-standbys).
+
+## The limit was between pairs of machines
+
+The first run on 120 nodes answered 1.76 million operations/s of 2.15 million. I had blamed the packet
+rate. To find the cause I ran 25 storage nodes, 10 generators and a million records at 537,500
+operations/s, for 20 to 30 s each and once each. Every row adds to the one above.
+
+| Change | Refused | Packets per storage node per second, in and out | My guess |
+| --- | --- | --- | --- |
+| As before: 10 partitions, 2 threads, intervals of 3 and 10 ms | 3.8% | 13,500 | |
+| CUBIC instead of BBR, and a minimum retransmission timeout of 20 ms | 3.6% | 14,800 | BBR's probes stall the connections. Wrong |
+| 1 thread, intervals of 5 and 20 ms, the generator sends every 3 ms | 1.9% | 8,800 | Packets. A part of it |
+| The generator gets the optimizing compiler and ZGC | 2.5% | 9,000 | Its pauses. Wrong, although its send delay p99 fell from up to 250 ms to 6 ms |
+| The generator sends every 0.8 ms again | 2.9% | 10,600 | |
+| Hot reads spread over generators, 20 partitions, `ANY` reads to standbys, a batch interval of 3 ms | 0.003% | 14,900 | |
+| The generator sends every 3 ms | 0.03% | 11,900 | |
+
+The first row lacked the delays of two sites for its first 5 s. The last but one combines four changes, and
+I did not separate them.
+
+The refusals were always in the same two or three shares, each of which stopped at about 65,000
+operations/s. That looked like a limit of the generator's machine. But at 800,000 operations/s the same
+generators answered 82,000. Only one connection of each could be full, and solving for it gave 26,000 replies a
+second, or 60 MB/s. `ss` then showed one server socket with 3 to 4 MB unsent and a round trip of 35 to 50 ms,
+beside others with 7 ms, and the tunnel between that pair of machines waiting for its receive window 61% of
+the time. Later, bare streams between 336 pairs gave a median of 61 MB/s, 24 at the 10th percentile and 3 at the
+least, over 1 s each and 42 at a time.
+
+So no pair may carry much. The changes:
+
+- **The hottest keys are read by several generators**, as they would be by application servers.
+  [The benchmark's entry](distributed-benchmark.md#hot-keys) has the price.
+- **Two partitions per generator**, on different nodes, halve each pair's traffic. With one thread per node,
+  four partitions need no more connections than one, and a failed node's load goes to four others.
+- **`ANY` reads go to a standby whose backlog is shorter** than the leader's. Before, the client refused them
+  while the standby was idle. Alternating between the replicas all the time was not built: it would double
+  the busy connections, and the standby's cache would have to hold the hot set too. Its gain alone was not measured.
+- **The generator sends no more often than the servers poll.** That saved 15 and 20% of the packets.
+
+With these, on top of `1c9ed79`, 120 nodes answered 2.10 million operations/s, with 2.5% refused and no failover. What is left
+follows the hottest key, whose machine sent 170 to 212 MB/s, and a few pairs that stay slow. At 1.3 million
+operations/s one generator had over half of the refusals, and at 800,000 they were 0.006%. An initial
+scan of the same amount took one generator 28 s and another 88 s. More bandwidth per pair cannot be had
+on these machines, so I did not try further.
+
+The smaller sizes ran afterwards, side by side, on machines of the large cluster. I left out some that had
+lost much CPU time to their hosts, which favours the smaller sizes.
+
+Rejected for these machines: larger batches of multi-reads, since each connection gets only 100 of their
+keys a second; and more cores per node, since a node's tunnel is one thread.
+
+## Power loss at 120 nodes
+
+| | Before | Now, at the peak | Now, at 1.3 million operations/s |
+| --- | --- | --- | --- |
+| Nodes that take the load | 1 | 4 | 4 |
+| Fence | | 40 to 91 ms | 55 to 208 ms |
+| Slowest local read | 1.5 s | 0.70 to 0.97 s in three partitions | 0.78 to 1.11 s |
+| Refused afterwards, by the generators of those partitions | 5 to 14% | Under 1% for two; the other two were overloaded before the loss | 0.03% |
+
+The goal of 1 s is still missed. The fixed part is 300 ms of suspicion and 150 ms of lease; then come the
+fence and the requests that piled up. The same four generators had seen reads of 137 to 451 ms in the minute
+before, with no fault. A shorter suspicion timeout would meet the goal on paper, but the
+bulk load already caused failovers on machines whose host took half of their CPU time, so I kept the default.
+
+At the peak I chose a bad moment: the hot set had moved 16 s earlier, and one of the four generators was already
+refusing 80% of its requests, with a replication lag of 6 s. That run shows that nothing is lost, and little about the outage.
