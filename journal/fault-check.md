@@ -292,3 +292,28 @@ scheduler trace proves it. It was not rerun. P20 held twice at three secured sit
 
 The run with one machine per node was not repeated, so real power loss, clock steps and cuts inside a
 site have not been checked on this code.
+
+## Power loss
+
+Repeated at `fc51353`, because the journal's writes had moved to the queue node's I/O thread. Three sites had
+15 machines of 2 cores, with round trips of 60 to 85 ms, and
+`bin/lineal check --config FILE --duration 350 --rate 4000` ran on another one.
+
+These machines keep `O_DIRECT` writes at a power loss, so the earlier run could not have shown a missing flush.
+This time a preloaded library cleared that flag in the queue nodes, and only `fdatasync` could save the
+journal. Its first version covered `open` alone; `/proc` showed the flag still set, because the JDK also sets it with
+`fcntl`. The corrected one took effect as each node restarted, so in every node from the sixth fault on.
+
+| Power loss of | Times | Of them without `O_DIRECT` |
+| --- | --- | --- |
+| One queue node | 4 | 3 |
+| One storage node | 4 | 3 |
+| A site | 6 | 3; one of them cut off for 4 s before |
+| All 15 machines | 1 | 1 |
+
+No violation, in 1,488,400 operations with 1,270,808 acknowledged writes, 11,206 of unknown outcome and 83
+failovers. The worst write gap was 27.5 s.
+
+As a control, the library then skipped `fdatasync` too, and all machines lost power once. The check failed:
+the logs ended before the replicas' positions, and the replicas stopped instead of serving. It reported
+that as a failure to recover, not as a lost write, since no replica could be audited.
