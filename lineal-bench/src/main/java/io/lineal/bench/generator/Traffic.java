@@ -24,6 +24,9 @@ public final class Traffic implements AutoCloseable {
   /** The operations per second for which a site gets one thread. */
   private static final double RATE_PER_THREAD = 180_000;
 
+  /** The same without pipelining, where each request has system calls of its own. */
+  private static final double UNPIPELINED_RATE_PER_THREAD = 10_000;
+
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
   private static final long QUERY_TIMEOUT_SECONDS = 30;
 
@@ -97,7 +100,9 @@ public final class Traffic implements AutoCloseable {
 
   /** Creates the workers, and returns the stream of each. */
   private List<RequestStream> connectWorkers(int exclusiveConnectionCount) {
-    int[] threadCounts = computeThreadCounts();
+    int[] threadCounts =
+        computeThreadCounts(
+            exclusiveConnectionCount == 0 ? RATE_PER_THREAD : UNPIPELINED_RATE_PER_THREAD);
     int totalThreadCount = IntStream.of(threadCounts).sum();
     List<RequestStream> streams = new ArrayList<>();
     for (int site = 0; site < threadCounts.length; site++) {
@@ -125,7 +130,7 @@ public final class Traffic implements AutoCloseable {
   }
 
   /** Gives each site a thread, then adds threads where the rate per thread is highest. */
-  private int[] computeThreadCounts() {
+  private int[] computeThreadCounts(double ratePerThread) {
     int siteCount = workload.getSiteCount();
     int reservedCount = driver.getCpuPlan().map(plan -> plan.getGeneratorCpus().size()).orElse(0);
     int limit = reservedCount > 0 ? reservedCount : Runtime.getRuntime().availableProcessors();
@@ -144,7 +149,7 @@ public final class Traffic implements AutoCloseable {
               .boxed()
               .max(Comparator.comparingDouble(site -> siteRates[site] / counts[site]))
               .orElseThrow();
-      if (siteRates[busiest] / counts[busiest] > RATE_PER_THREAD) {
+      if (siteRates[busiest] / counts[busiest] > ratePerThread) {
         counts[busiest]++;
       }
     }
