@@ -1,8 +1,11 @@
 package io.lineal.cluster;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Divides a machine's CPUs among the busy threads of a local cluster and its load generator. Left
@@ -28,13 +31,26 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
         config, ThreadScheduling.getProcessCpus(), System.getenv(NO_PINNING_VARIABLE) == null);
   }
 
-  /** Returns the CPU of each shard of {@code node}, or nothing. */
+  /**
+   * Returns the CPU of each shard of {@code node}, or nothing. A shard that leads has a CPU of its
+   * own. Further shards, which hold standbys, share the CPUs of the site's next nodes, so that the
+   * CPUs of a dead node still serve its partitions.
+   *
+   * <p>There are none by default, because they add about 0.3 ms to the read p99. Set {@code
+   * storage.threads} to the partition count if a site must have spare CPU time while a node is down
+   * (journal/tail-latency.md).
+   */
   List<Integer> getShardCpus(StorageNodeConfig node) {
-    int threadCount = config.settings().storageThreads();
-    int index = config.getStorageNodes().indexOf(node);
-    return isPinned() && index >= 0
-        ? cpus.subList(index * threadCount, (index + 1) * threadCount)
-        : List.of();
+    SiteConfig site = config.sites().get(node.site());
+    int nodeIndex = site.storageNodes().indexOf(node);
+    if (!isPinned() || nodeIndex < 0) {
+      return List.of();
+    }
+    List<Integer> siteCpus = cpus.subList(countShardCpus(site.id()), countShardCpus(site.id() + 1));
+    int firstIndex = nodeIndex * countLeadingShards(site);
+    return IntStream.range(0, config.settings().storageThreads())
+        .mapToObj(shard -> siteCpus.get((firstIndex + shard) % siteCpus.size()))
+        .toList();
   }
 
   /** Returns the CPUs that only the generator's threads use, or nothing. */
@@ -42,7 +58,7 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
     if (!isPinned()) {
       return List.of();
     }
-    int firstIndex = getShardCount();
+    int firstIndex = countShardCpus();
     int cpuCount = (int) (GENERATOR_SHARE * (cpus.size() - firstIndex));
     return cpus.subList(firstIndex, Math.min(firstIndex + cpuCount, getFirstProxyIndex()));
   }
@@ -59,9 +75,10 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
 
   /** Returns the CPUs of the nodes. */
   List<Integer> getNodeCpus() {
-    return cpus.stream()
-        .filter(cpu -> !getGeneratorCpus().contains(cpu) && !getProxyCpus().contains(cpu))
-        .toList();
+    List<Integer> nodeCpus = new ArrayList<>(cpus);
+    nodeCpus.removeAll(getGeneratorCpus());
+    nodeCpus.removeAll(getProxyCpus());
+    return nodeCpus;
   }
 
   /** Nothing is pinned to the last CPU: on the measured machine it served the disk's interrupts. */
@@ -72,11 +89,24 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
   /** The generator needs a thread per site, and the nodes' other threads need room too. */
   private boolean isPinned() {
     return pinningAllowed
-        && cpus.size() >= getShardCount() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
-        && getFirstProxyIndex() - getShardCount() >= config.sites().size();
+        && cpus.size() >= countShardCpus() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
+        && getFirstProxyIndex() - countShardCpus() >= config.sites().size();
   }
 
-  private int getShardCount() {
-    return config.getStorageNodes().size() * config.settings().storageThreads();
+  private int countShardCpus() {
+    return countShardCpus(config.sites().size());
+  }
+
+  /** Counts those of the first {@code siteCount} sites. */
+  private int countShardCpus(int siteCount) {
+    return config.sites().stream()
+        .limit(siteCount)
+        .mapToInt(site -> site.storageNodes().size() * countLeadingShards(site))
+        .sum();
+  }
+
+  private int countLeadingShards(SiteConfig site) {
+    int leaderCount = Math.ceilDiv(config.partitionCount(), site.storageNodes().size());
+    return Math.min(config.settings().storageThreads(), leaderCount);
   }
 }

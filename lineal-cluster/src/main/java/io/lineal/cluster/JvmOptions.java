@@ -38,8 +38,9 @@ public final class JvmOptions {
       List.of("-XX:CICompilerCount=2", "-XX:+UseTransparentHugePages");
 
   /**
-   * Otherwise the first use of a rare branch, as in a hot-set shift or a failover, discards compiled code and
-   * stalls the thread for up to 100 ms. It costs 4% of CPU (journal/tail-latency.md).
+   * Otherwise the first use of a rare branch, as in a hot-set shift or a failover, discards
+   * compiled code and stalls the thread for up to 100 ms. It costs 4% of CPU
+   * (journal/tail-latency.md).
    */
   private static final List<String> NO_SPECULATION =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
@@ -72,7 +73,8 @@ public final class JvmOptions {
         memory,
         minimal
             ? List.of()
-            : concatenate(NO_SPECULATION, getZgcOptions(1), getWorkingHeapOptions(heapBytes * 3 / 4)));
+            : concatenate(
+                NO_SPECULATION, getZgcOptions(1), getWorkingHeapOptions(heapBytes * 3 / 4)));
   }
 
   /**

@@ -33,13 +33,15 @@ public record SitePlacement(
   public static SitePlacement createInitial(ClusterConfig config, int site, long version) {
     List<StorageNodeConfig> nodes = config.sites().get(site).storageNodes();
     List<Assignment> partitions = new ArrayList<>();
+    int leadersPerNode = Math.ceilDiv(config.partitionCount(), nodes.size());
     for (int partition = 0; partition < config.partitionCount(); partition++) {
-      int threadIndex = partition / nodes.size();
-      partitions.add(
-          new Assignment(
-              config.getReplicas(site, partition).stream()
-                  .map(node -> new Assignment.Replica(node.id(), threadIndex))
-                  .toList()));
+      List<Assignment.Replica> replicas = new ArrayList<>();
+      for (StorageNodeConfig node : config.getReplicas(site, partition)) {
+        // Leaders take the first threads, and standbys the next ones if there are more.
+        int threadIndex = replicas.size() * leadersPerNode + partition / nodes.size();
+        replicas.add(new Assignment.Replica(node.id(), threadIndex));
+      }
+      partitions.add(new Assignment(replicas));
     }
     return new SitePlacement(site, version, nodes, Set.of(), partitions, true);
   }
