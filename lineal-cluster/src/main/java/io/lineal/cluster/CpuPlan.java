@@ -16,6 +16,9 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
   /** What must be left for the generator, the queue nodes and the WAN proxy. */
   private static final int MIN_SPARE_CPUS_PER_SITE = 2;
 
+  /** On 8 CPUs, the generator's share cost a one-site cluster a fifth of its throughput. */
+  private static final int MIN_CPU_COUNT = 16;
+
   private static final int PROXY_CPU_COUNT = 2;
 
   /** The generator's share of the CPUs that no shard has. */
@@ -89,6 +92,7 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
   /** The generator needs a thread per site, and the nodes' other threads need room too. */
   private boolean isPinned() {
     return pinningAllowed
+        && cpus.size() >= MIN_CPU_COUNT
         && cpus.size() >= countShardCpus() + MIN_SPARE_CPUS_PER_SITE * config.sites().size()
         && getFirstProxyIndex() - countShardCpus() >= config.sites().size();
   }
