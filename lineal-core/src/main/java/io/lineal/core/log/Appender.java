@@ -264,10 +264,22 @@ public final class Appender implements PartitionLog.Listener {
 
   /** The longer wait begins only after the usual one, so a busy leader sets one timer per entry. */
   private long computeDueNanos() {
-    long intervalNanos =
-        uncommitted.isEmpty() ? pauseNanos : host.settings().appendInterval().toNanos();
-    long dueNanos = lastSealNanos + intervalNanos;
+    long intervalNanos = host.settings().appendInterval().toNanos();
+    long dueNanos =
+        intervalNanos == 0 || (uncommitted.isEmpty() && pauseNanos < intervalNanos)
+            ? lastSealNanos + pauseNanos
+            : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
     return awaited || !host.hasReached(dueNanos) ? dueNanos : lastSealNanos + IMPORT_INTERVAL_NANOS;
+  }
+
+  /**
+   * Makes the busy leaders of one machine and site append together, so that a queue node syncs once
+   * for several of them. Sites that share a machine take turns.
+   */
+  private long roundToSitePhase(long nanos, long periodNanos) {
+    long phaseNanos = periodNanos * host.getSite() / host.settings().siteCount();
+    long latestNanos = nanos + periodNanos / 2;
+    return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
   }
 
   private void handleTimer(long dueNanos) {
