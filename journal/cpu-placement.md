@@ -114,7 +114,7 @@ It delays a closed loop of 13 or more writers per partition by up to 2 ms per wr
 At 1 million/s, three runs of 10 minutes then held every limit, but in only 53 or 54 of 60 windows. The
 report does not say which limit a window missed, and I had kept only every fourth progress line. The
 count is close to that of the checkpoints, which all replicas end at about the same time, every two minutes.
-That is a guess, and the first thing to test.
+That guess was wrong; [tail-latency.md](tail-latency.md) has the causes, and the yields that they led to.
 
 A lower rate did not help. At 750,000/s (`56f7da7`, 159 s of vCPU wait) 42 of 60 windows passed. In 20 of the first 25
 bad 5 s intervals, reads were within their limit while writes took 15 to 136 ms. So commits stall, and the
@@ -126,7 +126,7 @@ To try next, by expected gain:
 
 1. Run the queue client on the shard's own event loop. It saves two wake-ups each way per append, and
    1.2 cores. BookKeeper's client always passes responses through a worker thread of its own.
-2. Align the appends of a site's partitions in time, so that a queue node syncs once for all four.
+2. Align the appends of a site's partitions in time, so that a queue node syncs once for all four. Since done.
 3. Copy replication batches fewer times. A node allocates 350 MB/s at 1 million/s, 60% of it for that.
 4. Let one generator thread serve two sites. The busiest of its threads sets the limit near 1.5 million/s.
 5. Spread `ANY` reads over standbys, for keys hot enough to fill a shard.
