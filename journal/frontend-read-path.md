@@ -156,8 +156,8 @@ Each row adds to the one before it, unless it is marked. The ratio is `HGETALL` 
 | Instead of that, not kept: encode straight into shared chunks | 1.8-2.4 | 6 |
 | Instead of that, not kept: encode from the replica's own array (a bound; unsafe as written) | 1.5-2.1 | 6 |
 
-A slow host lowers the ratio, because it inflates the system calls that both protocols make. Apart from the port, no single
-step is clear of the noise; the profile was the guide. It gave the timer 6 to 7%, and its clock reads 2% more.
+A slow host lowers the ratio, because it inflates the system calls that both protocols make. No single
+step is clear of the noise, only their sum; the profile was the guide. It gave the timer 6 to 7%, and its clock reads 2% more.
 
 I guessed that `writev` was slow for 32 small buffers. It was not: with chunks it cost 1.2 times a native read's, as without.
 
