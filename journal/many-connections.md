@@ -40,8 +40,17 @@ up to 100 ms, since the bound on the server's clock loses 1% of the interval. No
 The cost: a client notices a frozen node 150 to 200 ms after its own first call to that node is stuck, instead of
 after any call.
 
-## Open
+## The generator's threads
 
-Pings amplify a pause, and they now do so a quarter as much, but a starved machine can still collapse this run. The
-generator itself is the likely next cause: its two threads serve 4,000 sockets, and it sent up to 410 ms late at p99.
-The original run was not repeated, on five sites or on a quiet machine.
+A starved machine could still collapse this run, and the generator was the next cause. It chose its thread count for
+pipelined requests, one per 180,000/s, but without pipelining a request costs it over 40 us. It now uses one per 10,000/s.
+
+Two sites at 40,000/s over 1,000 connections, on an 8-core virtual machine, alternating:
+
+| Generator threads | Refused, of 480,000 | Read p50, ms | Send delay p99, ms |
+| --- | --- | --- | --- |
+| 2 | 206,607; 212,548; 194,712 | 2,081; 2,097; 2,081 | 89; 114; 94 |
+| 4 | 0; 0; 2,916 | 60; 65; 1,253 | 54; 51; 78 |
+
+That machine is then full too: 4 cores for the servers and 2 for the generator. At 20,000/s it had a read p99 of 5.7 ms,
+in one run. The highest rate on a larger machine is not known.

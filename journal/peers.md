@@ -60,7 +60,8 @@ Lineal's CPU does not depend on the rate here, though the first rows include JIT
 fsyncs and wake-ups, whose number is set by time: ten logs, each on three queue nodes, and ten copies of every
 record against Valkey's five. Its figure per core therefore grows with the rate until the machine is full, and
 eight cores end that at 300,000/s. Valkey amortizes too, so a larger machine needs its own measurement. The miss
-would shrink with fewer appends at low load, above all of imports, which no client waits for.
+would shrink with fewer appends at low load, above all of imports, which no client waits for
+([done since](fixed-cost.md)).
 
 Valkey's figure for the mix comes from runs that shed 28 to 39% of their requests, so its mix was not exactly the
 workload's. Lineal was measured at commit 01563d3 plus the changes in overload.md.
