@@ -135,6 +135,9 @@ because they were not averaged. If a tenth of the samples show twice the size, w
 The model's copies take one round, so a real site would make fewer. The larger margin stays because a smaller
 imbalance is not worth a pause. The price of the average is that a partition which really is larger moves only after many minutes.
 
+A real site of 3 nodes and 24 partitions changed no assignment during a bulk load and 200 s at 100,000 operations/s.
+That run did refuse 8,900 requests in one stall, with no move and no failover; I did not find its cause.
+
 ## Not done
 
 - The throttle counts copies, not bytes. Its effect on a nearly saturated leader is not measured.

@@ -43,6 +43,14 @@ warm-ups on one machine, while their compilers are still busy. A watchdog that s
 found no stall on a new leader in the two timelines that I read. What remains is the fence: 45 to 70 ms on a new
 node, against 25 to 40 ms on an old one. [Scaling](../docs/scaling.md#checks) has the results for the whole change.
 
+That table has every run of the last build. An earlier build, on hosts that other work shared, failed no request either,
+but missed bounds in three of six runs, each with 4 to 34% of the CPU time taken by the host at times: a resize
+(reads 10.0 ms, multi-reads 22.8) and two queue replacements (multi-reads 25 and 48 ms).
+
+A restart now costs the warm-up's CPU, which could have lengthened the gap at a rejoin on a full machine. With five sites on
+8 cores, 15 of 16 rejoins after a kill had a gap of at most 451 ms, and one of 824 ms. The build before had 636 ms on
+one machine and 1,141 ms on a slower one; those were other machines, so this shows no loss rather than a gain.
+
 ## Mistakes
 
 - **Two sites on one 8-core machine** had a run queue of 20 to 39, and a read p99 of 5 to 9 ms before any change. Moving
