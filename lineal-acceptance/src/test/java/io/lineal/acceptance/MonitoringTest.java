@@ -77,7 +77,8 @@ final class MonitoringTest {
     waitUntilAsserted(
         () -> assertThat(prometheus.queryValues("up")).containsExactly(1.0, 1.0, 1.0, 1.0));
     // The verify command writes its metrics to a file; no node serves them.
-    for (String metric : findMatches("lineal_(?!verify_)\\w+", rules)) {
+    // Only a secured node has a certificate; AccessRightsTest checks that metric.
+    for (String metric : findMatches("lineal_(?!verify_|certificate_)\\w+", rules)) {
       waitUntilAsserted(() -> assertThat(prometheus.queryValues(metric)).as(metric).isNotEmpty());
     }
     waitUntilAsserted(
