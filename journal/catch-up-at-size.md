@@ -103,6 +103,8 @@ leader at the receiver and had a few dozen errors. I did not profile run 2, so w
 
 ## Open
 
+`catch-up-pacing.md` continues this entry, and closes the first point.
+
 - **Replays need the two limits that copies have**: a rate of the live writes plus an allowance, and a pause while a
   standby's window is full. The second must not let a frozen standby stop replication for its 5 s timeout.
 - p99 at the other sites has met its limit only at 200 Mbit/s.
