@@ -15,8 +15,7 @@ final class RecordBatch {
 
   /**
    * Compressing this much takes about 50 microseconds. A low priority is not enough: once Linux has
-   * picked a thread, a shard on that CPU can wait for the next 4 ms tick
-   * (journal/cpu-placement.md).
+   * picked a thread, a shard on that CPU can wait for the next 4 ms tick (journal/tail-latency.md).
    */
   private static final int YIELD_INTERVAL_BYTES = 16 << 10;
 
@@ -25,6 +24,8 @@ final class RecordBatch {
 
   /** Per record: the stored key's length, the value's length, the stored key, the value. */
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(FULL_BYTES + MAX_ENTRY_BYTES);
+
+  private boolean yielding;
 
   /** Receives a stored key and its value, each between a buffer's position and limit. */
   @FunctionalInterface
@@ -40,12 +41,19 @@ final class RecordBatch {
     heap.readKeyAndValue(cell, buffer);
   }
 
+  /**
+   * On busy CPUs a yield takes milliseconds, so only a write with time to spare can afford them.
+   */
+  void setYielding(boolean value) {
+    yielding = value;
+  }
+
   boolean isFull() {
     return buffer.position() >= FULL_BYTES;
   }
 
   /** Passes each record to {@code sink} as part of {@code generation}, and empties the batch. */
-  @SuppressWarnings("ThreadPriorityCheck") // The yield affects only latency.
+  @SuppressWarnings("ThreadPriorityCheck") // Correctness does not depend on the yield.
   void drain(long generation, Sink sink) throws RocksDBException {
     ByteBuffer key = buffer.duplicate();
     ByteBuffer value = buffer.duplicate();
@@ -57,7 +65,7 @@ final class RecordBatch {
       buffer.putLong(keyOffset, generation);
       sink.put(
           key.limit(valueOffset).position(keyOffset), value.limit(offset).position(valueOffset));
-      if (offset - yieldOffset >= YIELD_INTERVAL_BYTES) {
+      if (yielding && offset - yieldOffset >= YIELD_INTERVAL_BYTES) {
         yieldOffset = offset;
         Thread.yield();
       }

@@ -152,10 +152,12 @@ final class WriteBack {
     onUnpinned.run();
     double laterBytes = write.estimateRemainingBytes(getUnflushedRecordBytes());
     long delayNanos = pacer.computeDueNanos(startNanos, batchBytes, laterBytes) - tasks.getNanos();
-    if (onDurable == null || delayNanos <= 0 || isUnderPressure()) {
-      scheduleStep();
-    } else {
+    boolean hasSpareTime = onDurable != null && delayNanos > 0 && !isUnderPressure();
+    batch.setYielding(hasSpareTime);
+    if (hasSpareTime) {
       scheduleStepAfter(delayNanos);
+    } else {
+      scheduleStep();
     }
   }
 
