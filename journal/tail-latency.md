@@ -65,3 +65,16 @@ The layout was not the cause: two threads carry the failure too. That leaves the
 the earlier run. On a quiet host four threads cost about 0.3 ms of read p99 (one run of each), so two remain the default, and
 `--partitions 4 --set storage.threads=4` gives the other layout. The slow rejoin with two threads probably came from pacing the
 standby's copy as background work, which has since been undone ([catch-up-pacing.md](catch-up-pacing.md)).
+
+## The yields starved checkpoints
+
+A run at 1 million/s met a host so busy that every operation cost a third more, and the cluster was saturated for 13 minutes.
+The busiest site completed two checkpoints where six were due, one log reached its limit, and the cluster's files grew
+from 45 to 62 GB. The checkpoint threads had 1.4 cores, so I did not at first see starvation. But a replica has one batch
+in flight, a batch has 24 yields, and on a full CPU each can take a tick. Traces of 3 s below saturation could not show that.
+One leader was also replaced in that run.
+
+A batch now yields only if the previous one ended ahead of the checkpoint's schedule.
+At 1.4 million/s offered on the same busy host, a heavier overload, that site's checkpoints then took 150 to 220 s, where about
+100 were planned (one run, with one checkpoint of each partition). They are still late, because each batch waits for two passes of
+a saturated shard.
