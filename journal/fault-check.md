@@ -317,3 +317,92 @@ failovers. The worst write gap was 27.5 s.
 As a control, the library then skipped `fdatasync` too, and all machines lost power once. The check failed:
 the logs ended before the replicas' positions, and the replicas stopped instead of serving. It reported
 that as a failure to recover, not as a lost write, since no replica could be audited.
+
+## Fourth check
+
+It follows the fixes to feeds, backups and rebuilds, the pacing of catch-ups, postponed imports, the warm-up
+and the fixed ensembles. Its author wrote none of Lineal and changed no check. `dd1199a` replaced `deeee30`
+after the first set of runs; it differs in when a checkpoint yields the CPU. **No run on either commit gave a wrong answer
+or lost a write, beyond what a destroyed site may lose. One run on each failed.**
+
+### Runs on one machine
+
+Each had 8 cores. Named scenarios lasted 60 s, and `random` 150 to 180 s. Plain runs had five sites and only the
+first-tier compiler, except that `rolling-restart`, `site-drain` and `failover-scaling` (three sites) had the optimizing one
+and `--rate 300`. Secured runs had the optimizing compiler, `--rate 300` and three sites; those marked * had five.
+
+| Commit | Runs | Operations | Acknowledged writes | Faults | Failovers | Copies |
+| --- | --- | --- | --- | --- | --- | --- |
+| `deeee30` | All 22 named, plain, seed 5002 | 4,982,480 | 3,102,720 | 132 | 83 | 207 |
+| `deeee30` | All 22 named, secured, seed 5003; and 4* with seeds 5001 (40 s) and 5004 | 3,497,429 | 1,750,307 | 123 | 110 | 139 |
+| `deeee30` | `random`, plain, 5011 to 5017 | 2,561,304 | 1,597,420 | 135 | 114 | 198 |
+| `deeee30` | `random`, secured, 5021 to 5027, 5031* to 5033*, and 5042 with four threads at `--rate 600` | 1,985,695 | 951,881 | 143 | 265 | 200 |
+| `deeee30` | `random`, secured, 4 MiB cache, 5041 and 5043 to 5045; **one failed** | 1,173,413 | 703,058 | 41 | 40 | 41 |
+| `dd1199a` | All 22 named, plain, seed 6002; **one failed** | 4,822,730 | 3,042,072 | 132 | 96 | 194 |
+| `dd1199a` | All 22 named, secured, seed 6003 | 2,971,902 | 1,496,571 | 113 | 77 | 123 |
+| `dd1199a` | `random`, plain, 6011 to 6014 | 1,655,140 | 1,063,451 | 92 | 77 | 110 |
+| `dd1199a` | `random`, secured, 6021 to 6024, 6031* and 6032* | 1,119,733 | 518,472 | 76 | 79 | 56 |
+| `dd1199a` | `random`, secured, 4 MiB cache, 5041, 6041 and 6042 | 670,612 | 395,240 | 49 | 45 | 60 |
+
+Seeds 5017, 5027, 6014 and 6024 imported by value. At `dd1199a` the median write gap of a plain failover was 398 ms with
+200,000 records and 381 ms with 2 million. `SeedRunner 7000000 100000` at `deeee30` and `SeedRunner 8000000 100000` at
+`dd1199a` had no failed seed.
+
+**A standby did not catch up, at `deeee30`. The cause is not known.** The command was `check --scenario random --seed 5041
+--sites 3 --secure --rate 600 --duration 150 --set storage.cache_size=4MiB`. Three minutes after the last fault, a
+standby that had been restarted and had copied from its leader was still about 1,900 entries, or 12 s, behind. In one sample it
+applied 254 entries while its leader added 333, with 1.41 cache misses per mutation against the leader's 0.86. The load average
+was 50. The replicas were equal after the traffic had ended, and the history had no violation.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| `Applier` bounds its pending loads, but not how far ahead they are. A backlog's keys evict each other, and are then loaded again one at a time | Freeze a node for 12 s under that load, with three builds in turn on three machines; 12 replicas each | Not reproduced. Current again after 5.5 to 21.3 s as shipped; 7.8 to 18.2 s with at most 1,024 unapplied loads; 3.2 to 15.4 s when only one entry's keys are loaded, as before `59aea89`. About half took a copy, which blurs the comparison, and 1,024 records fill this cache anyway |
+| Checkpoints that yield on busy CPUs kept the cache full, which `dd1199a` fixes | The same seed at `dd1199a` | It passed, but so did three other seeds at `deeee30`. Half of the standby's cache was dirty; one thread dump showed no yield |
+
+Nothing was changed for it. The next test should have a store with a fixed capacity and latency: the simulator's has no capacity.
+
+**`rolling-restart` at five plain sites broke P20, at `dd1199a`.** One HTTP write of 555,857 calls ended with an unknown
+outcome. It began at 58.1 s, while a queue node of its site was starting and a standby there fenced a leader that was
+alive. No CPU was idle, and 46 to 86 threads were runnable on 8 cores. That is the limit that the guarantees state for a
+saturated machine. It was not rerun. The scenario passed at three secured sites, and at `deeee30` in both forms.
+
+### One machine per node
+
+Three sites had 17 machines of 2 cores; two sites had four queue nodes. `O_DIRECT` was cleared as above, and the check ran with
+`--config FILE --rate 4000`, without TLS. A **cut** isolates a storage node with one queue node of its log's ensemble and the
+spare, for 12 s. Clients and other sites still reach both sides.
+
+| Build | Faults | Operations | Acknowledged writes | Result |
+| --- | --- | --- | --- | --- |
+| `deeee30` | 8 silent cuts: one of 25 s, one in one direction, one at both sites, one at the site of three. Clocks stepped by 1 h and ±10 min | 1,280,477 | 1,123,713 | Passed |
+| Before the fix in `5db53d8` | The first 4 of those cuts | 660,576 | 584,889 | **Passed, though it has the bug** |
+| Before the fix | 2 cuts with resets | 369,147 | 314,279 | **7,728 violations**, among them P3, P4, P6 and R2; no recovery |
+| `deeee30` | 6 cuts with resets | 921,004 | 812,087 | Passed |
+| `deeee30` | Power loss of 3 queue nodes, 4 storage nodes, 3 sites (one while cut off), and all machines | 1,262,652 | 1,086,359 | Passed |
+| `dd1199a` | 4 cuts with resets; clocks stepped by 1 h; power loss of 3 queue nodes, 3 storage nodes, 3 sites (one while cut off), and all machines | 1,518,800 | 1,304,295 | Passed |
+
+My first cuts proved nothing about [the split brain](library-assumptions.md#a-ledgers-ensemble-never-changes), and only the control
+showed that. When packets are dropped, our 2 s append timeout ends the epoch before BookKeeper gives up on a bookie. Its adds must fail
+at once: `ip route add unreachable ADDRESS` and `ss -K dst ADDRESS:PORT` on the leader, for both bookies, just before the cut. The
+old leader then committed on the spare, and one key's version fell from 21 to 19. The fixed one stops with `BKNotEnoughBookiesException`.
+
+A site that is split two queue nodes to two has logs whose majority is on the side without a ZooKeeper quorum. If their leader is on the
+other side, they wait for the heal: the worst write gap was 26.9 s in the run with the cut of 25 s.
+
+### What checks the new promises
+
+The one changed check, `FeedCheck`, now accepts a first version that a rebuild has raised. It still compares the final versions with the store's.
+
+| Promise | Under faults and load | Otherwise |
+| --- | --- | --- |
+| A feed or backup that has a lost write is refused or starts over (W5) | `feed-rebuild`; simulator | `FeedScenarioTest`, `RestorePointTest` |
+| A log commits only on its ensemble | The cuts with resets; no scenario | `QueueNodeTest` |
+| Pacing, postponed imports, aligned appends and the warm-up change no answer | Every scenario | Their scenario tests |
+| `ANY` reads go to a standby during a backlog | Checked if it happens; not counted | `RoutingTest` |
+| Another cluster's token or position is refused (F9); no rebuild exhausts the versions; a new epoch after 2^30 entries | No | `WatchAndBackupTest`, `RebuildScenarioTest`, `QueueLogTest` |
+| A Redis port per thread; `SCAN` across a leader change | No: the check uses each node's first port, and sends no `SCAN` | `StockClientsTest`, `FrontendClusterTest`, `RedisCommandsTest` |
+| `export` and `verify` refuse an identity with excluded fields; CSV has no formula | No | `ExporterTest`, `AccessRightsTest`, `RowFormatsTest` |
+| Standbys are spread, and brief imbalances move nothing | No | `HostSpreadTest`, `RebalancerTest` |
+
+No history checks pipelined writes, multi-reads, Redis hash commands, a site with five queue nodes, or TLS between separate machines.
+Nothing checks two builds in one cluster, or how long deleted data remains.

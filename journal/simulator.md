@@ -185,3 +185,4 @@ find both bugs that were missed.
 
 At `56f7da7`, `SeedRunner 500000 100000` ran 100,000 seeds that had not been used before, in 44 CPU minutes.
 None failed.
+Another 100,000 passed at each of `deeee30` and `dd1199a` ([the fourth check](fault-check.md#fourth-check)).
