@@ -356,7 +356,7 @@ was 50. The replicas were equal after the traffic had ended, and the history had
 
 | Guess | Test | Result |
 | --- | --- | --- |
-| `Applier` bounds its pending loads, but not how far ahead they are. A backlog's keys evict each other, and are then loaded again one at a time | Freeze a node for 12 s under that load, with three builds in turn on three machines; 12 replicas each | Not reproduced. Current again after 5.5 to 21.3 s as shipped; 7.8 to 18.2 s with at most 1,024 unapplied loads; 3.2 to 15.4 s when only one entry's keys are loaded, as before `59aea89`. About half took a copy, which blurs the comparison, and 1,024 records fill this cache anyway |
+| `Applier` bounds its pending loads, but not how far ahead they are. A backlog's keys evict each other, and are then loaded again one at a time | Freeze a node for 12 s under that load, with three builds in turn on three machines; 12 replicas each | Not reproduced. Current again after 5.5 to 21.3 s as shipped; 7.8 to 18.2 s with at most 1,024 unapplied loads; 3.2 to 15.4 s when only one entry's keys are loaded, as before `59aea89`. 15 of the 36 reported a copy, which blurs the comparison, and 1,024 records fill this cache anyway |
 | Checkpoints that yield on busy CPUs kept the cache full, which `dd1199a` fixes | The same seed at `dd1199a` | It passed, but so did three other seeds at `deeee30`. Half of the standby's cache was dirty; one thread dump showed no yield |
 
 Nothing was changed for it. The next test should have a store with a fixed capacity and latency: the simulator's has no capacity.
