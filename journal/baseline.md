@@ -47,3 +47,12 @@ baseline ran for 120 s and the later commit for 600 s, so the later one saw more
 The ratio of the medians per core is 1.11. The baseline's first run met a busy host, and does not count
 against it. The queue fell from 2.9 cores to 2.0: to 2.5 by writing the journal on the I/O thread, and the
 rest, by subtraction, from an append interval of 8 ms instead of 6.
+
+The same comparison at `deeee30`, after 75 s of warm-up. The baseline ran for 50 s and the later commit for 600 s.
+
+| | Operations/s per server core | Local read p99, ms | Windows within the limits | vCPU wait, s |
+| --- | --- | --- | --- | --- |
+| `baseline` | 64,700, 69,000, 62,500 | over 1% failed, 872, 32.5 | 0, 0 and 0 of 5 | 4,050, 1,175, 14 |
+| `deeee30` | 68,200, 76,100, 75,900 | 101, 6.9, 2.7 | 0, 48 and 57 of 60 | 5,915, 1,020, 5 |
+
+The ratio of the medians per core is 1.17, and that of the last pair, which had a quiet host, 1.21.

@@ -21,4 +21,5 @@ shared 12 of 32; `LINEAL_NO_PINNING` turns that off for these tests, and the dem
 pin. And the search for free ports covered the fixed ports of three classes, so it now ends at 13,999.
 
 With three JVMs, `lineal-cli` passed in both of two runs, in 4:08 and 5:25, on a machine that seven other jobs
-kept at a load of 55 to 80. From the earlier run's times I expect 13 to 14 minutes for the whole; I did not run it.
+kept at a load of 55 to 80. From the earlier run's times I expected 13 to 14 minutes for the whole. It took 19.5 on a busy host, with the
+stock clients' test added; the installation test alone takes 7.

@@ -39,7 +39,7 @@ Six runs of 170 s on 2 million records had 25 failed windows of 102.
 | Both of these | Alternating, `32f3aec` and `5c430dd` | 11, 8 and 17 of 17 windows, then 13, 16 and 12. **No gain was shown**; the host's stalls decided |
 | No proactive full collections; a working heap of 1.5 GB instead of 1; one allocation per replication batch; the thread that faults in cache pages yields | Collector log and traces, before only | A node collected for 40 ms every 1.5 s and for 350 ms every 22 s, which was the largest remaining cause of waits. The cache's thread caused 376 ms in one trace of 1.5 s. Not timed afterwards |
 | No uncommon traps in storage nodes | Six later runs on 800,000 records, not alternating with the earlier ones | The window at 10 s failed in one of six, on a busy host. See the failover below |
-| A site's busy leaders append at the same instant | See below | |
+| A site's busy leaders append at the same instant | Alternating at 1.1 million/s, `dcce71e` and `deeee30` | Queue cores 2.1, 2.4 and 2.3, then 1.7, 1.8 and 1.6. Two of the later runs had over 1,100 s of wait and were overloaded, so latency cannot be compared. [fixed-cost.md](fixed-cost.md) has a cleaner comparison |
 
 I had rejected `-XX:PerMethodTrapLimit=0` for nodes because it costs 4% of CPU. That priced only the steady state. A
 failover takes new branches in the hottest methods, just when a node gets twice the load.
@@ -65,6 +65,15 @@ The layout was not the cause: two threads carry the failure too. That leaves the
 the earlier run. On a quiet host four threads cost about 0.3 ms of read p99 (one run of each), so two remain the default, and
 `--partitions 4 --set storage.threads=4` gives the other layout. The slow rejoin with two threads probably came from pacing the
 standby's copy as background work, which has since been undone ([catch-up-pacing.md](catch-up-pacing.md)).
+
+## Result
+
+Three runs of 10 minutes at `deeee30` had 0, 48 and 57 passing windows, with 5,915, 1,020 and 5 s of wait. The last is the first
+run of that length to pass, with no window to spare. Its read p99 was 2.7 ms, where a run of `9bd0bf6` with the same wait had 3.3.
+Two of its failed windows missed on reads, and one on a commit stall. The host decides more than any change above.
+
+What would lift the rate is less CPU per operation, since the margin is what a busy host takes away. Of a shard's time, 30% is
+system calls, 13% applies mutations and about 20% serves reads, mostly waiting for memory. Checkpoints take 12% of the servers' CPU.
 
 ## The yields starved checkpoints
 
