@@ -91,3 +91,7 @@ partition's latency. One run for each row; rates are those of the last 8 s.
 
 So the window is now 32,768 rows or 60 MiB, and `import` defaults to the longest timeout. The explanation of the five-site
 figure is an inference from these runs; [the performance page](../docs/performance.md) has the latest quiet run.
+
+At `dd1199a`, 1.5 million records into five new sites on the 32-core machine took 80 s, and the last 10 s ran at 28,000 records/s.
+The host took 6 to 11% of the CPUs and 30% were idle, with the default pinning. The earlier run at five sites reached 35,000/s, so
+the larger window has shown no gain there.

@@ -96,3 +96,11 @@ The long ones come in groups of threads, clients included, that wait together. T
 not reproduce a stall of 2 s, so this is a likely cause and not a proved one. The heap can still outgrow the mapped part.
 The scenario's limits, timing and traffic are unchanged. A second five-site run, on a later commit with the
 warm-up of starting nodes and at a load average of 80 to 95, passed too: 1,174,786 calls, and a longest write gap of 572 ms.
+
+## At `dd1199a`
+
+`check --scenario rolling-restart --duration 1`, five sites, alone on the 32-core machine while its host was busy: **failed**. Of
+1,707,249 calls, two inserts timed out with an unknown outcome. They began 27 s into the run, as the first queue node was
+restarting. Nothing was lost. There were four unplanned failovers, the first 13 s after the cluster's start and all within
+80 s, while 25 cold JVMs were compiling. It was not rerun. I have not excluded that compiling without uncommon traps
+([tail-latency.md](tail-latency.md)) made that period worse; the two passing runs above came before that change.
