@@ -47,9 +47,19 @@ final class SimulatedLog {
   }
 
   PartitionLog connect(SimulatedProcess process) {
-    return (firstNeededPosition, onOpened, onFailure) ->
+    return new PartitionLog() {
+      @Override
+      public void open(
+          long firstNeededPosition, Consumer<Writer> onOpened, Consumer<Exception> onFailure) {
         environment.loop.schedule(
             drawLatency(), () -> openWriter(process, firstNeededPosition, onOpened, onFailure));
+      }
+
+      @Override
+      public boolean isMajorityReachable() {
+        return outages.stream().noneMatch(outage -> outage.test(process));
+      }
+    };
   }
 
   /** Fails every operation of the matching processes until the returned action runs. */

@@ -21,6 +21,15 @@ public interface PartitionLog {
    */
   void open(long firstNeededPosition, Consumer<Writer> onOpened, Consumer<Exception> onFailure);
 
+  /**
+   * Returns true if this node has working connections to a majority of the log's queue nodes, so
+   * that {@link #open} and appends can succeed. It needs no writer, and does not block. A log that
+   * is stored in this process always returns true.
+   */
+  default boolean isMajorityReachable() {
+    return true;
+  }
+
   /** One epoch's access to the log. */
   interface Writer {
     /**

@@ -25,6 +25,11 @@ final class CloseableLog implements PartitionLog {
         onFailure);
   }
 
+  @Override
+  public boolean isMajorityReachable() {
+    return log.isMajorityReachable();
+  }
+
   void close() {
     if (latestWriter != null) {
       latestWriter.close();
