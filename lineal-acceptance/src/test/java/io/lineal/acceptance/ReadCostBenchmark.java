@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -96,7 +97,8 @@ final class ReadCostBenchmark {
         StringBuilder line = new StringBuilder(round < 0 ? "warm-up" : "measured");
         line.append(", depth ").append(depth).append(", us per read:");
         for (Protocol protocol : Protocol.values()) {
-          line.append(" %s %.1f".formatted(protocol, measureMicros(protocol, depth)));
+          line.append(
+              String.format(Locale.ROOT, " %s %.1f", protocol, measureMicros(protocol, depth)));
         }
         System.out.println(line);
       }
@@ -188,7 +190,8 @@ final class ReadCostBenchmark {
               new ReadFrame(
                   new ReadRequest(1, Key.of(key), deadlineNanos, ReadLevel.MONOTONIC, 0), null));
       case REDIS ->
-          "*2\r\n$7\r\nHGETALL\r\n$%d\r\n%s\r\n".formatted(key.length(), key).getBytes(US_ASCII);
+          String.format(Locale.ROOT, "*2\r\n$7\r\nHGETALL\r\n$%d\r\n%s\r\n", key.length(), key)
+              .getBytes(US_ASCII);
       case HTTP ->
           "GET /v1/records/%s HTTP/1.1\r\nHost: localhost\r\n\r\n"
               .formatted(key)

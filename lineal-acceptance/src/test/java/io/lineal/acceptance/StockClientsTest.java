@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -174,8 +175,13 @@ final class StockClientsTest {
    */
   private Program startBenchmark(String keyTemplate) throws IOException {
     String command =
-        "valkey-benchmark --cluster -p %s -c %d -P %d -n 2000000000 -r 2000000000 -q HSET %s field __rand_int__"
-            .formatted(survivorPort, CONNECTION_COUNT, PIPELINE_DEPTH, keyTemplate);
+        String.format(
+            Locale.ROOT,
+            "valkey-benchmark --cluster -p %s -c %d -P %d -n 2000000000 -r 2000000000 -q HSET %s field __rand_int__",
+            survivorPort,
+            CONNECTION_COUNT,
+            PIPELINE_DEPTH,
+            keyTemplate);
     return startProgram(command.split(" "));
   }
 

@@ -4,6 +4,7 @@ import io.lineal.protocol.ChangePage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the pages of one increment, to tell when it may end and which times it restores. */
@@ -33,8 +34,11 @@ final class Coverage {
   void addPage(int partition, ChangePage page) throws IOException {
     if (page.skipped() && ++skipCounts[partition] > MAX_SKIP_COUNT) {
       throw new IOException(
-          "the logs of partition %d were trimmed faster than the backup read them, %d times; raise queue.retention_size"
-              .formatted(partition, skipCounts[partition]));
+          String.format(
+              Locale.ROOT,
+              "the logs of partition %d were trimmed faster than the backup read them, %d times; raise queue.retention_size",
+              partition,
+              skipCounts[partition]));
     }
     // A snapshot's record may have been written at any time before it was read.
     if (fromMillis == 0

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Describes one increment.
@@ -44,7 +45,12 @@ public record Manifest(
     int format = MAPPER.readTree(json).path("format").asInt();
     if (format != FORMAT_VERSION) {
       throw new IOException(
-          "%s has format %d; this release reads format %d".formatted(file, format, FORMAT_VERSION));
+          String.format(
+              Locale.ROOT,
+              "%s has format %d; this release reads format %d",
+              file,
+              format,
+              FORMAT_VERSION));
     }
     return MAPPER.readValue(json, Manifest.class);
   }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 
 /**
@@ -50,7 +51,11 @@ public final class Restore {
   public Result restoreRecords(Path temporaryDirectory, boolean resume) throws IOException {
     int generation = ClusterGeneration.fetchGeneration(client.getAdmin());
     String description =
-        "cluster %016x, restored to %s".formatted(client.awaitClusterId(), point.describePoint());
+        String.format(
+            Locale.ROOT,
+            "cluster %016x, restored to %s",
+            client.awaitClusterId(),
+            point.describePoint());
     if (resume) {
       checkResumable(generation, description);
     } else {
@@ -74,8 +79,12 @@ public final class Restore {
             point.getManifest().generation(), point.getDirectory().findLastRestoredGeneration());
     if (generation <= usedGeneration) {
       throw new IOException(
-          "the cluster has restore.generation %d, but clients may hold versions up to generation %d; create it with restore.generation=%d"
-              .formatted(generation, usedGeneration, usedGeneration + 1));
+          String.format(
+              Locale.ROOT,
+              "the cluster has restore.generation %d, but clients may hold versions up to generation %d; create it with restore.generation=%d",
+              generation,
+              usedGeneration,
+              usedGeneration + 1));
     }
   }
 
@@ -97,12 +106,19 @@ public final class Restore {
     String started = Files.exists(file) ? Files.readString(file).strip() : "none";
     if (started.endsWith(BackupDirectory.FINISHED_LINE)) {
       throw new IOException(
-          "cannot resume: the restore into generation %d has finished".formatted(generation));
+          String.format(
+              Locale.ROOT,
+              "cannot resume: the restore into generation %d has finished",
+              generation));
     }
     if (!started.equals(description)) {
       throw new IOException(
-          "cannot resume (%s); the restore into generation %d that was started is: %s"
-              .formatted(description, generation, started));
+          String.format(
+              Locale.ROOT,
+              "cannot resume (%s); the restore into generation %d that was started is: %s",
+              description,
+              generation,
+              started));
     }
   }
 

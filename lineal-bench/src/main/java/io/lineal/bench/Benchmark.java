@@ -18,6 +18,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
@@ -41,13 +42,20 @@ public final class Benchmark {
       Driver driver, Workload workload, int exclusiveConnectionCount, PrintWriter progress) {
     if (workload.getSiteCount() != driver.getSiteCount()) {
       throw new IllegalArgumentException(
-          "sites.weights of workload %s has %d entries, but the cluster has %d sites"
-              .formatted(workload.name(), workload.getSiteCount(), driver.getSiteCount()));
+          String.format(
+              Locale.ROOT,
+              "sites.weights of workload %s has %d entries, but the cluster has %d sites",
+              workload.name(),
+              workload.getSiteCount(),
+              driver.getSiteCount()));
     }
     if (driver.getShare().count() > driver.getPartitionCount()) {
       throw new IllegalArgumentException(
-          "the run has %d shares, but the cluster has only %d partitions"
-              .formatted(driver.getShare().count(), driver.getPartitionCount()));
+          String.format(
+              Locale.ROOT,
+              "the run has %d shares, but the cluster has only %d partitions",
+              driver.getShare().count(),
+              driver.getPartitionCount()));
     }
     this.driver = driver;
     this.workload = workload;
@@ -74,8 +82,12 @@ public final class Benchmark {
     long initialFailoverCount = driver.getFailoverCount();
     int initialReplicaCount = countReplicas();
     printProgress(
-        "Offering %,.0f operations/s: %d s of warm-up, then %d s measured"
-            .formatted(rate, workload.warmupSeconds(), workload.durationSeconds()));
+        String.format(
+            Locale.ROOT,
+            "Offering %,.0f operations/s: %d s of warm-up, then %d s measured",
+            rate,
+            workload.warmupSeconds(),
+            workload.durationSeconds()));
     RunRecord record = new RunRecord(workload, rate);
     GeneratorUse generator = measureTraffic(state, rate, record, listener);
     listener.onEnd();
@@ -137,9 +149,12 @@ public final class Benchmark {
           users,
           loadedCount ->
               printProgress(
-                  "Loaded %,d of %,d records in %.1f s"
-                      .formatted(
-                          loadedCount, users.length, (System.nanoTime() - startNanos) / 1e9)));
+                  String.format(
+                      Locale.ROOT,
+                      "Loaded %,d of %,d records in %.1f s",
+                      loadedCount,
+                      users.length,
+                      (System.nanoTime() - startNanos) / 1e9)));
     }
   }
 
@@ -170,6 +185,7 @@ public final class Benchmark {
   }
 
   private static String describeConvergenceTimeout() {
-    return "the replicas did not converge within %d s".formatted(CONVERGENCE_TIMEOUT.toSeconds());
+    return String.format(
+        Locale.ROOT, "the replicas did not converge within %d s", CONVERGENCE_TIMEOUT.toSeconds());
   }
 }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -82,8 +83,11 @@ final class Loader implements AutoCloseable {
       if (System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos()) {
         Throwable cause = failures.getFirst().cause();
         throw new IllegalStateException(
-            "loading made no progress for %d s: %s"
-                .formatted(STALL_TIMEOUT.toSeconds(), cause.getMessage()),
+            String.format(
+                Locale.ROOT,
+                "loading made no progress for %d s: %s",
+                STALL_TIMEOUT.toSeconds(),
+                cause.getMessage()),
             cause);
       }
       Thread.sleep(RETRY_DELAY);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Locale;
 import java.util.Queue;
 
 /** Follows running traffic second by second: samples resources and collects the tallies. */
@@ -61,7 +62,10 @@ final class Measurement {
     }
     if (!Polling.waitUntil(DRAIN_TIMEOUT, traffic::isFinished)) {
       throw new IllegalStateException(
-          "requests are still in flight %d s after the run".formatted(DRAIN_TIMEOUT.toSeconds()));
+          String.format(
+              Locale.ROOT,
+              "requests are still in flight %d s after the run",
+              DRAIN_TIMEOUT.toSeconds()));
     }
     while (!uncollected.isEmpty()) {
       collectSecond();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,7 @@ public record CheckReport(
     output.printf("%9s %10s %14s  %s%n", "start, s", "length, s", "write gap, ms", "fault");
     for (FaultResult fault : faults) {
       output.printf(
+          Locale.ROOT,
           "%9.1f %10.1f %14d  %s %s%n",
           fault.startSeconds,
           fault.durationSeconds,
@@ -105,7 +107,8 @@ public record CheckReport(
           fault.target);
     }
     output.println();
-    counts.forEach((name, count) -> output.printf("%,12d  %s%n", count, name.replace('_', ' ')));
+    counts.forEach(
+        (name, count) -> output.printf(Locale.ROOT, "%,12d  %s%n", count, name.replace('_', ' ')));
     output.println();
     for (Violation violation : violations) {
       output.println("Violation of " + violation.property() + ": " + violation.description());
@@ -113,8 +116,11 @@ public record CheckReport(
     }
     problems.forEach(problem -> output.println("Problem: " + problem));
     output.printf(
+        Locale.ROOT,
         "%s: %d violations, %d other problems%n",
-        passed ? "PASSED" : "FAILED", violationCount, problems.size());
+        passed ? "PASSED" : "FAILED",
+        violationCount,
+        problems.size());
     if (evidenceDirectory != null) {
       output.println("The evidence is in " + evidenceDirectory);
     }

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -123,7 +124,9 @@ public final class CheckRun implements AutoCloseable {
             .filter(site -> monitor.sumCounter("completed_copies", site) > 0)
             .collect(Collectors.toSet());
     History history = recorder.createHistory(copiedSites, audits);
-    options.progress().accept("Checking %,d calls".formatted(history.calls().size()));
+    options
+        .progress()
+        .accept(String.format(Locale.ROOT, "Checking %,d calls", history.calls().size()));
     CheckReport report = CheckReport.create(history, violations, problems, collectCounts());
     if (report.passed()) {
       return report;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,7 +38,8 @@ final class BackupCommand extends ClientCommand {
         new Backup(
                 client,
                 backupDirectory,
-                count -> printProgress(() -> "%,d events written".formatted(count)))
+                count ->
+                    printProgress(() -> String.format(Locale.ROOT, "%,d events written", count)))
             .writeIncrement();
     Report report = createReport(result);
     printResult(report, formatReport(report));
@@ -47,8 +49,10 @@ final class BackupCommand extends ClientCommand {
     }
     if (report.skippedPartitionCount() > 0) {
       printMessage(
-          "lineal: the logs of %d partitions no longer reached the previous increment, so the time between them cannot be restored"
-              .formatted(report.skippedPartitionCount()));
+          String.format(
+              Locale.ROOT,
+              "lineal: the logs of %d partitions no longer reached the previous increment, so the time between them cannot be restored",
+              report.skippedPartitionCount()));
     }
     if (!report.complete()) {
       printMessage("lineal: a site is unreachable or lagging; the backup lacks its recent writes");
@@ -72,12 +76,13 @@ final class BackupCommand extends ClientCommand {
 
   private static List<String> formatReport(Report report) {
     return List.of(
-        "%s: %s, %,d events, %,d bytes"
-            .formatted(
-                report.increment(),
-                report.full() ? "full" : "incremental",
-                report.eventCount(),
-                report.byteCount()),
+        String.format(
+            Locale.ROOT,
+            "%s: %s, %,d events, %,d bytes",
+            report.increment(),
+            report.full() ? "full" : "incremental",
+            report.eventCount(),
+            report.byteCount()),
         report.restorableFrom() == null
             ? "restorable only to its end"
             : "restorable from %s to %s"

@@ -21,6 +21,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -187,11 +188,12 @@ final class BenchCommand implements Callable<Integer> {
 
   private void printTrial(RateSearch.Trial trial) {
     printProgress(
-        "%,.0f operations/s for %d s: %s"
-            .formatted(
-                trial.rate(),
-                trial.durationSeconds(),
-                trial.passed() ? "passed" : "failed " + trial.failedLimits()));
+        String.format(
+            Locale.ROOT,
+            "%,.0f operations/s for %d s: %s",
+            trial.rate(),
+            trial.durationSeconds(),
+            trial.passed() ? "passed" : "failed " + trial.failedLimits()));
   }
 
   private void printProgress(String line) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -178,7 +179,8 @@ final class CheckCommand implements Callable<Integer> {
   private void checkRange(String option, int value, int max) {
     if (value < 1 || value > max) {
       throw new ParameterException(
-          spec.commandLine(), "%s is %d; expected 1 to %d".formatted(option, value, max));
+          spec.commandLine(),
+          String.format(Locale.ROOT, "%s is %d; expected 1 to %d", option, value, max));
     }
   }
 

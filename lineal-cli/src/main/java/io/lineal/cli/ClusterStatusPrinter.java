@@ -8,6 +8,7 @@ import io.lineal.cluster.wan.LinkStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine.Option;
 
@@ -77,6 +78,6 @@ final class ClusterStatusPrinter {
     }
     long lagMillis =
         partitions.stream().mapToLong(ClusterStatus.Partition::lagMillis).max().orElse(0);
-    return "%s %d ms".formatted(site.name(), lagMillis);
+    return String.format(Locale.ROOT, "%s %d ms", site.name(), lagMillis);
   }
 }

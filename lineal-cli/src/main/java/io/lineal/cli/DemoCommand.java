@@ -13,6 +13,7 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Machine;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,9 +72,11 @@ final class DemoCommand implements Callable<Integer> {
     }
     if (!report.passed() && report.violationCount() == 0) {
       narration.println(
-          ("Every answer was correct, so the demo succeeds. The failed limits above are speed targets"
-                  + " for five data centers; here all sites share %d cores.")
-              .formatted(Machine.detect().coreCount()));
+          String.format(
+              Locale.ROOT,
+              ("Every answer was correct, so the demo succeeds. The failed limits above are speed targets"
+                  + " for five data centers; here all sites share %d cores."),
+              Machine.detect().coreCount()));
     }
     narration.println("All processes are stopped and their data is deleted.");
     return report.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -89,7 +92,10 @@ final class DemoCommand implements Callable<Integer> {
             .withWarmupSeconds(WARMUP_SECONDS)
             .withDurationSeconds(DURATION_SECONDS);
     narration.printf(
-        "%nRunning peak.toml at %,d operations/s on %d cores%n", rate, machine.coreCount());
+        Locale.ROOT,
+        "%nRunning peak.toml at %,d operations/s on %d cores%n",
+        rate,
+        machine.coreCount());
     try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory())) {
       return new Benchmark(driver, workload, 0, spec.commandLine().getErr()).run(rate);
     }

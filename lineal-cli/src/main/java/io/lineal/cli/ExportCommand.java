@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -70,11 +71,14 @@ final class ExportCommand extends TransferCommand {
   private void reportProgress(Exporter.Progress progress) {
     printProgress(
         () ->
-            "%s (%.0f%%)"
-                .formatted(formatCount(progress.recordCount()), 100 * progress.fraction()));
+            String.format(
+                Locale.ROOT,
+                "%s (%.0f%%)",
+                formatCount(progress.recordCount()),
+                100 * progress.fraction()));
   }
 
   private static String formatCount(long recordCount) {
-    return "%,d exported".formatted(recordCount);
+    return String.format(Locale.ROOT, "%,d exported", recordCount);
   }
 }

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -115,7 +116,11 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
   }
 
   private static String formatCounts(Importer.Progress progress) {
-    return "%,d imported, %,d skipped as existing, %,d invalid"
-        .formatted(progress.importedCount(), progress.skippedCount(), progress.rejectedCount());
+    return String.format(
+        Locale.ROOT,
+        "%,d imported, %,d skipped as existing, %,d invalid",
+        progress.importedCount(),
+        progress.skippedCount(),
+        progress.rejectedCount());
   }
 }

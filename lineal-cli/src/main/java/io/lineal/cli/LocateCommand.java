@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,13 @@ final class LocateCommand extends ClientCommand {
 
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s  slot %d  partition %d  %s"
-            .formatted(
-                escapeText(keyText),
-                key.getSlot(),
-                partition,
-                newest == null ? "no replica answered" : formatCopy(newest)));
+        String.format(
+            Locale.ROOT,
+            "%s  slot %d  partition %d  %s",
+            escapeText(keyText),
+            key.getSlot(),
+            partition,
+            newest == null ? "no replica answered" : formatCopy(newest)));
     replicas.forEach(replica -> lines.add(formatReplica(replica)));
     printResult(new Report(keyText, key.getSlot(), partition, newest, replicas), lines);
     return newest == null ? ExitCode.SOFTWARE : ExitCode.OK;

@@ -7,6 +7,7 @@ import io.lineal.server.placement.MembershipReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** Prints the members of a site, as text or JSON. */
@@ -23,6 +24,7 @@ final class MembershipPrinter {
     }
     for (MembershipReport.StorageMember node : report.storageNodes()) {
       out.printf(
+          Locale.ROOT,
           "%-24s %-21s %-20s id %d, %d replicas, %d leaders%n",
           node.name(),
           node.address(),
@@ -39,6 +41,7 @@ final class MembershipPrinter {
               .findAny()
               .orElse("queue node");
       out.printf(
+          Locale.ROOT,
           "%-24s %-21s %-20s %d logs, ZooKeeper %s%n",
           name,
           node.address(),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -44,17 +45,18 @@ final class RestoreCommand extends ClientCommand {
         new Restore(
                 client,
                 RestorePoint.select(backupDirectory, time),
-                count -> printProgress(() -> "%,d restored".formatted(count)))
+                count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)))
             .restoreRecords(temporaryDirectory, resume);
     printResult(
         result,
         List.of(
-            "%,d records and %,d tombstones restored to %s, in generation %d"
-                .formatted(
-                    result.recordCount(),
-                    result.tombstoneCount(),
-                    result.point(),
-                    result.generation())));
+            String.format(
+                Locale.ROOT,
+                "%,d records and %,d tombstones restored to %s, in generation %d",
+                result.recordCount(),
+                result.tombstoneCount(),
+                result.point(),
+                result.generation())));
     return ExitCode.OK;
   }
 }

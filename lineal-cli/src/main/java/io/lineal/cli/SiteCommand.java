@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -92,19 +93,22 @@ final class SiteCommand {
     List<String> lines = new ArrayList<>(List.of(report.summarize()));
     for (PartitionReport partition : report.partitions()) {
       lines.add(
-          "  partition %d  %s%s"
-              .formatted(
-                  partition.partition(),
-                  partition.state(),
-                  partition.insertSite() == null ? "" : "  inserts at " + partition.insertSite()));
+          String.format(
+              Locale.ROOT,
+              "  partition %d  %s%s",
+              partition.partition(),
+              partition.state(),
+              partition.insertSite() == null ? "" : "  inserts at " + partition.insertSite()));
       partition.losses().forEach(loss -> lines.add(formatLoss(loss)));
     }
     return lines;
   }
 
   private static String formatLoss(Loss loss) {
-    return "    rebuilt; its writes after sequence %d%s may be lost"
-        .formatted(
-            loss.afterSequence(), loss.afterTime() == null ? "" : " (" + loss.afterTime() + ")");
+    return String.format(
+        Locale.ROOT,
+        "    rebuilt; its writes after sequence %d%s may be lost",
+        loss.afterSequence(),
+        loss.afterTime() == null ? "" : " (" + loss.afterTime() + ")");
   }
 }

@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -108,8 +109,11 @@ final class TravelScenario implements AutoCloseable {
       printStep(site.name(), startNanos, record.getVersion(), "read " + record.toMap());
       if (!record.toMap().equals(expectedFields)) {
         throw new IllegalStateException(
-            "%s returned version %d, which lacks a change"
-                .formatted(site.name(), record.getVersion()));
+            String.format(
+                Locale.ROOT,
+                "%s returned version %d, which lacks a change",
+                site.name(),
+                record.getVersion()));
       }
     }
   }
@@ -126,6 +130,7 @@ final class TravelScenario implements AutoCloseable {
 
   private void printStep(String site, long startNanos, long version, String description) {
     long elapsedMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
-    output.printf("  %-8s %5d ms  version %-3d %s%n", site, elapsedMillis, version, description);
+    output.printf(
+        Locale.ROOT, "  %-8s %5d ms  version %-3d %s%n", site, elapsedMillis, version, description);
   }
 }

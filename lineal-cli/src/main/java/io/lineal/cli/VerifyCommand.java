@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -71,7 +72,8 @@ final class VerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (rate < 1) {
       throw new ParameterException(
-          spec.commandLine(), "--rate is %d; expected at least 1".formatted(rate));
+          spec.commandLine(),
+          String.format(Locale.ROOT, "--rate is %d; expected at least 1", rate));
     }
     if (metricsFile != null
         && !Files.isWritable(metricsFile.toAbsolutePath().resolveSibling("."))) {
@@ -133,12 +135,13 @@ final class VerifyCommand implements Callable<Integer> {
 
   private void recordReport(PartitionReport report, int unreachableSiteCount) {
     printProgress(
-        "Partition %d: %,d of %,d keys differ among %d replicas"
-            .formatted(
-                report.partition(),
-                report.differingKeyCount(),
-                report.keyCount(),
-                report.replicaCount()));
+        String.format(
+            Locale.ROOT,
+            "Partition %d: %,d of %,d keys differ among %d replicas",
+            report.partition(),
+            report.differingKeyCount(),
+            report.keyCount(),
+            report.replicaCount()));
     if (metrics != null) {
       metrics.addReport(report, unreachableSiteCount);
     }

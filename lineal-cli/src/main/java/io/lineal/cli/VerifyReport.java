@@ -4,6 +4,7 @@ import io.lineal.verify.Difference;
 import io.lineal.verify.PartitionReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -40,16 +41,21 @@ record VerifyReport(
           .forEach(
               (node, cause) ->
                   lines.add(
-                      "Not compared: partition %d on %s: %s"
-                          .formatted(report.partition(), node, cause)));
+                      String.format(
+                          Locale.ROOT,
+                          "Not compared: partition %d on %s: %s",
+                          report.partition(),
+                          node,
+                          cause)));
     }
     lines.add(
-        "%s: %,d of %,d keys differ; %.1f s"
-            .formatted(
-                passed ? "PASSED" : differingKeyCount > 0 ? "FAILED" : "INCOMPLETE",
-                differingKeyCount,
-                keyCount,
-                seconds));
+        String.format(
+            Locale.ROOT,
+            "%s: %,d of %,d keys differ; %.1f s",
+            passed ? "PASSED" : differingKeyCount > 0 ? "FAILED" : "INCOMPLETE",
+            differingKeyCount,
+            keyCount,
+            seconds));
     return lines;
   }
 
@@ -63,12 +69,13 @@ record VerifyReport(
     lines.add("Differs: " + ClientCommand.escapeText(difference.key()));
     for (Difference.Version replica : difference.replicas()) {
       lines.add(
-          "  %-24s version %d  hash %s%s"
-              .formatted(
-                  replica.node(),
-                  replica.version(),
-                  replica.hash(),
-                  difference.suspects().contains(replica.node()) ? "  suspect" : ""));
+          String.format(
+              Locale.ROOT,
+              "  %-24s version %d  hash %s%s",
+              replica.node(),
+              replica.version(),
+              replica.hash(),
+              difference.suspects().contains(replica.node()) ? "  suspect" : ""));
     }
   }
 }

@@ -4,6 +4,7 @@ import io.lineal.bench.workload.Workload;
 import io.lineal.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -59,6 +60,7 @@ public final class WorkloadOptions {
 
   ParameterException createRangeError(String option, Number value, int min, int max) {
     return new ParameterException(
-        spec.commandLine(), "%s is %s; expected %d to %d".formatted(option, value, min, max));
+        spec.commandLine(),
+        String.format(Locale.ROOT, "%s is %s; expected %d to %d", option, value, min, max));
   }
 }

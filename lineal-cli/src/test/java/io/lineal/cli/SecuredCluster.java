@@ -23,6 +23,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -154,8 +155,13 @@ final class SecuredCluster implements AutoCloseable {
     return exchangeText(
         createContext(null),
         getNode().httpPort(),
-        "%s HTTP/1.0\r\n%sContent-Length: %d\r\n\r\n%s"
-            .formatted(methodAndPath, header, body.length(), body));
+        String.format(
+            Locale.ROOT,
+            "%s HTTP/1.0\r\n%sContent-Length: %d\r\n\r\n%s",
+            methodAndPath,
+            header,
+            body.length(),
+            body));
   }
 
   /** Pipelines inline commands on a new connection, and returns the lines of their replies. */

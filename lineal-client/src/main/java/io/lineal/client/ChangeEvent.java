@@ -8,6 +8,7 @@ import io.lineal.protocol.RecordFormat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One committed version of a key, as a {@link ChangeFeed} delivers it. */
@@ -84,7 +85,11 @@ public record ChangeEvent(ChangePage.Entry entry) {
     }
     if (previous == null || previous.getVersion() != getVersion() - 1) {
       throw new IllegalArgumentException(
-          "the update to version %d cannot be applied to %s".formatted(getVersion(), previous));
+          String.format(
+              Locale.ROOT,
+              "the update to version %d cannot be applied to %s",
+              getVersion(),
+              previous));
     }
     byte[] record =
         new FieldMerger(previous.getEncoding(), entry.record(), RecordFormat.HEADER_BYTES)

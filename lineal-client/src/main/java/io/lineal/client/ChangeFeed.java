@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
@@ -196,8 +197,12 @@ public final class ChangeFeed {
       partition.firstFailureNanos = null;
       throw new RefusedException(
           status,
-          "partition %d has been unavailable for %d s: %s"
-              .formatted(partition.index, MAX_OUTAGE.toSeconds(), refusal.getMessage()));
+          String.format(
+              Locale.ROOT,
+              "partition %d has been unavailable for %d s: %s",
+              partition.index,
+              MAX_OUTAGE.toSeconds(),
+              refusal.getMessage()));
     }
   }
 

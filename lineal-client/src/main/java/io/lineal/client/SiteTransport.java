@@ -25,6 +25,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Promise;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +186,11 @@ final class SiteTransport implements Connection.Listener {
       connected.completeExceptionally(
           new RefusedException(
               Status.UNREACHABLE,
-              "no storage node answered within %d ms: %s"
-                  .formatted(settings.connectTimeout().toMillis(), failures)));
+              String.format(
+                  Locale.ROOT,
+                  "no storage node answered within %d ms: %s",
+                  settings.connectTimeout().toMillis(),
+                  failures)));
     }
   }
 

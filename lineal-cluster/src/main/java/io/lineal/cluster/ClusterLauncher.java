@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
@@ -124,12 +125,13 @@ final class ClusterLauncher {
         };
     if (!Polling.waitUntil(timeout, hasNoProblem)) {
       throw new IOException(
-          "not ready after %d s: %s; the logs are in %s"
-              .formatted(
-                  timeout.toSeconds(),
-                  String.join(
-                      "; ", lastProblems.get().stream().limit(MAX_REPORTED_PROBLEM_COUNT).toList()),
-                  directory.getLogDirectory()));
+          String.format(
+              Locale.ROOT,
+              "not ready after %d s: %s; the logs are in %s",
+              timeout.toSeconds(),
+              String.join(
+                  "; ", lastProblems.get().stream().limit(MAX_REPORTED_PROBLEM_COUNT).toList()),
+              directory.getLogDirectory()));
     }
   }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -137,7 +138,11 @@ final class ClusterPlanner {
         .orElseThrow(
             () ->
                 new ConfigException(
-                    "a site of a local cluster has at most %d %s nodes".formatted(maxCount, role)));
+                    String.format(
+                        Locale.ROOT,
+                        "a site of a local cluster has at most %d %s nodes",
+                        maxCount,
+                        role)));
   }
 
   /** In a cluster of several machines, the others could not reach a loopback address. */
@@ -250,8 +255,12 @@ final class ClusterPlanner {
   private static void checkUnchanged(String option, @Nullable Integer requested, int existing) {
     if (requested != null && requested != existing) {
       throw new ConfigException(
-          "the directory holds a cluster with %s %d, which cannot change to %d"
-              .formatted(option, existing, requested));
+          String.format(
+              Locale.ROOT,
+              "the directory holds a cluster with %s %d, which cannot change to %d",
+              option,
+              existing,
+              requested));
     }
   }
 }

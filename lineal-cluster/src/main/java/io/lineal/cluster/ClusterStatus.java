@@ -47,10 +47,13 @@ public record ClusterStatus(
       return String.format(
               Locale.ROOT, "from %s: %,d messages, %.1f s", origin, messages, millis / 1e3)
           + (reachable ? "" : ", unreachable")
-          + (copyProgress == null ? "" : ", copy at %d%%".formatted((int) (100 * copyProgress)))
+          + (copyProgress == null
+              ? ""
+              : String.format(Locale.ROOT, ", copy at %d%%", (int) (100 * copyProgress)))
           + (remainingMillis == null
               ? ""
-              : ", %d s remaining".formatted(Math.ceilDiv(remainingMillis, 1000)));
+              : String.format(
+                  Locale.ROOT, ", %d s remaining", Math.ceilDiv(remainingMillis, 1000)));
     }
   }
 

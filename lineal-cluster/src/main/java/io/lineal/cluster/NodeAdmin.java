@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -96,8 +97,11 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
         };
     if (!Polling.waitUntil(timeout, isSettled)) {
       throw new IOException(
-          "the change has not ended after %d s, and goes on: %s"
-              .formatted(timeout.toSeconds(), requireNonNull(last.get()).formatSummary()));
+          String.format(
+              Locale.ROOT,
+              "the change has not ended after %d s, and goes on: %s",
+              timeout.toSeconds(),
+              requireNonNull(last.get()).formatSummary()));
     }
     return requireNonNull(last.get());
   }
@@ -120,8 +124,11 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
         };
     if (!Polling.waitUntil(COMMAND_TIMEOUT, isAnswered)) {
       throw new IOException(
-          "%s got no answer in %d s; it needs a storage node and a majority of ZooKeeper's voters"
-              .formatted(words[0], COMMAND_TIMEOUT.toSeconds()));
+          String.format(
+              Locale.ROOT,
+              "%s got no answer in %d s; it needs a storage node and a majority of ZooKeeper's voters",
+              words[0],
+              COMMAND_TIMEOUT.toSeconds()));
     }
     return Json.parse(
         requireNonNull(reply.get()).getBytes(StandardCharsets.UTF_8), MembershipReport.class);

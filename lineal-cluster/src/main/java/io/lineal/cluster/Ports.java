@@ -7,6 +7,7 @@ import java.net.DatagramSocket;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,13 @@ public final class Ports {
           bindAndClose(address);
         } catch (IOException e) {
           throw new BindException(
-              "%s cannot listen on port %d of %s: %s"
-                  .formatted(owner, address.port(), address.host(), e.getMessage()));
+              String.format(
+                  Locale.ROOT,
+                  "%s cannot listen on port %d of %s: %s",
+                  owner,
+                  address.port(),
+                  address.host(),
+                  e.getMessage()));
         }
       }
     }
@@ -61,8 +67,11 @@ public final class Ports {
       }
     }
     throw new BindException(
-        "no range of %d ports from %d up is free; choose one with --base-port"
-            .formatted(ClusterPlanner.MAX_PORT_COUNT, FIRST_SEARCH_PORT));
+        String.format(
+            Locale.ROOT,
+            "no range of %d ports from %d up is free; choose one with --base-port",
+            ClusterPlanner.MAX_PORT_COUNT,
+            FIRST_SEARCH_PORT));
   }
 
   private static @Nullable DatagramSocket tryReserveRange(int basePort) {

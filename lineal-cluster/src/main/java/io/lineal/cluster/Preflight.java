@@ -10,6 +10,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.server.FormatVersions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -57,7 +58,8 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
       return Optional.of("the preferred node does not lead partition " + partition);
     }
     return leader.get().synchronizedStandbyCount() < config.replicaCount() - 1
-        ? Optional.of("partition %d has a standby that is not current".formatted(partition))
+        ? Optional.of(
+            String.format(Locale.ROOT, "partition %d has a standby that is not current", partition))
         : Optional.empty();
   }
 }

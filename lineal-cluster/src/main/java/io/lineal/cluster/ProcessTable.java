@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -114,7 +115,8 @@ final class ProcessTable {
             .redirectError(Redirect.DISCARD)
             .start();
     if (kill.onExit().join().exitValue() != 0 && process.isAlive()) {
-      throw new IOException("cannot send SIG%s to process %d".formatted(signal, process.pid()));
+      throw new IOException(
+          String.format(Locale.ROOT, "cannot send SIG%s to process %d", signal, process.pid()));
     }
   }
 

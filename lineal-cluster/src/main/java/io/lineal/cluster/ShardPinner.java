@@ -1,6 +1,7 @@
 package io.lineal.cluster;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +38,12 @@ public final class ShardPinner {
     ShardPinner pinner = new ShardPinner(shardCpus);
     if (shardCpus.size() != shardCount || !pinner.processCpus.containsAll(shardCpus)) {
       throw new IllegalArgumentException(
-          "--shard-cpus is %s; expected %d (storage.threads) of the CPUs %s"
-              .formatted(shardCpus, shardCount, pinner.processCpus));
+          String.format(
+              Locale.ROOT,
+              "--shard-cpus is %s; expected %d (storage.threads) of the CPUs %s",
+              shardCpus,
+              shardCount,
+              pinner.processCpus));
     }
     var _ =
         Executors.newSingleThreadScheduledExecutor(

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -107,8 +108,11 @@ public final class SiteAdmin {
     SiteReport report = Optional.ofNullable(lastReport).orElseThrow();
     if (!finished) {
       throw new IOException(
-          "not finished after %d s, and the order stays in effect; %s"
-              .formatted(timeout.toSeconds(), report.summarize()));
+          String.format(
+              Locale.ROOT,
+              "not finished after %d s, and the order stays in effect; %s",
+              timeout.toSeconds(),
+              report.summarize()));
     }
     return report;
   }

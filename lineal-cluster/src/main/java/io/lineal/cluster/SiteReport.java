@@ -2,6 +2,7 @@ package io.lineal.cluster;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -76,9 +77,9 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
   private static String summarizeGroup(List<PartitionReport> group) {
     State state = group.getFirst().state;
     double progress = group.stream().mapToDouble(PartitionReport::progress).average().orElseThrow();
-    return "%d %s".formatted(group.size(), state)
+    return String.format(Locale.ROOT, "%d %s", group.size(), state)
         + (state == State.DRAINING || state == State.REBUILDING
-            ? " (%d%%)".formatted((int) (100 * progress))
+            ? String.format(Locale.ROOT, " (%d%%)", (int) (100 * progress))
             : "");
   }
 }

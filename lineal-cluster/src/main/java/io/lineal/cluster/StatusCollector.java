@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -67,8 +68,11 @@ final class StatusCollector {
       for (ClusterStatus.Partition partition : sites.get(site).partitions()) {
         if (!partition.ledByPreferredNode()) {
           problems.add(
-              "the preferred node does not lead partition %d at %s"
-                  .formatted(partition.partition(), sites.get(site).name()));
+              String.format(
+                  Locale.ROOT,
+                  "the preferred node does not lead partition %d at %s",
+                  partition.partition(),
+                  sites.get(site).name()));
         }
       }
     }
@@ -189,7 +193,7 @@ final class StatusCollector {
   }
 
   private ClusterStatus.Partition describePartition(SiteConfig site, int partition) {
-    String subject = "partition %d at %s".formatted(partition, site.name());
+    String subject = String.format(Locale.ROOT, "partition %d at %s", partition, site.name());
     Leader leader = findLeader(site.id(), partition).orElse(null);
     if (leader == null) {
       problems.add(subject + " has no leader");

@@ -1,5 +1,6 @@
 package io.lineal.config;
 
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Validation that the configuration records share. */
@@ -30,7 +31,8 @@ public final class Checks {
   public static void checkRange(String key, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new ConfigException(
-          "%s must be from %d to %d, but is %d".formatted(key, minimum, maximum, value));
+          String.format(
+              Locale.ROOT, "%s must be from %d to %d, but is %d", key, minimum, maximum, value));
     }
   }
 }

@@ -199,7 +199,8 @@ final class ConfigReader {
   private static int parseFormatVersion(String text) {
     if (Units.parseInteger(text) != FORMAT_VERSION) {
       throw new ConfigException(
-          "this release reads format %d, but found %s".formatted(FORMAT_VERSION, text));
+          String.format(
+              Locale.ROOT, "this release reads format %d, but found %s", FORMAT_VERSION, text));
     }
     return FORMAT_VERSION;
   }

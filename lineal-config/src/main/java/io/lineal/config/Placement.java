@@ -3,6 +3,7 @@ package io.lineal.config;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +73,14 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
       boolean sameId = member.id() == node.id();
       if (sameName != sameId || (sameId && member.site() != node.site())) {
         throw new ConfigException(
-            ("%s has id = %d in the configuration, but the cluster has %s with id = %d;"
-                    + " give every storage node the id that 'lineal node list' shows, and a new node an unused one")
-                .formatted(node.name(), node.id(), member.name(), member.id()));
+            String.format(
+                Locale.ROOT,
+                ("%s has id = %d in the configuration, but the cluster has %s with id = %d;"
+                    + " give every storage node the id that 'lineal node list' shows, and a new node an unused one"),
+                node.name(),
+                node.id(),
+                member.name(),
+                member.id()));
       }
       if (!sameId && !Collections.disjoint(member.getAddresses(), node.getAddresses())) {
         throw new ConfigException(

@@ -2,6 +2,7 @@ package io.lineal.config;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -22,8 +23,11 @@ public record SiteConfig(
     Checks.checkName(name);
     if (queueNodes.isEmpty() || queueNodes.size() == 2) {
       throw new ConfigException(
-          "site %s has %d queue nodes; expected at least 3 (or 1, which tolerates no failure)"
-              .formatted(name, queueNodes.size()));
+          String.format(
+              Locale.ROOT,
+              "site %s has %d queue nodes; expected at least 3 (or 1, which tolerates no failure)",
+              name,
+              queueNodes.size()));
     }
     storageNodes = List.copyOf(storageNodes);
     queueNodes = List.copyOf(queueNodes);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -101,8 +102,11 @@ public record SitePlacement(
     int remainingCount = listActiveNodes().size() - 1;
     if (remainingCount < replicaCount) {
       throw new IllegalArgumentException(
-          "%d storage nodes would remain, fewer than replicas = %d; add a node first"
-              .formatted(remainingCount, replicaCount));
+          String.format(
+              Locale.ROOT,
+              "%d storage nodes would remain, fewer than replicas = %d; add a node first",
+              remainingCount,
+              replicaCount));
     }
     return withDraining(node.id(), true);
   }

@@ -57,7 +57,9 @@ public final class TomlSection {
     if (root.hasErrors()) {
       TomlParseError error = root.errors().getFirst();
       throw new ConfigException(
-          "%s:%d: %s".formatted(file, error.position().line(), error.getMessage()), error);
+          String.format(
+              Locale.ROOT, "%s:%d: %s", file, error.position().line(), error.getMessage()),
+          error);
     }
     return new TomlSection(file, "", 1, root);
   }
@@ -123,7 +125,8 @@ public final class TomlSection {
     try {
       return constructor.get();
     } catch (IllegalArgumentException e) {
-      throw new ConfigException("%s:%d: %s".formatted(file, line, e.getMessage()), e);
+      throw new ConfigException(
+          String.format(Locale.ROOT, "%s:%d: %s", file, line, e.getMessage()), e);
     }
   }
 
@@ -161,7 +164,9 @@ public final class TomlSection {
       return parser.apply(entry.value().toString());
     } catch (IllegalArgumentException e) {
       throw new ConfigException(
-          "%s:%d: %s%s: %s".formatted(file, entry.line(), keyPrefix, key, e.getMessage()), e);
+          String.format(
+              Locale.ROOT, "%s:%d: %s%s: %s", file, entry.line(), keyPrefix, key, e.getMessage()),
+          e);
     }
   }
 
@@ -189,6 +194,6 @@ public final class TomlSection {
   }
 
   private ConfigException createError(int errorLine, String cause) {
-    return new ConfigException("%s:%d: %s".formatted(file, errorLine, cause));
+    return new ConfigException(String.format(Locale.ROOT, "%s:%d: %s", file, errorLine, cause));
   }
 }

@@ -32,8 +32,12 @@ final class TopologyValidator {
     claimResource("site name " + site.name().toLowerCase(Locale.ROOT), "another site");
     if (site.storageNodes().size() < replicaCount) {
       throw new ConfigException(
-          "site %s has %d storage nodes, fewer than replicas = %d"
-              .formatted(site.name(), site.storageNodes().size(), replicaCount));
+          String.format(
+              Locale.ROOT,
+              "site %s has %d storage nodes, fewer than replicas = %d",
+              site.name(),
+              site.storageNodes().size(),
+              replicaCount));
     }
     return site;
   }
@@ -68,7 +72,7 @@ final class TopologyValidator {
   private static void checkIndex(String description, int actual, int expected) {
     if (actual != expected) {
       throw new ConfigException(
-          "%s must be %d, but is %d".formatted(description, expected, actual));
+          String.format(Locale.ROOT, "%s must be %d, but is %d", description, expected, actual));
     }
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -212,7 +213,9 @@ class ClusterConfigTest {
     for (int index = 0; index < 2; index++) {
       int first = port + 10 * index;
       text.append(
-          """
+          String.format(
+              Locale.ROOT,
+              """
           [[sites.storage_nodes]]
           name = "%1$s-%2$d"
           host = "127.0.0.1"
@@ -220,11 +223,17 @@ class ClusterConfigTest {
           http_port = %4$d
           resp_port = %5$d
           data_directory = "%1$s-%2$d"
-          """
-              .formatted(name, index, first, first + 1, first + 2));
+          """,
+              name,
+              index,
+              first,
+              first + 1,
+              first + 2));
     }
     return text
-        + """
+        + String.format(
+            Locale.ROOT,
+            """
         [[sites.queue_nodes]]
         name = "%1$s-queue"
         host = "127.0.0.1"
@@ -234,7 +243,8 @@ class ClusterConfigTest {
         election_port = %2$d4
         repair_port = %2$d5
         data_directory = "%1$s-queue"
-        """
-            .formatted(name, port);
+        """,
+            name,
+            port);
   }
 }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -74,7 +75,12 @@ public final class Fuzzer {
         String prefix =
             HexFormat.of().formatHex(input, 0, Math.min(input.length, MAX_REPORTED_BYTES));
         throw new AssertionError(
-            "input %d of fuzz.seed %d failed; it starts with %s".formatted(index, SEED, prefix),
+            String.format(
+                Locale.ROOT,
+                "input %d of fuzz.seed %d failed; it starts with %s",
+                index,
+                SEED,
+                prefix),
             failure);
       }
     }

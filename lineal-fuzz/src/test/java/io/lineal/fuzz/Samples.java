@@ -22,6 +22,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Valid requests of each protocol. */
@@ -108,12 +109,13 @@ public final class Samples {
   }
 
   static String formatHttpRequest(String methodAndTarget, String body, String... headers) {
-    return "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s"
-        .formatted(
-            methodAndTarget,
-            body.length(),
-            Stream.of(headers).map(header -> header + "\r\n").collect(joining()),
-            body);
+    return String.format(
+        Locale.ROOT,
+        "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n%s\r\n%s",
+        methodAndTarget,
+        body.length(),
+        Stream.of(headers).map(header -> header + "\r\n").collect(joining()),
+        body);
   }
 
   static byte[] encodeFrames(Frame... frames) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Finds out which process owns an IPv4 TCP socket, from Linux's /proc. */
@@ -16,7 +17,7 @@ final class Sockets {
 
   /** Returns true if {@code process} has a socket that is bound to {@code port}. */
   static boolean ownsPort(ProcessHandle process, int port) throws IOException {
-    String portSuffix = ":%04X".formatted(port);
+    String portSuffix = String.format(Locale.ROOT, ":%04X", port);
     List<String> socketNames =
         Files.readAllLines(Path.of("/proc/net/tcp")).stream()
             .map(line -> line.strip().split(" +", -1))

@@ -1,6 +1,7 @@
 package io.lineal.protocol;
 
 import java.util.Arrays;
+import java.util.Locale;
 
 /**
  * The encoding of a set of fields, or of changes to one.
@@ -86,8 +87,11 @@ public final class FieldsFormat {
   static void checkNameLength(int nameLength) {
     if (nameLength > Limits.MAX_FIELD_NAME_BYTES) {
       throw new IllegalArgumentException(
-          "field name length is %d bytes; the limit is %d"
-              .formatted(nameLength, Limits.MAX_FIELD_NAME_BYTES));
+          String.format(
+              Locale.ROOT,
+              "field name length is %d bytes; the limit is %d",
+              nameLength,
+              Limits.MAX_FIELD_NAME_BYTES));
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -93,8 +94,11 @@ public record QueueMembership(
     long remainingCount = members.stream().filter(other -> !other.isDraining()).count() - 1;
     if (remainingCount < getEnsembleSize()) {
       throw new IllegalArgumentException(
-          "%d queue nodes would remain, but each log needs %d; add a node first"
-              .formatted(remainingCount, getEnsembleSize()));
+          String.format(
+              Locale.ROOT,
+              "%d queue nodes would remain, but each log needs %d; add a node first",
+              remainingCount,
+              getEnsembleSize()));
     }
     return withMember(member.withState(QueueMember.State.DRAINING));
   }

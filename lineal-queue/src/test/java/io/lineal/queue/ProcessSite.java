@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -57,13 +58,14 @@ final class ProcessSite extends TestSite {
     command.addAll(List.of(getClass().getName(), getDirectory(index).toString(), "" + index));
     for (QueueNodeAddress node : getAddresses()) {
       command.add(
-          "%d,%d,%d,%d,%d"
-              .formatted(
-                  node.bookiePort(),
-                  node.zooKeeperPort(),
-                  node.quorumPort(),
-                  node.electionPort(),
-                  node.repairPort()));
+          String.format(
+              Locale.ROOT,
+              "%d,%d,%d,%d,%d",
+              node.bookiePort(),
+              node.zooKeeperPort(),
+              node.quorumPort(),
+              node.electionPort(),
+              node.repairPort()));
     }
     Path log = Files.createDirectories(getDirectory(index)).resolve("output.log");
     processes.put(

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.Locale;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.X509KeyManager;
 
@@ -26,10 +27,11 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
   /** Omits the key, so that it cannot reach a log. */
   @Override
   public String toString() {
-    return "%s, serial %x, valid until %s"
-        .formatted(
-            certificate.getSubjectX500Principal(),
-            certificate.getSerialNumber(),
-            certificate.getNotAfter().toInstant());
+    return String.format(
+        Locale.ROOT,
+        "%s, serial %x, valid until %s",
+        certificate.getSubjectX500Principal(),
+        certificate.getSerialNumber(),
+        certificate.getNotAfter().toInstant());
   }
 }

@@ -34,6 +34,7 @@ import io.lineal.store.StoreEngine;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -154,7 +155,11 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     }
     if (partition < 0 || partition >= config.partitionCount()) {
       throw new MalformedFrameException(
-          "partition is %d; expected 0 to %d".formatted(partition, config.partitionCount() - 1));
+          String.format(
+              Locale.ROOT,
+              "partition is %d; expected 0 to %d",
+              partition,
+              config.partitionCount() - 1));
     }
     ReplicaRunner replica = replicas.findReplica(partition);
     if (replica != null) {

@@ -1,6 +1,7 @@
 package io.lineal.simulator;
 
 import io.lineal.protocol.Bytes;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A version with its origin. A rebuild can give a version a second successor (F8). */
@@ -44,6 +45,6 @@ final class Commit {
 
   @Override
   public String toString() {
-    return "%s of %d:%d".formatted(version, origin, sequence);
+    return String.format(Locale.ROOT, "%s of %d:%d", version, origin, sequence);
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.simulator;
 
 import io.lineal.protocol.WriteRequest;
+import java.util.Locale;
 
 /** One client write, across all its attempts. Its deadline is in simulated time. */
 final class Write {
@@ -24,13 +25,14 @@ final class Write {
 
   @Override
   public String toString() {
-    return "write %x (%s %s if %d, sites %d, master %d)"
-        .formatted(
-            request.writeId(),
-            request.operation(),
-            request.key(),
-            request.condition(),
-            request.siteCount(),
-            request.masterSite());
+    return String.format(
+        Locale.ROOT,
+        "write %x (%s %s if %d, sites %d, master %d)",
+        request.writeId(),
+        request.operation(),
+        request.key(),
+        request.condition(),
+        request.siteCount(),
+        request.masterSite());
   }
 }

@@ -5,6 +5,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -92,8 +93,12 @@ final class CachedStore implements PartitionStore {
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
     if (length < RecordFormat.HEADER_BYTES || length > RecordFormat.MAX_BYTES) {
       throw new IllegalArgumentException(
-          "value length is %d bytes; expected %d to %d"
-              .formatted(length, RecordFormat.HEADER_BYTES, RecordFormat.MAX_BYTES));
+          String.format(
+              Locale.ROOT,
+              "value length is %d bytes; expected %d to %d",
+              length,
+              RecordFormat.HEADER_BYTES,
+              RecordFormat.MAX_BYTES));
     }
     cache.put(key, source, sourceOffset, length);
     relieveCache();

@@ -1,6 +1,7 @@
 package io.lineal.store;
 
 import io.lineal.protocol.Slots;
+import java.util.Locale;
 
 /**
  * Divides a partition's slots into at most 16 ranges, the units in which a checkpoint replaces
@@ -12,8 +13,12 @@ record SlotRanges(int firstSlot, int endSlot) {
   SlotRanges {
     if (firstSlot < 0 || firstSlot >= endSlot || endSlot > Slots.COUNT) {
       throw new IllegalArgumentException(
-          "slots are [%d, %d); expected a non-empty interval within [0, %d)"
-              .formatted(firstSlot, endSlot, Slots.COUNT));
+          String.format(
+              Locale.ROOT,
+              "slots are [%d, %d); expected a non-empty interval within [0, %d)",
+              firstSlot,
+              endSlot,
+              Slots.COUNT));
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -40,8 +41,13 @@ final class DiskProbe implements AutoCloseable {
     sampling.cancel(false);
     thread.close();
     fsyncNanos.sort(null);
-    return "peak disk %d MB; fsync p50 %.1f, p99 %.1f, max %.1f ms"
-        .formatted(peakBytes / 1_000_000, getMillis(0.5), getMillis(0.99), getMillis(1));
+    return String.format(
+        Locale.ROOT,
+        "peak disk %d MB; fsync p50 %.1f, p99 %.1f, max %.1f ms",
+        peakBytes / 1_000_000,
+        getMillis(0.5),
+        getMillis(0.99),
+        getMillis(1));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +112,12 @@ public final class CsvReader implements RowReader {
   private void checkHeader(char delimiter) throws IOException {
     if (header.stream().noneMatch(column -> Row.isSameColumn(column, keyColumn))) {
       throw new IOException(
-          "line %d: expected a header with a column '%s', delimited by '%c'; see --key-column and --delimiter"
-              .formatted(Math.max(lineNumber, 1), keyColumn, delimiter));
+          String.format(
+              Locale.ROOT,
+              "line %d: expected a header with a column '%s', delimited by '%c'; see --key-column and --delimiter",
+              Math.max(lineNumber, 1),
+              keyColumn,
+              delimiter));
     }
     List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
     if (names.stream().distinct().count() < names.size()) {

@@ -12,6 +12,7 @@ import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -105,8 +106,12 @@ public final class WriteWindow {
     } catch (CompletionException e) {
       pendingWrites.clear();
       throw new IOException(
-          "%s %d: %s"
-              .formatted(positionName, write.position(), LinealException.unwrap(e).getMessage()),
+          String.format(
+              Locale.ROOT,
+              "%s %d: %s",
+              positionName,
+              write.position(),
+              LinealException.unwrap(e).getMessage()),
           e);
     }
   }

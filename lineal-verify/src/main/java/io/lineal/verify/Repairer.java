@@ -3,6 +3,7 @@ package io.lineal.verify;
 import io.lineal.client.LinealException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -62,6 +63,7 @@ public record Repairer(Verifier verifier, Consumer<String> progress) {
 
   private void printProgress(NodeReplica replica, String event) {
     progress.accept(
-        "Partition %d on %s %s".formatted(replica.partition(), replica.getName(), event));
+        String.format(
+            Locale.ROOT, "Partition %d on %s %s", replica.partition(), replica.getName(), event));
   }
 }

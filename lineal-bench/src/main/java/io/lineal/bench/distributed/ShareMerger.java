@@ -8,6 +8,7 @@ import io.lineal.bench.report.RunRecord;
 import io.lineal.bench.verify.Audit;
 import io.lineal.bench.verify.Violations;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** Adds the results of all shares second by second, and judges them as one run. */
@@ -60,7 +61,11 @@ public final class ShareMerger {
         results.stream().map(result -> result.share().number()).sorted().toList();
     if (!numbers.equals(IntStream.rangeClosed(1, count).boxed().toList())) {
       throw new IllegalArgumentException(
-          "the results are of shares %s; expected each of 1 to %d once".formatted(numbers, count));
+          String.format(
+              Locale.ROOT,
+              "the results are of shares %s; expected each of 1 to %d once",
+              numbers,
+              count));
     }
   }
 

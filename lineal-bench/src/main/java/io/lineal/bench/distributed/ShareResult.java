@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -33,7 +34,8 @@ public record ShareResult(
 
   public ShareResult {
     if (format != FORMAT) {
-      throw new IllegalArgumentException("format is %d; expected %d".formatted(format, FORMAT));
+      throw new IllegalArgumentException(
+          String.format(Locale.ROOT, "format is %d; expected %d", format, FORMAT));
     }
     if (Stream.of(runName, share, workload, generator, findings, seconds)
         .anyMatch(Objects::isNull)) {

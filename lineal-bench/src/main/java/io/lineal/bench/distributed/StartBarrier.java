@@ -9,6 +9,7 @@ import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -44,8 +45,12 @@ final class StartBarrier implements AutoCloseable {
   void awaitAllShares(Duration timeout) throws IOException {
     if (!Polling.waitUntil(timeout, MAX_START_SKEW, this::pollRecord)) {
       throw new IllegalStateException(
-          "shares %s of run '%s' were not ready within %d s"
-              .formatted(listAbsentShares(), runName, timeout.toSeconds()));
+          String.format(
+              Locale.ROOT,
+              "shares %s of run '%s' were not ready within %d s",
+              listAbsentShares(),
+              runName,
+              timeout.toSeconds()));
     }
   }
 

@@ -20,6 +20,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,11 @@ public final class FaultBenchmark {
     }
     if (plan.duration().toSeconds() >= workload.durationSeconds()) {
       throw new IllegalArgumentException(
-          "--fault-duration is %d s; expected less than the load's %d s"
-              .formatted(plan.duration().toSeconds(), workload.durationSeconds()));
+          String.format(
+              Locale.ROOT,
+              "--fault-duration is %d s; expected less than the load's %d s",
+              plan.duration().toSeconds(),
+              workload.durationSeconds()));
     }
     this.cluster = cluster;
     this.plan = plan;

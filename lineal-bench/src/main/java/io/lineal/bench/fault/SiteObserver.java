@@ -5,6 +5,7 @@ import io.lineal.cluster.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Predicate;
 
 /** Follows a site's lag through the cluster's status, and notes the peak use of resources. */
@@ -72,12 +73,13 @@ final class SiteObserver {
             + context.cluster().getResidentBytes(Role.QUEUE);
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     context.printProgress(
-        "%s %s; logs %s MB; memory %d MB"
-            .formatted(
-                context.site().name(),
-                getSite(status).lags().getFirst().formatSummary(),
-                logBytes.stream().map(bytes -> bytes / 1_000_000).toList(),
-                residentBytes / 1_000_000));
+        String.format(
+            Locale.ROOT,
+            "%s %s; logs %s MB; memory %d MB",
+            context.site().name(),
+            getSite(status).lags().getFirst().formatSummary(),
+            logBytes.stream().map(bytes -> bytes / 1_000_000).toList(),
+            residentBytes / 1_000_000));
   }
 
   private ClusterStatus.Site getSite(ClusterStatus status) {

@@ -4,6 +4,7 @@ import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.report.Report.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -47,13 +48,16 @@ public record Flatness(
   List<String> findFailedLimits() {
     List<String> failures = new ArrayList<>();
     if (judged && lagIncreaseMs > MAX_LAG_INCREASE_MILLIS) {
-      failures.add("lag is not flat: p99 rose by %.0f ms".formatted(lagIncreaseMs));
+      failures.add(
+          String.format(Locale.ROOT, "lag is not flat: p99 rose by %.0f ms", lagIncreaseMs));
     }
     if (judged && memoryGrowth > allowedGrowth) {
-      failures.add("memory is not flat: it grew by %.0f%%".formatted(100 * memoryGrowth));
+      failures.add(
+          String.format(Locale.ROOT, "memory is not flat: it grew by %.0f%%", 100 * memoryGrowth));
     }
     if (judged && diskGrowth > allowedGrowth) {
-      failures.add("disk use is not flat: it grew by %.0f%%".formatted(100 * diskGrowth));
+      failures.add(
+          String.format(Locale.ROOT, "disk use is not flat: it grew by %.0f%%", 100 * diskGrowth));
     }
     return failures;
   }

@@ -6,6 +6,7 @@ import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** The limits that a passing run meets. Each method returns descriptions of those that failed. */
 final class LimitRules {
@@ -29,7 +30,9 @@ final class LimitRules {
     long errorCount = tally.getCount(Counter.ERRORS);
     long operationCount = errorCount + tally.getCount(Counter.GOOD_OPERATIONS);
     if (errorCount * OPERATIONS_PER_ALLOWED_ERROR > operationCount) {
-      failures.add("errors: %d of %d operations > 0.01%%".formatted(errorCount, operationCount));
+      failures.add(
+          String.format(
+              Locale.ROOT, "errors: %d of %d operations > 0.01%%", errorCount, operationCount));
     }
     return failures;
   }
@@ -39,25 +42,36 @@ final class LimitRules {
     long passingCount = windows.stream().filter(window -> window.failedLimits().isEmpty()).count();
     if (100 * passingCount < (long) MIN_PASSING_WINDOW_PERCENT * windows.size()) {
       failures.add(
-          "windows: %d of %d met every limit < %d%%"
-              .formatted(passingCount, windows.size(), MIN_PASSING_WINDOW_PERCENT));
+          String.format(
+              Locale.ROOT,
+              "windows: %d of %d met every limit < %d%%",
+              passingCount,
+              windows.size(),
+              MIN_PASSING_WINDOW_PERCENT));
     }
     double sendDelayMillis = total.getPercentileMillis(LatencyClass.SEND_DELAY, 99);
     long unsentCount = total.getCount(Counter.UNSENT_REQUESTS);
     if (unsentCount > 0 || sendDelayMillis > LatencyClass.SEND_DELAY.getP99LimitMillis()) {
       failures.add(
-          "the generator fell behind: send delay p99 %.1f ms, %d requests not sent"
-              .formatted(sendDelayMillis, unsentCount));
+          String.format(
+              Locale.ROOT,
+              "the generator fell behind: send delay p99 %.1f ms, %d requests not sent",
+              sendDelayMillis,
+              unsentCount));
     }
     if (total.getCount(Counter.LATE_MOVES) > 0) {
       failures.add(
-          "mastership: %d times a record did not follow four consecutive writes from one site"
-              .formatted(total.getCount(Counter.LATE_MOVES)));
+          String.format(
+              Locale.ROOT,
+              "mastership: %d times a record did not follow four consecutive writes from one site",
+              total.getCount(Counter.LATE_MOVES)));
     }
     if (total.getCount(Counter.PREMATURE_MOVES) > 0) {
       failures.add(
-          "mastership: %d times a single remote write moved a record"
-              .formatted(total.getCount(Counter.PREMATURE_MOVES)));
+          String.format(
+              Locale.ROOT,
+              "mastership: %d times a single remote write moved a record",
+              total.getCount(Counter.PREMATURE_MOVES)));
     }
     return failures;
   }
@@ -72,7 +86,13 @@ final class LimitRules {
     double millis = tally.getPercentileMillis(latencyClass, percentile);
     if (millis > limitMillis) {
       failures.add(
-          "%s %s: %.1f ms > %.0f ms".formatted(latencyClass.getKey(), name, millis, limitMillis));
+          String.format(
+              Locale.ROOT,
+              "%s %s: %.1f ms > %.0f ms",
+              latencyClass.getKey(),
+              name,
+              millis,
+              limitMillis));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.lineal.bench.workload.Hashes;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.client.VersionedRecord;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -119,8 +120,12 @@ public final class Audit {
       violations.addViolation(
           Kind.DIVERGED_REPLICAS,
           keyId,
-          "version %d at %s differs from version %d at another replica"
-              .formatted(version, replica.getName(), first >>> 32));
+          String.format(
+              Locale.ROOT,
+              "version %d at %s differs from version %d at another replica",
+              version,
+              replica.getName(),
+              first >>> 32));
     }
   }
 
@@ -132,8 +137,12 @@ public final class Audit {
       violations.addViolation(
           version < seenVersion ? Kind.LOST_WRITE : Kind.FORKED_VERSION,
           keyId,
-          "%s has version %d; the acknowledgements require %d"
-              .formatted(replica.getName(), version, minVersion));
+          String.format(
+              Locale.ROOT,
+              "%s has version %d; the acknowledgements require %d",
+              replica.getName(),
+              version,
+              minVersion));
     }
     return version >= minVersion;
   }
@@ -148,7 +157,7 @@ public final class Audit {
       violations.addViolation(
           committed ? Kind.LOST_WRITE : Kind.DIVERGED_REPLICAS,
           keyId,
-          "%d of %d replicas have the key".formatted(copyCount, replicaCount));
+          String.format(Locale.ROOT, "%d of %d replicas have the key", copyCount, replicaCount));
     }
   }
 

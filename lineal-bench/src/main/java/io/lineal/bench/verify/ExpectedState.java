@@ -9,6 +9,7 @@ import io.lineal.bench.workload.Schedule;
 import io.lineal.bench.workload.UserHomes;
 import io.lineal.bench.workload.Workload;
 import java.util.BitSet;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -204,8 +205,11 @@ public final class ExpectedState {
     double insertLimit = 1.05 * requestCount * workload.getShare(OperationType.INSERT) + 1000;
     if (workload.recordCount() + insertLimit > Integer.MAX_VALUE) {
       throw new IllegalArgumentException(
-          "the run would insert %.0f keys; the limit on all keys is %d"
-              .formatted(insertLimit, Integer.MAX_VALUE));
+          String.format(
+              Locale.ROOT,
+              "the run would insert %.0f keys; the limit on all keys is %d",
+              insertLimit,
+              Integer.MAX_VALUE));
     }
     return workload.recordCount() + (int) insertLimit;
   }

@@ -2,6 +2,7 @@ package io.lineal.bench.verify;
 
 import io.lineal.bench.verify.Violations.Kind;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,7 +49,8 @@ final class KeyHistory {
       violations.addViolation(
           Kind.STALE_ANY_READ,
           keyId,
-          "version %d, although all replicas had %d".formatted(version, initialVersion));
+          String.format(
+              Locale.ROOT, "version %d, although all replicas had %d", version, initialVersion));
     } else if (isTracked(version)) {
       int[] first = observedContents.get(version);
       if (first == null) {
@@ -98,8 +100,13 @@ final class KeyHistory {
         violations.addViolation(
             Kind.WRONG_CONTENTS,
             keyId,
-            "field %d of version %d is from write %d; expected write %d"
-                .formatted(field, version, observed[field], expected[field]));
+            String.format(
+                Locale.ROOT,
+                "field %d of version %d is from write %d; expected write %d",
+                field,
+                version,
+                observed[field],
+                expected[field]));
         return;
       }
     }

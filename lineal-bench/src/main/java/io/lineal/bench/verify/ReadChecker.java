@@ -5,6 +5,7 @@ import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.RecordCodec;
 import io.lineal.client.VersionedRecord;
+import java.util.Locale;
 
 /**
  * Checks the records that one thread reads. A minimum version is taken before the request is sent
@@ -53,7 +54,12 @@ public final class ReadChecker {
       violations.addViolation(
           getStaleKind(type),
           keyId,
-          "version %d at site %d; expected %d or higher".formatted(version, site, minVersion));
+          String.format(
+              Locale.ROOT,
+              "version %d at site %d; expected %d or higher",
+              version,
+              site,
+              minVersion));
     } else if (!state.ownsRow(row)) {
       // Only a key's own generator knows its writes. Earlier reads still give a minimum (R2, R3).
       decodeRecord(keyId, record);
@@ -75,8 +81,11 @@ public final class ReadChecker {
       violations.addViolation(
           Kind.UNCOMMITTED_VERSION,
           keyId,
-          "version %d; the writes that were sent explain at most %d"
-              .formatted(version, maxVersion));
+          String.format(
+              Locale.ROOT,
+              "version %d; the writes that were sent explain at most %d",
+              version,
+              maxVersion));
       return false;
     }
     int fieldCount = decodeRecord(keyId, record);
@@ -87,7 +96,12 @@ public final class ReadChecker {
       violations.addViolation(
           Kind.MISSING_FIELD,
           keyId,
-          "version %d has %d fields; expected %d".formatted(version, fieldCount, writeIds.length));
+          String.format(
+              Locale.ROOT,
+              "version %d has %d fields; expected %d",
+              version,
+              fieldCount,
+              writeIds.length));
       return false;
     }
     long lastWrite = table.getLong(row, KeyTable.LAST_WRITE);
@@ -111,7 +125,10 @@ public final class ReadChecker {
       violations.addViolation(
           Kind.CORRUPT_FIELD,
           keyId,
-          "a field of version %d has a wrong checksum, key or name".formatted(record.getVersion()));
+          String.format(
+              Locale.ROOT,
+              "a field of version %d has a wrong checksum, key or name",
+              record.getVersion()));
     }
     return fieldCount;
   }

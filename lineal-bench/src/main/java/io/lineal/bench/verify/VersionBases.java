@@ -1,5 +1,6 @@
 package io.lineal.bench.verify;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,8 +32,11 @@ final class VersionBases {
     int index = count.getAndIncrement();
     if (index >= bases.length) {
       throw new IllegalStateException(
-          "the store's versions lie in more than %d ranges of %d"
-              .formatted(bases.length, VERSION_STEP));
+          String.format(
+              Locale.ROOT,
+              "the store's versions lie in more than %d ranges of %d",
+              bases.length,
+              VERSION_STEP));
     }
     bases[index] = base;
     return index;

@@ -2,6 +2,7 @@ package io.lineal.bench.verify;
 
 import io.lineal.bench.verify.Violations.Kind;
 import io.lineal.protocol.Operation;
+import java.util.Locale;
 
 /**
  * Checks the outcomes of writes. Each sent write must be followed by exactly one outcome. Versions
@@ -101,8 +102,12 @@ public final class WriteChecker {
       addViolation(
           version < minVersion ? kindIfLower : Kind.UNCOMMITTED_VERSION,
           write,
-          "was answered with version %d; expected %d to %d"
-              .formatted(version, minVersion, maxVersion));
+          String.format(
+              Locale.ROOT,
+              "was answered with version %d; expected %d to %d",
+              version,
+              minVersion,
+              maxVersion));
       return false;
     }
     table.raiseInt(row, KeyTable.SEEN_VERSION, (int) version);
@@ -113,6 +118,11 @@ public final class WriteChecker {
     violations.addViolation(
         kind,
         write.keyId(),
-        "%s sent after version %d %s".formatted(write.operation(), write.seenVersion(), problem));
+        String.format(
+            Locale.ROOT,
+            "%s sent after version %d %s",
+            write.operation(),
+            write.seenVersion(),
+            problem));
   }
 }

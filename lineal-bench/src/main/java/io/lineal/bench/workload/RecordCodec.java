@@ -9,6 +9,7 @@ import io.lineal.protocol.FieldsWriter;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 
@@ -54,7 +55,7 @@ public final class RecordCodec {
   public RecordCodec(Workload.RecordShape shape) {
     this.shape = shape;
     names = new byte[shape.fieldCount()][];
-    Arrays.setAll(names, field -> "f%03x".formatted(field).getBytes(US_ASCII));
+    Arrays.setAll(names, field -> String.format(Locale.ROOT, "f%03x", field).getBytes(US_ASCII));
     packedNames = Arrays.stream(names).mapToInt(name -> Bytes.getInt(name, 0)).toArray();
     recordSizes = sampleRecordSizes(shape);
   }

@@ -1,6 +1,7 @@
 package io.lineal.bench.workload;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,7 +18,7 @@ public record Share(int number, int count) {
   public Share {
     if (number < 1 || number > count) {
       throw new IllegalArgumentException(
-          "the share's number is %d; expected 1 to %d".formatted(number, count));
+          String.format(Locale.ROOT, "the share's number is %d; expected 1 to %d", number, count));
     }
   }
 

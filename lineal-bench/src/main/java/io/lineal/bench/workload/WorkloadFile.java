@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -133,8 +134,11 @@ public final class WorkloadFile {
   private static List<Double> checkWeights(List<Double> weights) {
     if (weights.size() > Limits.MAX_SITE_COUNT) {
       throw new IllegalArgumentException(
-          "sites.weights has %d entries; expected at most %d"
-              .formatted(weights.size(), Limits.MAX_SITE_COUNT));
+          String.format(
+              Locale.ROOT,
+              "sites.weights has %d entries; expected at most %d",
+              weights.size(),
+              Limits.MAX_SITE_COUNT));
     }
     checkSum("sites.weights", weights);
     return weights;
@@ -177,7 +181,8 @@ public final class WorkloadFile {
       double value = parseDecimal(text).doubleValue();
       if (value < 0 || value > max) {
         throw new IllegalArgumentException(
-            "expected a number from 0 to %.0f, but found %s".formatted(max, text));
+            String.format(
+                Locale.ROOT, "expected a number from 0 to %.0f, but found %s", max, text));
       }
       return value;
     };
@@ -189,7 +194,8 @@ public final class WorkloadFile {
         || value.compareTo(BigDecimal.valueOf(min)) < 0
         || value.compareTo(BigDecimal.valueOf(max)) > 0) {
       throw new IllegalArgumentException(
-          "expected an integer from %d to %d, but found %s".formatted(min, max, text));
+          String.format(
+              Locale.ROOT, "expected an integer from %d to %d, but found %s", min, max, text));
     }
     return value.longValue();
   }

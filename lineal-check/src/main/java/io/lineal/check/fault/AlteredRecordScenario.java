@@ -13,6 +13,7 @@ import io.lineal.verify.Verifier;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -57,8 +58,13 @@ final class AlteredRecordScenario {
     long keyCount = reports.stream().mapToLong(PartitionReport::keyCount).sum();
     if (keyCount < RECORD_COUNT || !suspects.equals(expectedSuspects)) {
       throw new IOException(
-          "P19: verify reported %s among %d keys; expected %s among at least %d"
-              .formatted(suspects, keyCount, expectedSuspects, RECORD_COUNT));
+          String.format(
+              Locale.ROOT,
+              "P19: verify reported %s among %d keys; expected %s among at least %d",
+              suspects,
+              keyCount,
+              expectedSuspects,
+              RECORD_COUNT));
     }
   }
 
@@ -123,12 +129,13 @@ final class AlteredRecordScenario {
         .log
         .progress()
         .accept(
-            "Verified %,d keys in %.1f s: %d differ, %d lag"
-                .formatted(
-                    reports.stream().mapToLong(PartitionReport::keyCount).sum(),
-                    (System.nanoTime() - startNanos) / 1e9,
-                    reports.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
-                    reports.stream().mapToLong(PartitionReport::laggingKeyCount).sum()));
+            String.format(
+                Locale.ROOT,
+                "Verified %,d keys in %.1f s: %d differ, %d lag",
+                reports.stream().mapToLong(PartitionReport::keyCount).sum(),
+                (System.nanoTime() - startNanos) / 1e9,
+                reports.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
+                reports.stream().mapToLong(PartitionReport::laggingKeyCount).sum()));
     checkReports(reports, expectedSuspects);
     return reports;
   }

@@ -9,6 +9,7 @@ import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -45,7 +46,8 @@ final class BulkLoader {
       long successCount = results.stream().filter(CompletableFuture::join).count();
       loadedCount += successCount;
       if (successCount == 0 && ++failedBatchCount > MAX_FAILED_BATCH_COUNT) {
-        throw new IOException("loaded only %d of %d records".formatted(loadedCount, recordCount));
+        throw new IOException(
+            String.format(Locale.ROOT, "loaded only %d of %d records", loadedCount, recordCount));
       }
     }
   }

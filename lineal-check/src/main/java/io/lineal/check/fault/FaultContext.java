@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -100,7 +101,11 @@ public final class FaultContext {
   void waitForEvent(String event, Polling.Condition condition) throws IOException {
     if (!Polling.waitUntil(NodeFaults.RECOVERY_TIMEOUT, condition)) {
       throw new IOException(
-          "expected %s within %d s".formatted(event, NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
+          String.format(
+              Locale.ROOT,
+              "expected %s within %d s",
+              event,
+              NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
     }
   }
 

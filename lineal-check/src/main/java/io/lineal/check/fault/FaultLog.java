@@ -4,6 +4,7 @@ import io.lineal.check.history.Fault;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Recorder;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.function.Consumer;
 
 /** Records the interval of each fault in the history, and prints it. */
@@ -18,7 +19,7 @@ public record FaultLog(Recorder recorder, Consumer<String> progress) {
       Fault.Kind kind, String target, int site, long recordCount, Concurrently.Step step)
       throws IOException, InterruptedException {
     long startNanos = recorder.getElapsedNanos();
-    progress.accept("%7.1f s  %s %s".formatted(startNanos / 1e9, kind, target));
+    progress.accept(String.format(Locale.ROOT, "%7.1f s  %s %s", startNanos / 1e9, kind, target));
     try {
       step.run();
     } finally {

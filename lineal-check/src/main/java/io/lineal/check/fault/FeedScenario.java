@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
@@ -101,8 +102,11 @@ final class FeedScenario {
     context.addCount("consumer_kills", killCount);
     if (check.getStreamedEventCount() == 0 || check.getSkipCount() == 0) {
       throw new IOException(
-          "the feed had %d events outside snapshots and %d skips; expected some of each"
-              .formatted(check.getStreamedEventCount(), check.getSkipCount()));
+          String.format(
+              Locale.ROOT,
+              "the feed had %d events outside snapshots and %d skips; expected some of each",
+              check.getStreamedEventCount(),
+              check.getSkipCount()));
     }
   }
 

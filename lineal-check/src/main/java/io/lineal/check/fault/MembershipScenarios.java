@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** One round of each scenario that changes the nodes of a site. */
@@ -95,7 +96,7 @@ final class MembershipScenarios {
     List<NodeConfig> nodes = new ArrayList<>();
     context.log.recordFault(
         Fault.Kind.ADD_NODES,
-        "%d %s at %s".formatted(count, role, getSite().name()),
+        String.format(Locale.ROOT, "%d %s at %s", count, role, getSite().name()),
         site,
         () -> {
           while (nodes.size() < count) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 
 /** One round of each scenario that fails nodes. */
 final class NodeScenarios {
@@ -101,7 +102,7 @@ final class NodeScenarios {
         Thread.sleep(context.getFailoverDuration());
         context.log.recordFault(
             Fault.Kind.FAILOVER_SAMPLE,
-            "%s with %d records".formatted(node.name(), recordCount),
+            String.format(Locale.ROOT, "%s with %d records", node.name(), recordCount),
             node.site(),
             recordCount,
             () -> {

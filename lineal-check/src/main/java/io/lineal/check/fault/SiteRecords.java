@@ -9,6 +9,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 
@@ -32,7 +33,8 @@ final class SiteRecords {
           page.records().forEach(record -> records.put(record.getKey(), record));
           position = page.next();
         } catch (ExecutionException e) {
-          throw new IOException("cannot scan partition %d: %s".formatted(partition, e), e);
+          throw new IOException(
+              String.format(Locale.ROOT, "cannot scan partition %d: %s", partition, e), e);
         }
       }
     }

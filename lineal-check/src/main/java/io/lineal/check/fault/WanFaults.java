@@ -8,6 +8,7 @@ import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Faults of links between sites. Each lasts while the given step runs. The end of one cut ends all
@@ -43,8 +44,12 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
     wan.setRoundTrip(firstSite, secondSite, roundTrip);
     log.recordFault(
         Kind.SLOW_LINK,
-        "%s <-> %s at %d ms"
-            .formatted(getSiteName(firstSite), getSiteName(secondSite), roundTrip.toMillis()),
+        String.format(
+            Locale.ROOT,
+            "%s <-> %s at %d ms",
+            getSiteName(firstSite),
+            getSiteName(secondSite),
+            roundTrip.toMillis()),
         firstSite,
         step);
     wan.setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
@@ -56,7 +61,7 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
     setInboundBandwidth(site, bytesPerSecond);
     log.recordFault(
         Kind.SLOW_LINK,
-        "to %s at %d bytes/s".formatted(getSiteName(site), bytesPerSecond),
+        String.format(Locale.ROOT, "to %s at %d bytes/s", getSiteName(site), bytesPerSecond),
         site,
         step);
     setInboundBandwidth(site, 0);

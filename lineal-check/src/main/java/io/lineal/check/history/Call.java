@@ -1,6 +1,7 @@
 package io.lineal.check.history;
 
 import io.lineal.check.history.Response.Outcome;
+import java.util.Locale;
 
 /**
  * One request and its response. Times are on one monotonic clock that starts with the run.
@@ -69,16 +70,17 @@ public record Call(
 
   @Override
   public String toString() {
-    return "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s"
-        .formatted(
-            id,
-            startNanos / 1e9,
-            endNanos / 1e9,
-            site,
-            protocol,
-            node.isEmpty() ? "" : " " + node,
-            sessionId == 0 ? "" : " session " + sessionId,
-            request,
-            response);
+    return String.format(
+        Locale.ROOT,
+        "#%d [%.4f s, %.4f s] site %d %s%s%s: %s -> %s",
+        id,
+        startNanos / 1e9,
+        endNanos / 1e9,
+        site,
+        protocol,
+        node.isEmpty() ? "" : " " + node,
+        sessionId == 0 ? "" : " session " + sessionId,
+        request,
+        response);
   }
 }

@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -43,7 +44,8 @@ public record History(
       History history = MAPPER.readValue(input, History.class);
       if (history.format != FORMAT_VERSION) {
         throw new IOException(
-            "format is %d; expected %d".formatted(history.format, FORMAT_VERSION));
+            String.format(
+                Locale.ROOT, "format is %d; expected %d", history.format, FORMAT_VERSION));
       }
       return history;
     } catch (IOException e) {

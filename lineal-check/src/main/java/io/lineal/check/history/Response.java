@@ -1,5 +1,6 @@
 package io.lineal.check.history;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -47,7 +48,7 @@ public record Response(
   public String toString() {
     return version < 0
         ? outcome + " " + detail
-        : "%s version=%d".formatted(outcome, version)
+        : String.format(Locale.ROOT, "%s version=%d", outcome, version)
             + (masterSite < 0 ? "" : " master_site=" + masterSite)
             + (fields.isEmpty() ? "" : " " + new TreeMap<>(fields));
   }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Compares and reads every replica once the traffic has ended. */
@@ -58,7 +59,8 @@ public final class Auditor {
       }
       if (isLastAttempt) {
         throw new IOException(
-            "cannot audit partition %d on %s".formatted(partition, report.unavailable()));
+            String.format(
+                Locale.ROOT, "cannot audit partition %d on %s", partition, report.unavailable()));
       }
       Thread.sleep(Duration.ofSeconds(1));
     }

@@ -71,8 +71,11 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
   private HttpRequest.Builder createRead(Request request) {
     return createBuilder(
         request,
-        "consistency=%s&min_version=%d"
-            .formatted(request.level().name().toLowerCase(Locale.ROOT), request.minVersion()));
+        String.format(
+            Locale.ROOT,
+            "consistency=%s&min_version=%d",
+            request.level().name().toLowerCase(Locale.ROOT),
+            request.minVersion()));
   }
 
   private HttpRequest.Builder createWrite(long callId, Request request) throws IOException {
@@ -118,7 +121,8 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
       case 503 -> Response.createFailure(Outcome.REFUSED, body.path("code").asText());
       case 504 -> Response.createFailure(Outcome.UNKNOWN, "");
       default ->
-          throw new IllegalStateException("unexpected HTTP status %d: %s".formatted(status, body));
+          throw new IllegalStateException(
+              String.format(Locale.ROOT, "unexpected HTTP status %d: %s", status, body));
     };
   }
 }

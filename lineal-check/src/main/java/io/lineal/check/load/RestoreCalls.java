@@ -6,6 +6,7 @@ import io.lineal.check.history.Request;
 import io.lineal.client.VersionedRecord;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -64,6 +65,7 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
       }
       Thread.sleep(200);
     }
-    throw new IOException("%s failed %d times".formatted(request, MAX_ATTEMPT_COUNT));
+    throw new IOException(
+        String.format(Locale.ROOT, "%s failed %d times", request, MAX_ATTEMPT_COUNT));
   }
 }

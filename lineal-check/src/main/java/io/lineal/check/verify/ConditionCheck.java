@@ -3,6 +3,7 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -40,8 +41,10 @@ final class ConditionCheck {
       violations.accept(
           Violation.of(
               "P7",
-              "a write holds version %d, but the one before does not satisfy its condition"
-                  .formatted(version),
+              String.format(
+                  Locale.ROOT,
+                  "a write holds version %d, but the one before does not satisfy its condition",
+                  version),
               write));
     }
   }

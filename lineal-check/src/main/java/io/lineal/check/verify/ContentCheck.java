@@ -5,6 +5,7 @@ import io.lineal.check.history.Request;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -91,8 +92,10 @@ final class ContentCheck {
         return Optional.of(
             Violation.of(
                 "P4",
-                "a read depends on version %d, which no write committed"
-                    .formatted(foldedVersion + 1),
+                String.format(
+                    Locale.ROOT,
+                    "a read depends on version %d, which no write committed",
+                    foldedVersion + 1),
                 read));
       }
       possibleValues.replaceAll((field, values) -> applyWrites(writes, field, values));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -72,7 +73,9 @@ public final class FeedCheck {
       records.put(event.getKey(), event.applyTo(previous));
     } else {
       violations.add(
-          Violation.of(PROPERTY, "the %s follows version %d".formatted(event, previousVersion)));
+          Violation.of(
+              PROPERTY,
+              String.format(Locale.ROOT, "the %s follows version %d", event, previousVersion)));
     }
   }
 

@@ -5,6 +5,7 @@ import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,8 +69,13 @@ public final class HistoryChecker {
       if (Math.min(readCount, writeCount) < MIN_SUCCESS_COUNT
           || readCount + writeCount < MIN_SUCCESS_RATIO * calls.size()) {
         problems.add(
-            "too few %s calls on hot keys succeeded: %d reads and %d writes of %d calls"
-                .formatted(protocol, readCount, writeCount, calls.size()));
+            String.format(
+                Locale.ROOT,
+                "too few %s calls on hot keys succeeded: %d reads and %d writes of %d calls",
+                protocol,
+                readCount,
+                writeCount,
+                calls.size()));
       }
     }
     if (history.faults().isEmpty()) {

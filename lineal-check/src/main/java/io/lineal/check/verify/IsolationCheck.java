@@ -7,6 +7,7 @@ import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -58,7 +59,11 @@ final class IsolationCheck {
       violations.accept(
           Violation.of(
               "P14",
-              "%d of %d ANY reads failed during a cut".formatted(failures.size(), reads.size()),
+              String.format(
+                  Locale.ROOT,
+                  "%d of %d ANY reads failed during a cut",
+                  failures.size(),
+                  reads.size()),
               failures.getFirst()));
     }
     List<Call> writes =

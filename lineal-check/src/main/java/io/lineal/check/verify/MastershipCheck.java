@@ -7,6 +7,7 @@ import io.lineal.check.history.KeyClass;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -55,9 +56,13 @@ final class MastershipCheck {
       violations.accept(
           Violation.of(
               "P16",
-              "the write gap is %d ms with %d records and %d ms with %d"
-                  .formatted(
-                      smallGapMillis, samples.firstKey(), largeGapMillis, samples.lastKey())));
+              String.format(
+                  Locale.ROOT,
+                  "the write gap is %d ms with %d records and %d ms with %d",
+                  smallGapMillis,
+                  samples.firstKey(),
+                  largeGapMillis,
+                  samples.lastKey())));
     }
   }
 

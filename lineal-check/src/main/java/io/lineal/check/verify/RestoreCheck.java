@@ -5,6 +5,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -28,12 +29,18 @@ public record RestoreCheck(List<Call> calls, long earliestNanos, long latestNano
       long version = record == null ? 0 : record.getVersion();
       if (call.endNanos() < earliestNanos && call.getVersion() > version) {
         violations.add(
-            Violation.of(PROPERTY, "restored version %d is too old".formatted(version), call));
+            Violation.of(
+                PROPERTY,
+                String.format(Locale.ROOT, "restored version %d is too old", version),
+                call));
       } else if (call.startNanos() > latestNanos
           && call.isAcknowledgedWrite()
           && call.getVersion() <= version) {
         violations.add(
-            Violation.of(PROPERTY, "restored version %d is too new".formatted(version), call));
+            Violation.of(
+                PROPERTY,
+                String.format(Locale.ROOT, "restored version %d is too new", version),
+                call));
       }
     }
     long maxOldVersion = calls.stream().mapToLong(Call::getVersion).max().orElse(0);
@@ -42,7 +49,8 @@ public record RestoreCheck(List<Call> calls, long earliestNanos, long latestNano
             PROPERTY,
             "the backup",
             selected,
-            "the new cluster, whose versions must exceed %d,".formatted(maxOldVersion),
+            String.format(
+                Locale.ROOT, "the new cluster, whose versions must exceed %d,", maxOldVersion),
             restored,
             (_, record) -> record.getVersion() > maxOldVersion));
     return violations;

@@ -4,6 +4,7 @@ import io.lineal.check.history.Call;
 import io.lineal.check.verify.Timeline.Candidate;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,8 +35,12 @@ final class VersionCheck {
       violations.accept(
           Violation.of(
               version > candidate.maxVersion() ? "T2" : "P10",
-              "a write of unknown outcome holds version %d; its start, deadline and condition allow %d to %d"
-                  .formatted(version, candidate.minVersion(), candidate.maxVersion()),
+              String.format(
+                  Locale.ROOT,
+                  "a write of unknown outcome holds version %d; its start, deadline and condition allow %d to %d",
+                  version,
+                  candidate.minVersion(),
+                  candidate.maxVersion()),
               candidate.write(),
               findFirstCallFrom(version)));
     }
@@ -58,8 +63,10 @@ final class VersionCheck {
         violations.accept(
             Violation.of(
                 "P9",
-                "no write can hold version %d: one was applied twice, after its deadline or despite a refusal"
-                    .formatted(version),
+                String.format(
+                    Locale.ROOT,
+                    "no write can hold version %d: one was applied twice, after its deadline or despite a refusal",
+                    version),
                 findFirstCallFrom(version - 1),
                 findFirstCallFrom(version)));
         return;

@@ -1,6 +1,7 @@
 package io.lineal.cluster.wan;
 
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the links from site {@code from} to site {@code to}. Null keeps a value. */
@@ -21,7 +22,8 @@ public record LinkChange(
     }
     if (delayMicros != null && (delayMicros < 0 || delayMicros > MAX_DELAY_MICROS)) {
       throw new IllegalArgumentException(
-          "the one-way delay must be from 0 to 60 s, but is %d us".formatted(delayMicros));
+          String.format(
+              Locale.ROOT, "the one-way delay must be from 0 to 60 s, but is %d us", delayMicros));
     }
     if (bytesPerSecond != null && bytesPerSecond < 0) {
       throw new IllegalArgumentException("bytesPerSecond is negative: " + bytesPerSecond);

@@ -1,6 +1,7 @@
 package io.lineal.cluster.wan;
 
 import java.util.List;
+import java.util.Locale;
 
 /** The reply to a control request, and the content of the proxy's state file. */
 record LinkReport(int format, List<LinkStatus> links) {
@@ -13,7 +14,8 @@ record LinkReport(int format, List<LinkStatus> links) {
   static void checkFormat(int format) {
     if (format != FORMAT_VERSION) {
       throw new IllegalArgumentException(
-          "expected WAN control format %d, but found %d".formatted(FORMAT_VERSION, format));
+          String.format(
+              Locale.ROOT, "expected WAN control format %d, but found %d", FORMAT_VERSION, format));
     }
   }
 }

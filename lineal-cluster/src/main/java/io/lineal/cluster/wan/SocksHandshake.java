@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.util.Locale;
 
 /** The server side of SOCKS5 (RFC 1928) with user name authentication (RFC 1929). It blocks. */
 final class SocksHandshake {
@@ -89,7 +90,8 @@ final class SocksHandshake {
     int actual = input.readUnsignedByte();
     if (actual != expected) {
       throw new ProtocolException(
-          "expected SOCKS %s %d, but found %d".formatted(field, expected, actual));
+          String.format(
+              Locale.ROOT, "expected SOCKS %s %d, but found %d", field, expected, actual));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.core.format;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Locale;
 
 /** Reads the version byte with which each of the core's formats starts. */
 public final class Formats {
@@ -13,8 +14,12 @@ public final class Formats {
     int version = input.get();
     if (version != expectedVersion) {
       throw new IllegalStateException(
-          "%s has format version %d; this release reads version %d"
-              .formatted(formatName, version, expectedVersion));
+          String.format(
+              Locale.ROOT,
+              "%s has format version %d; this release reads version %d",
+              formatName,
+              version,
+              expectedVersion));
     }
     return input;
   }

@@ -9,6 +9,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
+import java.util.Locale;
 
 /** The state machine of a partition: what each committed change does to it (X5, B3, B4, S2). */
 public final class PartitionState {
@@ -170,8 +171,12 @@ public final class PartitionState {
     long expected = cursor.get(host.getSite()) + 1;
     if (mutation.getSequence() != expected) {
       throw new IllegalStateException(
-          "entry %d has this site's sequence %d; expected %d"
-              .formatted(getPosition() + 1, mutation.getSequence(), expected));
+          String.format(
+              Locale.ROOT,
+              "entry %d has this site's sequence %d; expected %d",
+              getPosition() + 1,
+              mutation.getSequence(),
+              expected));
     }
   }
 
@@ -181,13 +186,14 @@ public final class PartitionState {
         && (mutation.getKind() != Change.Kind.IMAGE
             || mutation.getVersion() % Membership.VERSION_STEP != 1)) {
       throw new IllegalStateException(
-          "mutation %d of site %d has version %d, but its record in slot %d has version %d"
-              .formatted(
-                  mutation.getSequence(),
-                  mutation.getOrigin(),
-                  mutation.getVersion(),
-                  key.getSlot(),
-                  currentVersion));
+          String.format(
+              Locale.ROOT,
+              "mutation %d of site %d has version %d, but its record in slot %d has version %d",
+              mutation.getSequence(),
+              mutation.getOrigin(),
+              mutation.getVersion(),
+              key.getSlot(),
+              currentVersion));
     }
   }
 

@@ -7,6 +7,7 @@ import io.lineal.core.partition.Applier;
 import io.lineal.core.partition.Host;
 import io.lineal.core.spi.PartitionLog;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +46,11 @@ public final class Recovery implements Role {
   public void start() {
     if (applier.getSubmittedPosition() > writer.getRecoveredPosition()) {
       throw new IllegalStateException(
-          "the queue has lost committed entries: its log ends at %d, but this replica has applied %d"
-              .formatted(writer.getRecoveredPosition(), applier.getSubmittedPosition()));
+          String.format(
+              Locale.ROOT,
+              "the queue has lost committed entries: its log ends at %d, but this replica has applied %d",
+              writer.getRecoveredPosition(),
+              applier.getSubmittedPosition()));
     }
     context.eligibility().setEpoch(writer.getEpoch());
     context.eligibility().setProblem("replaying the log");

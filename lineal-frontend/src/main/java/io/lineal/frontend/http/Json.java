@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Locale;
 
 /** Streams JSON objects to and from byte arrays. */
 final class Json {
@@ -69,9 +70,12 @@ final class Json {
     } catch (JsonProcessingException exception) {
       JsonLocation location = requireNonNullElse(exception.getLocation(), JsonLocation.NA);
       throw createProblem(
-          "malformed JSON at line %d, column %d: %s"
-              .formatted(
-                  location.getLineNr(), location.getColumnNr(), exception.getOriginalMessage()));
+          String.format(
+              Locale.ROOT,
+              "malformed JSON at line %d, column %d: %s",
+              location.getLineNr(),
+              location.getColumnNr(),
+              exception.getOriginalMessage()));
     } catch (IOException exception) {
       throw createProblem("malformed JSON: " + exception.getMessage());
     }

@@ -42,7 +42,8 @@ record Parameters(Map<String, List<String>> values) {
     long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
     if (value < min || value > max) {
       throw createProblem(
-          "%s is '%s'; expected an integer from %d to %d".formatted(name, text, min, max));
+          String.format(
+              Locale.ROOT, "%s is '%s'; expected an integer from %d to %d", name, text, min, max));
     }
     return value;
   }
@@ -101,7 +102,11 @@ record Parameters(Map<String, List<String>> values) {
             .toList();
     if (names.size() > Limits.MAX_FIELD_COUNT) {
       throw createProblem(
-          "fields has %d names; the limit is %d".formatted(names.size(), Limits.MAX_FIELD_COUNT));
+          String.format(
+              Locale.ROOT,
+              "fields has %d names; the limit is %d",
+              names.size(),
+              Limits.MAX_FIELD_COUNT));
     }
     return names;
   }

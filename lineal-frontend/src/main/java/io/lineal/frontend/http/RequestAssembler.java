@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.ByteArrayOutputStream;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +77,11 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       return new Problem(
           REQUEST_ENTITY_TOO_LARGE,
           "too_large",
-          "the body exceeds the limit of %d bytes; a record holds at most %d bytes"
-              .formatted(MAX_BODY_BYTES, Limits.MAX_RECORD_BYTES));
+          String.format(
+              Locale.ROOT,
+              "the body exceeds the limit of %d bytes; a record holds at most %d bytes",
+              MAX_BODY_BYTES,
+              Limits.MAX_RECORD_BYTES));
     }
     return null;
   }

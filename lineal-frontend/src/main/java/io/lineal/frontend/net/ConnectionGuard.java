@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Locale;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -102,7 +103,8 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   }
 
   public String describeBudget() {
-    return "connection buffers exceed the limit of %d bytes".formatted(limits.sharedBytes());
+    return String.format(
+        Locale.ROOT, "connection buffers exceed the limit of %d bytes", limits.sharedBytes());
   }
 
   void release(long bytes) {

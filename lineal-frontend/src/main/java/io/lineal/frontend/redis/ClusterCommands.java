@@ -9,6 +9,7 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.redis.SlotMap.Range;
 import io.lineal.protocol.Slots;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -56,7 +57,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
 
   /** Returns 40 hexadecimal digits, the form of a Redis node ID. */
   private String getNodeId(Endpoint peer) {
-    return "%08x%032x".formatted(peer.getId(), node.config().name().hashCode());
+    return String.format(Locale.ROOT, "%08x%032x", peer.getId(), node.config().name().hashCode());
   }
 
   private static Stream<Range> selectRanges(List<Range> ranges, Endpoint peer) {
@@ -91,17 +92,18 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
   }
 
   private String describeNode(Endpoint peer, List<Range> ranges) {
-    return "%s %s:%d@%d %smaster - 0 0 %d connected%s\n"
-        .formatted(
-            getNodeId(peer),
-            peer.getHost(),
-            peer.getPort(),
-            peer.node().nativePort(),
-            peer.getId() == slots.getSelf().getId() ? "myself," : "",
-            peer.getId() + 1,
-            selectRanges(ranges, peer)
-                .map(range -> " " + range.first() + "-" + range.last())
-                .collect(joining()));
+    return String.format(
+        Locale.ROOT,
+        "%s %s:%d@%d %smaster - 0 0 %d connected%s\n",
+        getNodeId(peer),
+        peer.getHost(),
+        peer.getPort(),
+        peer.node().nativePort(),
+        peer.getId() == slots.getSelf().getId() ? "myself," : "",
+        peer.getId() + 1,
+        selectRanges(ranges, peer)
+            .map(range -> " " + range.first() + "-" + range.last())
+            .collect(joining()));
   }
 
   /** The state is always ok, because the slot map has no holes and errors are per command. */

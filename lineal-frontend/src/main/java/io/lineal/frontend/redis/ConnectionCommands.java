@@ -4,6 +4,7 @@ import static io.lineal.frontend.redis.Reply.bulk;
 import static io.lineal.frontend.redis.Reply.integer;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntSupplier;
 
@@ -112,7 +113,9 @@ record ConnectionCommands(IntSupplier connectionCount) {
   }
 
   private String describeServer() {
-    return """
+    return String.format(
+            Locale.ROOT,
+            """
         # Server
         redis_version:%s
         redis_mode:cluster
@@ -130,8 +133,9 @@ record ConnectionCommands(IntSupplier connectionCount) {
 
         # Cluster
         cluster_enabled:1
-        """
-        .formatted(REDIS_VERSION, connectionCount.getAsInt())
+        """,
+            REDIS_VERSION,
+            connectionCount.getAsInt())
         .replace("\n", "\r\n");
   }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Decodes commands, as arrays of bulk strings or inline. Memory follows the bytes received, never a
@@ -71,8 +72,11 @@ final class RespDecoder extends ByteToMessageDecoder {
     output.add(
         oversized
             ? new RedisRequest.Rejected(
-                "ERR command exceeds the limit of %d arguments or %d bytes"
-                    .formatted(MAX_WORD_COUNT, MAX_COMMAND_BYTES),
+                String.format(
+                    Locale.ROOT,
+                    "ERR command exceeds the limit of %d arguments or %d bytes",
+                    MAX_WORD_COUNT,
+                    MAX_COMMAND_BYTES),
                 false)
             : new RedisRequest.Command(words));
     words = new ArrayList<>();

@@ -13,6 +13,7 @@ import io.lineal.protocol.Key;
 import io.lineal.security.Right;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -79,7 +80,7 @@ record WriteCommands(RecordService records, int siteCount) {
     long count = call.getInteger(index);
     if (count < 1 || count > siteCount) {
       throw new IllegalArgumentException(
-          "SITES is %d; expected 1 to %d".formatted(count, siteCount));
+          String.format(Locale.ROOT, "SITES is %d; expected 1 to %d", count, siteCount));
     }
     return (int) count;
   }

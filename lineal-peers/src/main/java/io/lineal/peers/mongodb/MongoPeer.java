@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -42,7 +43,10 @@ public final class MongoPeer implements Peer {
   private static final String CLIENT_OPTIONS =
       "directConnection=true&w=1&journal=true&retryWrites=false&retryReads=false"
           + "&maxPoolSize=128&maxConnecting=16"
-          + "&waitQueueTimeoutMS=%1$d&socketTimeoutMS=%1$d".formatted(REQUEST_TIMEOUT.toMillis());
+          + String.format(
+              Locale.ROOT,
+              "&waitQueueTimeoutMS=%1$d&socketTimeoutMS=%1$d",
+              REQUEST_TIMEOUT.toMillis());
 
   private final Map<StorageNodeConfig, MongoClient> adminClients = new ConcurrentHashMap<>();
 
@@ -75,8 +79,10 @@ public final class MongoPeer implements Peer {
     if (!Polling.waitUntil(
         Deployment.START_TIMEOUT, () -> servers.stream().allMatch(this::isReady))) {
       throw new IOException(
-          "the replica set was not ready within %d s"
-              .formatted(Deployment.START_TIMEOUT.toSeconds()));
+          String.format(
+              Locale.ROOT,
+              "the replica set was not ready within %d s",
+              Deployment.START_TIMEOUT.toSeconds()));
     }
   }
 

@@ -9,6 +9,7 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ScanFrame;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,7 @@ final class RequestValidator {
   private static void checkRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
       throw new IllegalArgumentException(
-          "%s is %d; expected %d to %d".formatted(name, value, minimum, maximum));
+          String.format(Locale.ROOT, "%s is %d; expected %d to %d", name, value, minimum, maximum));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 
 /**
@@ -18,8 +19,13 @@ public record NodeIdentity(String cluster, String clusterName, int generation, i
     List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
     int generation = config.settings().generation();
     String cluster =
-        "name %s, sites %s, %d partitions, generation %d"
-            .formatted(config.name(), siteNames, config.partitionCount(), generation);
+        String.format(
+            Locale.ROOT,
+            "name %s, sites %s, %d partitions, generation %d",
+            config.name(),
+            siteNames,
+            config.partitionCount(),
+            generation);
     return new NodeIdentity(cluster, config.name(), generation, self.site(), self.id());
   }
 

@@ -1,6 +1,7 @@
 package io.lineal.server.placement;
 
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The members of one site: the answer to every {@link NodeCommands} command.
@@ -48,11 +49,12 @@ public record MembershipReport(
   }
 
   public String formatSummary() {
-    return "%s has replicas by node %s, %d moving; logs by node %s"
-        .formatted(
-            site,
-            storageNodes.stream().map(StorageMember::replicaCount).toList(),
-            movingReplicaCount,
-            queueNodes.stream().map(QueueMember::logCount).toList());
+    return String.format(
+        Locale.ROOT,
+        "%s has replicas by node %s, %d moving; logs by node %s",
+        site,
+        storageNodes.stream().map(StorageMember::replicaCount).toList(),
+        movingReplicaCount,
+        queueNodes.stream().map(QueueMember::logCount).toList());
   }
 }

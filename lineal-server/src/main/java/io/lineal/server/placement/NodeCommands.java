@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -178,8 +179,12 @@ public final class NodeCommands {
   private static void checkArgumentCount(List<String> words, int expected) {
     if (words.size() - 1 != expected) {
       throw new IllegalArgumentException(
-          "%s has %d arguments; expected %d"
-              .formatted(words.getFirst(), words.size() - 1, expected));
+          String.format(
+              Locale.ROOT,
+              "%s has %d arguments; expected %d",
+              words.getFirst(),
+              words.size() - 1,
+              expected));
     }
   }
 }
