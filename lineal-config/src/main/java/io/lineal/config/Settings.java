@@ -69,7 +69,11 @@ public record Settings(
           // turn it on when the cores are shared and scarce. See journal/threading-and-batching.md.
           Duration.ZERO,
           Units.GIB,
-          false,
+          // Imports by reference save 8% of CPU and 70% of disk writes at five sites. They are off
+          // because a site then needs the origin to recover its imports, and loses them if that is
+          // destroyed. Turn them on when all sites share one disk, as in a benchmark on one
+          // machine. See journal/imports-by-reference.md.
+          /* importsByValue= */ true,
           256 * Units.MIB,
           64 * Units.MIB,
           Duration.ofMillis(8),

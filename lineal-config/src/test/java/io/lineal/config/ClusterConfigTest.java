@@ -92,12 +92,12 @@ class ClusterConfigTest {
   void readsBackWhatItWrites() throws IOException {
     ClusterConfig config =
         readText(VALID.replace("data_directory = \"", "data_directory = \"a \\\"b\\\\/"))
-            .withOverrides(Map.of("Replication.Imports", "VALUE"));
+            .withOverrides(Map.of("Replication.Imports", "REFERENCE"));
     Path file = directory.resolve("written.toml");
     config.write(file);
 
     assertThat(ClusterConfig.read(file)).isEqualTo(config);
-    assertThat(config.settings().importsByValue()).isTrue();
+    assertThat(config.settings().importsByValue()).isFalse();
   }
 
   @Test
