@@ -17,6 +17,7 @@
 
   <modules>
     <module>lineal-files</module>
+    <module>lineal-net</module>
     <module>lineal-protocol</module>
     <module>lineal-client</module>
     <module>lineal-transfer</module>
@@ -135,6 +136,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-net</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-protocol</artifactId>
     </dependency>
     <dependency>

@@ -15,6 +15,10 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-net</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-protocol</artifactId>
     </dependency>
     <dependency>

@@ -1,8 +1,6 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Limits;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,13 +25,5 @@ final class Arguments {
     for (byte[] name : names) {
       checkRange("field name length", name.length, 0, Limits.MAX_FIELD_NAME_BYTES);
     }
-  }
-
-  static InetSocketAddress parseAddress(String address) {
-    URI uri = URI.create("lineal://" + address.strip());
-    if (uri.getHost() == null || uri.getPort() < 0) {
-      throw new IllegalArgumentException("address is '" + address + "'; expected host:port");
-    }
-    return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
   }
 }

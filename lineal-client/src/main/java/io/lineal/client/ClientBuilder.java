@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import io.lineal.net.HostPort;
 import io.lineal.protocol.Limits;
 import io.netty.channel.IoEventLoop;
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class ClientBuilder {
 
   /** Adds {@code host:port} native addresses of storage nodes. All seeds must be of one site. */
   public ClientBuilder seeds(List<String> addresses) {
-    addresses.forEach(Arguments::parseAddress);
+    addresses.forEach(HostPort::parse);
     seeds.addAll(addresses);
     return this;
   }

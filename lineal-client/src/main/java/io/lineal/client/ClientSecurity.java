@@ -1,11 +1,11 @@
 package io.lineal.client;
 
+import io.lineal.net.HostPort;
 import io.lineal.protocol.wire.HelloFrame;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
-import java.net.InetSocketAddress;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -30,7 +30,7 @@ final class ClientSecurity {
   }
 
   /** Returns the handler of a new channel to {@code address}: {@code frames}, behind TLS if set. */
-  ChannelHandler createHandler(InetSocketAddress address, ChannelHandler frames) {
+  ChannelHandler createHandler(HostPort address, ChannelHandler frames) {
     Supplier<SSLContext> contexts = tls;
     if (contexts == null) {
       return frames;
@@ -38,8 +38,7 @@ final class ClientSecurity {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        SSLEngine engine =
-            contexts.get().createSSLEngine(address.getHostString(), address.getPort());
+        SSLEngine engine = contexts.get().createSSLEngine(address.host(), address.port());
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");

@@ -1,8 +1,12 @@
 package io.lineal.client;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lineal.net.Dialer;
+import io.lineal.net.HostPort;
+import io.lineal.net.HostResolver;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.FrameAssembler;
@@ -19,7 +23,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,7 @@ final class Connection {
   }
 
   final String address;
+  private final Dialer dialer;
   private final int shard;
   private final Bootstrap bootstrap;
   private final ClientSecurity security;
@@ -87,6 +91,7 @@ final class Connection {
   Connection(
       String address, int shard, Bootstrap bootstrap, ClientSecurity security, Listener listener) {
     this.address = address;
+    this.dialer = new Dialer(HostResolver.SYSTEM, HostPort.parse(address));
     this.shard = shard;
     this.bootstrap = bootstrap;
     this.security = security;
@@ -165,12 +170,11 @@ final class Connection {
     pingNanos = nowNanos;
     unansweredProbeCount = 1;
     quietCheckCount = 0;
-    InetSocketAddress target = Arguments.parseAddress(address);
     ChannelFuture future =
-        bootstrap
-            .clone()
-            .handler(security.createHandler(target, new FrameHandler()))
-            .connect(target);
+        dialer.connect(
+            bootstrap
+                .clone()
+                .handler(security.createHandler(dialer.getTarget(), new FrameHandler())));
     channel = future.channel();
     future.addListener(
         unused -> {
@@ -209,6 +213,7 @@ final class Connection {
       requireNonNull(clock).addReading(pong.serverNanos(), System.nanoTime());
     } else if (frame instanceof WelcomeFrame welcome) {
       listener.checkWelcome(welcome);
+      dialer.confirmAddress();
       addUnansweredProbes(-1);
       clock = new ServerClock(welcome.serverNanos(), System.nanoTime());
       listener.onUsabilityChanged();
@@ -234,7 +239,9 @@ final class Connection {
 
   private static String describeCause(Throwable failure) {
     Throwable cause = failure.getCause();
-    return cause != null ? describeCause(cause) : String.valueOf(failure.getMessage());
+    return cause != null
+        ? describeCause(cause)
+        : requireNonNullElse(failure.getMessage(), "no answer");
   }
 
   /** Handles the events of one socket. */

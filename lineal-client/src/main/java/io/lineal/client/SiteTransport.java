@@ -66,7 +66,6 @@ final class SiteTransport implements Connection.Listener {
         new Bootstrap()
             .group(eventLoop)
             .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-            .resolver(HostResolver.SYSTEM)
             .option(ChannelOption.TCP_NODELAY, true)
             // Unlike the default, it returns the buffer that was freed last, which is still cached.
             .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)

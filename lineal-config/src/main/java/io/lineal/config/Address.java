@@ -1,28 +1,28 @@
 package io.lineal.config;
 
+import io.lineal.net.HostPort;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
 
-/** A host and a TCP port. The text form is {@code host:port}. */
+/** A {@link HostPort} in the configuration: invalid values throw {@link ConfigException}. */
 public record Address(String host, int port) {
-  public static final int MAX_PORT = 65_535;
+  public static final int MAX_PORT = HostPort.MAX_PORT;
 
   public Address {
-    Checks.checkHost(host);
+    host = Checks.checkHost(host);
     Checks.checkRange("port", port, 1, MAX_PORT);
   }
 
   public static Address parse(String text) {
-    int separatorIndex = text.lastIndexOf(':');
-    if (separatorIndex < 1) {
-      throw new ConfigException("'%s' is not of the form host:port".formatted(text));
-    }
-    return new Address(
-        text.substring(0, separatorIndex).replaceAll("^\\[|]$", ""),
-        Units.parseInteger(text.substring(separatorIndex + 1)));
+    HostPort address = Checks.parseWith(HostPort::parse, text);
+    return new Address(address.host(), address.port());
+  }
+
+  public HostPort toHostPort() {
+    return new HostPort(host, port);
   }
 
   /** Returns true for {@code localhost} and loopback literals. It never queries DNS. */
@@ -55,6 +55,6 @@ public record Address(String host, int port) {
 
   @Override
   public String toString() {
-    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    return toHostPort().toString();
   }
 }

@@ -1,14 +1,14 @@
 package io.lineal.config;
 
+import io.lineal.net.HostPort;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Validation that the configuration records share. */
 public final class Checks {
   /** Names appear in paths, ZooKeeper nodes, metric labels and SOCKS user names. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-
-  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
 
   private Checks() {}
 
@@ -22,10 +22,16 @@ public final class Checks {
   }
 
   static String checkHost(String host) {
-    if (!HOST.matcher(host).matches()) {
-      throw new ConfigException("'%s' is not a host name or an IP address".formatted(host));
+    return parseWith(HostPort::parseHost, host);
+  }
+
+  /** Calls a {@code parser} that throws {@link IllegalArgumentException} for invalid text. */
+  static <T> T parseWith(Function<String, T> parser, String text) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()));
     }
-    return host;
   }
 
   public static void checkRange(String key, long value, long minimum, long maximum) {
