@@ -10,6 +10,7 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Role;
 import io.lineal.config.Address;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
@@ -183,7 +184,7 @@ final class ReadCostBenchmark {
   }
 
   private static byte[] encodeRequest(Protocol protocol, String key) {
-    long deadlineNanos = System.nanoTime() + RUN_DURATION.multipliedBy(3).toNanos();
+    long deadlineNanos = DeadlineClock.SYSTEM.getNanos() + RUN_DURATION.multipliedBy(3).toNanos();
     return switch (protocol) {
       case NATIVE ->
           encodeFrame(

@@ -38,6 +38,11 @@ abstract class Call<T> extends GuardedFuture<T> {
     this.byteCount = byteCount;
   }
 
+  /** T2: returns the deadline of a new attempt, on the clock of the server that receives it. */
+  long computeServerDeadline(ServerClock clock) {
+    return clock.toServerNanos(deadlineNanos);
+  }
+
   /** Returns the frame of a new attempt, which the caller sends. */
   abstract Frame startAttempt(long serverDeadlineNanos);
 

@@ -77,6 +77,7 @@ final class Connection {
 
   private @Nullable Channel channel;
   private @Nullable ServerClock clock;
+  private @Nullable ServerClock lastClock;
   private @Nullable ByteBuf output;
   private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
   private long pingNanos;
@@ -116,7 +117,7 @@ final class Connection {
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
   void sendAttempt(Call<?> call) {
     unansweredAttemptCount++;
-    sendFrame(call.startAttempt(requireNonNull(clock).toServerNanos(call.deadlineNanos)));
+    sendFrame(call.startAttempt(call.computeServerDeadline(requireNonNull(clock))));
   }
 
   /**
@@ -210,12 +211,17 @@ final class Connection {
   private void handleFrame(Frame frame) {
     if (frame instanceof PongFrame pong) {
       addUnansweredProbes(-1);
-      requireNonNull(clock).addReading(pong.serverNanos(), System.nanoTime());
+      requireNonNull(clock)
+          .addReading(new ServerClock.Reading(pong.serverNanos(), pong.token(), System.nanoTime()));
     } else if (frame instanceof WelcomeFrame welcome) {
       listener.checkWelcome(welcome);
       dialer.confirmAddress();
       addUnansweredProbes(-1);
-      clock = new ServerClock(welcome.serverNanos(), System.nanoTime());
+      clock =
+          new ServerClock(
+              new ServerClock.Reading(welcome.serverNanos(), connectNanos, System.nanoTime()),
+              lastClock);
+      lastClock = clock;
       listener.onUsabilityChanged();
     } else if (frame instanceof Topology topology) {
       listener.onTopology(this, topology);

@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -14,6 +15,9 @@ final class WriteCall extends Call<WriteResult> {
   final @Nullable Session session;
   private final @Nullable SessionToken initialToken;
   private final Write write;
+  private final long startNanos;
+  private final DeadlineClock deadlineClock;
+  private final long startOffsetNanos;
 
   /** T1: the same in every attempt. */
   long writeId;
@@ -27,11 +31,38 @@ final class WriteCall extends Call<WriteResult> {
   private int unresolvedAttemptCount;
 
   WriteCall(int partition, long timeoutNanos, Key key, Write write, @Nullable Session session) {
+    this(partition, timeoutNanos, key, write, session, DeadlineClock.SYSTEM);
+  }
+
+  WriteCall(
+      int partition,
+      long timeoutNanos,
+      Key key,
+      Write write,
+      @Nullable Session session,
+      DeadlineClock deadlineClock) {
     super(partition, ROUTED, timeoutNanos, key.getBytes().length + write.getFieldsLength());
     this.key = key;
     this.write = write;
     this.session = session;
     this.initialToken = session == null ? null : session.getToken();
+    this.startNanos = deadlineNanos - timeoutNanos;
+    this.deadlineClock = deadlineClock;
+    this.startOffsetNanos = deadlineClock.getOffsetNanos();
+  }
+
+  /**
+   * A pause that the monotonic clock missed shortens only the attempts. The call still waits for
+   * {@code deadlineNanos}: if the wall clock was merely stepped, an earlier attempt can commit
+   * until then.
+   */
+  @Override
+  long computeServerDeadline(ServerClock clock) {
+    if (unresolvedAttemptCount > 0 && clock.hasJumpedSince(startNanos)) {
+      return clock.toServerNanos(startNanos); // The master may have forgotten the write ID (T1).
+    }
+    long missedNanos = deadlineClock.getOffsetNanos() - startOffsetNanos;
+    return clock.toServerNanos(deadlineNanos - missedNanos);
   }
 
   @Override

@@ -32,6 +32,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -88,6 +89,7 @@ final class ScriptedNode implements AutoCloseable {
   private final AtomicInteger pingCount = new AtomicInteger();
   private volatile Consumer<Attempt> handler = attempts::add;
   private volatile Topology topology = new Topology(0, List.of(), 0, List.of(), List.of());
+  private volatile Duration clockJump = Duration.ZERO;
   private volatile boolean frozen;
   private volatile boolean holdingPongs;
 
@@ -119,7 +121,12 @@ final class ScriptedNode implements AutoCloseable {
 
   /** Returns this node's monotonic clock, whose origin differs from that of every other clock. */
   long readClock() {
-    return System.nanoTime() + SECONDS.toNanos(1000) * (id + 1);
+    return System.nanoTime() + SECONDS.toNanos(1000) * (id + 1) + clockJump.toNanos();
+  }
+
+  /** Moves the clock as a pause of the client would, which the client did not count. */
+  void advanceClock(Duration duration) {
+    clockJump = duration;
   }
 
   void publishTopology(Topology view) {

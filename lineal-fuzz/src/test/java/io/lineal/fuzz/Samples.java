@@ -3,6 +3,7 @@ package io.lineal.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -99,7 +100,7 @@ public final class Samples {
 
   /** Returns the latest deadline for a node on this host, which has the same monotonic clock. */
   static long getDeadlineNanos() {
-    return System.nanoTime() + Limits.MAX_TIMEOUT.toNanos();
+    return DeadlineClock.SYSTEM.getNanos() + Limits.MAX_TIMEOUT.toNanos();
   }
 
   static String formatRedisArray(String... words) {

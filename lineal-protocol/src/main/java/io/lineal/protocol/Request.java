@@ -7,6 +7,6 @@ public sealed interface Request permits ReadRequest, WriteRequest {
 
   Key key();
 
-  /** T2: the deadline on the receiver's monotonic clock, rounded early by the sender. */
+  /** T2: the deadline on the receiver's {@link DeadlineClock}, rounded early by the sender. */
   long deadlineNanos();
 }

@@ -11,6 +11,7 @@ import io.lineal.client.Write;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -237,7 +238,7 @@ class NativePortTest {
             1,
             key,
             client.getDeadlineNanos(),
-            System.nanoTime(),
+            DeadlineClock.SYSTEM.getNanos(),
             Operation.REPLACE,
             fields,
             WriteRequest.UNCONDITIONAL,

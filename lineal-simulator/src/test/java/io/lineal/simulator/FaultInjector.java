@@ -19,6 +19,8 @@ final class FaultInjector {
     CRASH,
     SITE_CRASH,
     PAUSE,
+    SUSPENSION,
+    WALL_CLOCK_STEP,
     GRACEFUL_STOP,
     DISK_LOSS,
     FALSE_DISCONNECT,
@@ -78,6 +80,8 @@ final class FaultInjector {
       case CRASH -> crashNode(node);
       case SITE_CRASH -> cluster.getNodes(site).forEach(this::crashNode);
       case PAUSE -> pauseNode(node);
+      case SUSPENSION -> suspendNode(node);
+      case WALL_CLOCK_STEP -> stepWallClock(node);
       case GRACEFUL_STOP -> stopNode(node);
       case DISK_LOSS -> loseDisk(node);
       case FALSE_DISCONNECT -> sendDisconnectHints(node);
@@ -235,6 +239,19 @@ final class FaultInjector {
       node.getProcess().pause();
       scheduleRepair(Fault.PAUSE, node.getProcess()::resume);
     }
+  }
+
+  private void suspendNode(Node node) {
+    if (node.isRunning()) {
+      node.getProcess().suspend();
+      scheduleRepair(Fault.SUSPENSION, node.getProcess()::resume);
+    }
+  }
+
+  private void stepWallClock(Node node) {
+    long millis = environment.drawDuration(MILLISECOND, 3600 * SECOND) / MILLISECOND;
+    // A backward step of a few milliseconds would only test the deadline clock's resolution.
+    node.getProcess().stepWallClock(environment.random.nextBoolean() ? millis : -millis - 10);
   }
 
   private void sendDisconnectHints(Node node) {

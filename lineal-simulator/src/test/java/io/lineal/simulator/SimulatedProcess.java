@@ -5,6 +5,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
 import io.lineal.core.spi.Scheduler;
+import io.lineal.protocol.DeadlineClock;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -14,16 +15,27 @@ final class SimulatedProcess implements Scheduler {
   private static final long EXECUTE_DELAY = 20 * MICROSECOND;
   private static final long MAX_BACKGROUND_DELAY = 5 * MILLISECOND;
   private static final double MAX_DRIFT = 0.01;
+  private static final long MIN_SUSPENSION = 2 * DeadlineClock.RESOLUTION_NANOS;
 
   private final Environment environment;
   private final long clockOrigin;
   private final double clockRate;
   private final long wallOriginMillis;
+  private final DeadlineClock deadlineClock;
   private final Queue<Runnable> deferredTimers = new ArrayDeque<>();
   private final Queue<Runnable> deferredInput = new ArrayDeque<>();
   private Runnable onTaskEnd = () -> {};
   private boolean alive = true;
   private boolean paused;
+
+  /** The time that the monotonic clock has missed in earlier suspensions. */
+  private long suspendedNanos;
+
+  private boolean suspended;
+  private long suspensionStartNanos;
+
+  /** The sum of the steps of the wall clock that {@link #deadlineClock} reads. */
+  private long wallStepMillis;
 
   SimulatedProcess(Environment environment, long wallOriginMillis) {
     this.environment = environment;
@@ -35,16 +47,42 @@ final class SimulatedProcess implements Scheduler {
     this.clockRate =
         1 + MAX_DRIFT * environment.drawElement(List.of(0.0, 1.0, environment.random.nextDouble()));
     this.wallOriginMillis = wallOriginMillis;
+    // The checkers date commits by getWallMillis, so only the deadline clock sees the steps.
+    long originMillis = (clockOrigin + Long.MIN_VALUE) / MILLISECOND;
+    this.deadlineClock =
+        new DeadlineClock(
+            this::getNanos, () -> originMillis + wallStepMillis + getUptimeNanos() / MILLISECOND);
   }
 
   @Override
   public long getNanos() {
-    return toLocalNanos(environment.loop.getNanos());
+    return clockOrigin + (suspended ? suspensionStartNanos : getUptimeNanos()) - suspendedNanos;
   }
 
-  /** Returns what this process's clock reads at the simulated time {@code nanos}. */
+  @Override
+  public DeadlineClock getDeadlineClock() {
+    return deadlineClock;
+  }
+
+  /**
+   * Returns what the deadline clock reads at the simulated time {@code nanos}, going by its last
+   * reading, as a client would.
+   */
   long toLocalNanos(long nanos) {
-    return clockOrigin + (long) (nanos * clockRate);
+    return deadlineClock.fromMonotonicNanos(
+        clockOrigin + (long) (nanos * clockRate) - suspendedNanos);
+  }
+
+  private long getUptimeNanos() {
+    return (long) (environment.loop.getNanos() * clockRate);
+  }
+
+  void stepWallClock(long millis) {
+    if (!suspended) { // Otherwise a backward step could hide the suspension from every clock.
+      deadlineClock.getNanos();
+      wallStepMillis += millis;
+      deadlineClock.getNanos();
+    }
   }
 
   @Override
@@ -65,7 +103,18 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     long delay = (long) (Math.max(delayNanos, 0) / clockRate) + EXECUTE_DELAY;
-    environment.loop.schedule(delay, () -> runOrDefer(task, deferredTimers));
+    long suspendedAtStart = suspendedNanos;
+    long dueNanos = getNanos() + delayNanos;
+    Runnable timer =
+        () -> {
+          // Timers follow the monotonic clock, so a suspension postpones them.
+          if (suspendedNanos != suspendedAtStart && dueNanos - getNanos() > 0) {
+            schedule(dueNanos - getNanos(), task);
+          } else {
+            task.run();
+          }
+        };
+    environment.loop.schedule(delay, () -> runOrDefer(timer, deferredTimers));
   }
 
   /** Runs {@code input} after {@code delayNanos} of simulated time, unless the process exits. */
@@ -98,9 +147,23 @@ final class SimulatedProcess implements Scheduler {
     paused = true;
   }
 
+  /** Pauses the process and stops its monotonic clock, as the suspension of a machine does. */
+  void suspend() {
+    if (!paused) {
+      pause();
+      suspensionStartNanos = getUptimeNanos();
+      suspended = true;
+    }
+  }
+
   /** Runs the deferred tasks. Timers and input each keep their order, but either may go first. */
   void resume() {
     paused = false;
+    if (suspended && getUptimeNanos() - suspensionStartNanos >= MIN_SUSPENSION) {
+      suspendedNanos += getUptimeNanos() - suspensionStartNanos;
+    }
+    suspended = false;
+    deadlineClock.getNanos();
     double timerProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
     while (!paused && !(deferredTimers.isEmpty() && deferredInput.isEmpty())) {
       boolean isTimerNext =

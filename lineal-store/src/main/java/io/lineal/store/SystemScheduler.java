@@ -1,12 +1,18 @@
 package io.lineal.store;
 
 import io.lineal.core.spi.Scheduler;
+import io.lineal.protocol.DeadlineClock;
 
 /** A scheduler on this machine's clocks, which {@code lineal-core} itself never reads. */
 public interface SystemScheduler extends Scheduler {
   @Override
   default long getNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  default DeadlineClock getDeadlineClock() {
+    return DeadlineClock.SYSTEM;
   }
 
   @Override

@@ -321,7 +321,7 @@ public final class Appender implements PartitionLog.Listener {
   private void appendSealedEntries() {
     while (!sealed.isEmpty() && hasAppendCapacity()) {
       Batch batch = sealed.removeFirst();
-      batch.sentNanos = host.getNanos();
+      batch.sentNanos = host.getDeadlineClockNanos();
       uncommitted.add(batch);
       unapplied.add(batch);
       uncommittedBytes += batch.loggedEntry.length;

@@ -1,6 +1,7 @@
 package io.lineal.core.log;
 
 import io.lineal.core.partition.Host;
+import io.lineal.protocol.DeadlineClock;
 
 /** R2, F3: when a leader may act, and when it may answer {@code MONOTONIC} reads on its own. */
 public final class Lease {
@@ -16,7 +17,7 @@ public final class Lease {
   public Lease(Host host) {
     this.host = host;
     this.durationNanos = host.settings().leaseDuration().toNanos();
-    this.expiryNanos = host.getNanos();
+    this.expiryNanos = host.getDeadlineClockNanos();
   }
 
   /** Returns how long after fencing a new leader waits for a lease of {@code leaseNanos} to end. */
@@ -45,14 +46,15 @@ public final class Lease {
 
   /** Returns the time for which no other leader can acknowledge anything; at most 0 if expired. */
   public long getRemainingNanos() {
-    return active ? expiryNanos - host.getNanos() : 0;
+    return active ? expiryNanos - host.scheduler().getInputNanos() : 0;
   }
 
   public boolean needsRenewal(long remainingNanos) {
     return remainingNanos < durationNanos / 2;
   }
 
+  /** {@code appendSentNanos} is on the deadline clock, so that a pause ends the lease. */
   void extend(long appendSentNanos) {
-    expiryNanos = appendSentNanos + durationNanos;
+    expiryNanos = appendSentNanos + durationNanos - DeadlineClock.RESOLUTION_NANOS;
   }
 }

@@ -79,7 +79,7 @@ public sealed interface Message {
   /**
    * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.
    *
-   * @param clockNanos T2: the sender's monotonic clock
+   * @param clockNanos T2: the sender's deadline clock
    * @param confirmedMillis W4: a wall time before which the sender's site ordered nothing beyond
    *     {@code appended}, or 0
    * @param receiving true if the sender has recently heard from the receiver's site

@@ -25,6 +25,15 @@ public record Host(
     return getNanos() - nanos >= 0;
   }
 
+  public long getDeadlineClockNanos() {
+    return scheduler.getDeadlineClock().getNanos();
+  }
+
+  /** T2: returns true once the deadline clock has reached {@code deadlineNanos}. */
+  public boolean isExpired(long deadlineNanos) {
+    return getDeadlineClockNanos() - deadlineNanos >= 0;
+  }
+
   public void send(int node, Message message) {
     Lane lane =
         switch (message) {

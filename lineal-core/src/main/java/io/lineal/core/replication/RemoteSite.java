@@ -91,9 +91,14 @@ public final class RemoteSite {
     return status.confirmedMillis();
   }
 
-  /** T2: converts {@code localNanos} to the clock of the site's leader, rounding early. */
-  public long toRemoteNanos(long localNanos) {
-    return status.clockNanos() + (long) ((localNanos - statusNanos) * MIN_CLOCK_RATE);
+  /**
+   * T2: converts {@code deadlineNanos} to the deadline clock of the site's leader, rounding early.
+   * The status's age is monotonic time, which a step of the wall clock cannot inflate.
+   */
+  public long toRemoteNanos(long deadlineNanos) {
+    long ageNanos = getSilenceNanos();
+    long remainingNanos = deadlineNanos - host.getDeadlineClockNanos();
+    return status.clockNanos() + (long) ((ageNanos + remainingNanos) * MIN_CLOCK_RATE);
   }
 
   /** Sends {@code message} to the site's leader, which must be known. */

@@ -223,7 +223,7 @@ public final class Replication {
         new SiteStatus(
             host.getSite(),
             getEpoch(),
-            host.getNanos(),
+            host.getDeadlineClockNanos(),
             watermarkClock.getConfirmedMillis(),
             site.isReceiving(),
             partition.state().getProgress().cursor(),

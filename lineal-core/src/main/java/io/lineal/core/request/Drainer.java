@@ -192,7 +192,7 @@ final class Drainer {
       return new WriteRequest(
           0,
           key,
-          host.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+          host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
           nextWriteId++,
           Operation.MOVE,
           Bytes.EMPTY,

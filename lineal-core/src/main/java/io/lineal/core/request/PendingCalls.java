@@ -157,6 +157,12 @@ final class PendingCalls {
     reply(call, status, affectedCount, record, RecordFormat.HEADER_BYTES);
   }
 
+  /** After a step of the wall clock the sender may have time left, so it is told to retry. */
+  void failExpired(Call call) {
+    boolean hasJumped = partition.host().scheduler().getDeadlineClock().hasJumpedRecently();
+    fail(call, hasJumped ? Status.NOT_LEADER : Status.DEADLINE_EXCEEDED);
+  }
+
   void fail(Call call, Status status) {
     reply(call, status, 0, Bytes.EMPTY, 0);
   }

@@ -138,8 +138,8 @@ public final class Router {
   }
 
   private void routeCall(Call call) {
-    if (host.hasReached(call.request.deadlineNanos())) {
-      calls.fail(call, Status.DEADLINE_EXCEEDED); // T2
+    if (host.isExpired(call.request.deadlineNanos())) {
+      calls.failExpired(call); // T2
     }
     if (call.finished || call.suspended || !partition.state().isServing()) {
       return;

@@ -99,7 +99,10 @@ final class Sequencer {
   private void admitWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
     boolean movesExplicitly =
         write.masterSite() != WriteRequest.AUTOMATIC_MASTER && write.masterSite() != host.getSite();
-    if (!appender.hasCapacity()
+    if (host.isExpired(write.deadlineNanos())) {
+      // T1: during a pause since the router's check, the write's ID may have expired.
+      calls.failExpired(call);
+    } else if (!appender.hasCapacity()
         || overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);

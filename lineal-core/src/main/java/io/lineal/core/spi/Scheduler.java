@@ -1,11 +1,28 @@
 package io.lineal.core.spi;
 
+import io.lineal.protocol.DeadlineClock;
 import java.util.concurrent.Executor;
 
 /** The clock and the task queue of the thread that owns a partition replica. */
 public interface Scheduler extends Executor {
-  /** Returns the monotonic clock. Its origin is arbitrary, so only differences have meaning. */
+  /**
+   * Returns the monotonic clock, which can stop during a pause. Its origin is arbitrary, so only
+   * differences have meaning.
+   */
   long getNanos();
+
+  /**
+   * Returns the clock of request deadlines (T2) and of the lease (R2), which counts every pause.
+   */
+  DeadlineClock getDeadlineClock();
+
+  /**
+   * Returns a reading of the deadline clock that is no older than any request received so far. The
+   * requests of one socket read can share it.
+   */
+  default long getInputNanos() {
+    return getDeadlineClock().getNanos();
+  }
 
   /** Returns the wall clock, which is reported to operators and plays no part in safety. */
   long getWallMillis();

@@ -10,6 +10,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
@@ -66,14 +67,14 @@ final class ConditionalCommands {
   }
 
   private CompletableFuture<Reply> updateField(Call call, FieldUpdate update) {
-    long deadlineNanos = System.nanoTime() + Limits.DEFAULT_TIMEOUT.toNanos();
+    long deadlineNanos = DeadlineClock.SYSTEM.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos();
     return queue.submit(call.keys(), () -> attemptUpdate(call, update, deadlineNanos));
   }
 
   /** T3: a failed condition is definite, so another attempt cannot apply the update twice. */
   private CompletableFuture<Reply> attemptUpdate(
       Call call, FieldUpdate update, long deadlineNanos) {
-    if (System.nanoTime() - deadlineNanos > 0) {
+    if (DeadlineClock.SYSTEM.getNanos() - deadlineNanos > 0) {
       return completedFuture(
           new Reply.Refusal("TRYAGAIN the timeout expired while other clients wrote the record"));
     }

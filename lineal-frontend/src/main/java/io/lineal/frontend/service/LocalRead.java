@@ -9,6 +9,7 @@ import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeContext;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
@@ -55,7 +56,9 @@ final class LocalRead implements Responder {
       NodeContext node, Key key, ReadOptions options, @Nullable Session session, long nowNanos) {
     long timeoutNanos = requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT).toNanos();
     LocalRead read = new LocalRead(node, key, options, session, nowNanos + timeoutNanos);
-    read.submitRead(nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS));
+    read.submitRead(
+        DeadlineClock.SYSTEM.fromMonotonicNanos(
+            nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS)));
     return read.result;
   }
 

@@ -49,7 +49,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   /** Null if nothing is restricted, so that requests then pay for no check. */
   private final @Nullable RequestAuthorizer authorizer;
 
-  private long batchStartNanos;
   private long bytesToSkip;
   private long handOffBytes;
   private boolean subscribedToTopology;
@@ -88,11 +87,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   @Override
   protected void handleBufferGrowth(int bytes) {
     connections.recordGrowth(this, bytes);
-  }
-
-  @Override
-  protected void beginBatch() {
-    batchStartNanos = System.nanoTime();
   }
 
   @Override
@@ -158,7 +152,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     ReadRequest request;
     Responder responder;
     try {
-      request = RequestValidator.validateRead(read.request(), batchStartNanos);
+      request = RequestValidator.validateRead(read.request(), shard.getInputNanos());
       responder = authorizer == null ? this : authorizer.authorizeRead(this);
     } catch (IllegalArgumentException | AccessException e) {
       refuseWithCause(read.request().requestId(), e);
@@ -172,7 +166,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private void handleWrite(WriteRequest write) {
     WriteRequest request;
     try {
-      request = RequestValidator.validateWrite(write, siteCount, batchStartNanos);
+      request = RequestValidator.validateWrite(write, siteCount, shard.getInputNanos());
       if (authorizer != null) {
         authorizer.authorizeWrite(request);
       }

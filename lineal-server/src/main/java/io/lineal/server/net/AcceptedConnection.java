@@ -1,5 +1,6 @@
 package io.lineal.server.net;
 
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.wire.PongFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import java.time.Duration;
@@ -17,10 +18,13 @@ public abstract class AcceptedConnection extends FramedConnection {
   protected void handleAdopted() {
     output.write(
         new WelcomeFrame(
-            identity.computeNameHash(), identity.site(), identity.node(), System.nanoTime()));
+            identity.computeNameHash(),
+            identity.site(),
+            identity.node(),
+            DeadlineClock.SYSTEM.getNanos()));
   }
 
   protected final void sendPong(long token) {
-    output.write(new PongFrame(token, System.nanoTime()));
+    output.write(new PongFrame(token, DeadlineClock.SYSTEM.getNanos()));
   }
 }

@@ -62,9 +62,6 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   /** Runs in {@link #adoptChannel}, before the first frame is consumed. */
   protected void handleAdopted() {}
 
-  /** Runs before each series of {@link #consumeFrame} calls. */
-  protected void beginBatch() {}
-
   /** Runs every {@link #TICK}; {@code received} is true if bytes arrived since the last one. */
   protected void handleTick(boolean received) {}
 
@@ -173,7 +170,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void consumeInput() {
-    beginBatch();
+    shard.setInInputBatch(true);
     try {
       for (int frameCount = 0; input.isReadable() && !pauseIfOutputIsFull(); frameCount++) {
         if (frameCount == MAX_FRAMES_PER_TURN) {
@@ -189,6 +186,8 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
       }
     } catch (MalformedFrameException e) {
       closeWithError(requireNonNull(e.getMessage()));
+    } finally {
+      shard.setInInputBatch(false);
     }
     if (!input.isReadable()) {
       input.release();

@@ -2,6 +2,7 @@ package io.lineal.server.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.protocol.DeadlineClock;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -22,6 +23,9 @@ public final class Shard extends SingleThreadIoEventLoop implements BackgroundQu
   private final BackgroundQueue backgroundTasks = new BackgroundQueue(this);
   private final long batchIntervalNanos;
   private long pollNanos = System.nanoTime();
+  private boolean inInputBatch;
+  private boolean hasInputNanos;
+  private long inputNanos;
 
   /**
    * Creates a shard that, when it has no task, lets input accumulate for {@code batchInterval} per
@@ -86,6 +90,23 @@ public final class Shard extends SingleThreadIoEventLoop implements BackgroundQu
     var _ =
         scheduleWithFixedDelay(
             () -> safeExecute(task), period.toNanos(), period.toNanos(), NANOSECONDS);
+  }
+
+  /**
+   * Reads the deadline clock, but only once for the frames of one socket read. One reading per pass
+   * would be too old for input that arrived during a pause within that pass. Only for this thread.
+   */
+  public long getInputNanos() {
+    if (!hasInputNanos) {
+      inputNanos = DeadlineClock.SYSTEM.getNanos();
+      hasInputNanos = inInputBatch;
+    }
+    return inputNanos;
+  }
+
+  void setInInputBatch(boolean inInputBatch) {
+    this.inInputBatch = inInputBatch;
+    hasInputNanos = false;
   }
 
   void requestFlush(FrameOutput output) {

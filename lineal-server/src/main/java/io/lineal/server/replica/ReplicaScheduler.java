@@ -19,6 +19,11 @@ final class ReplicaScheduler implements SystemScheduler {
   }
 
   @Override
+  public long getInputNanos() {
+    return shard.getInputNanos();
+  }
+
+  @Override
   public void execute(Runnable task) {
     if (shard.inEventLoop()) {
       shard.defer(() -> runGuarded(task));
