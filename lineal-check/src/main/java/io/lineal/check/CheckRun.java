@@ -10,9 +10,12 @@ import io.lineal.check.load.AccessProbe;
 import io.lineal.check.load.Auditor;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.load.OutageProbes;
 import io.lineal.check.load.Recorder;
 import io.lineal.check.load.RequiredWrites;
 import io.lineal.check.load.Workload;
+import io.lineal.check.sandbox.Sandbox;
+import io.lineal.check.sandbox.SandboxProcess;
 import io.lineal.check.verify.AccessCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.client.LinealException;
@@ -36,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One run: traffic, faults, recovery, the audit, and the check of the history. */
 public final class CheckRun implements AutoCloseable {
@@ -60,6 +64,7 @@ public final class CheckRun implements AutoCloseable {
   private final Endpoints endpoints;
   private final StatusMonitor monitor;
   private final FaultLog log;
+  private @Nullable OutageProbes outageProbes;
 
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
     this.config = config;
@@ -74,11 +79,40 @@ public final class CheckRun implements AutoCloseable {
       Scenario scenario, ClusterOptions clusterOptions, CheckOptions options)
       throws IOException, InterruptedException {
     options.progress().accept("Starting a temporary cluster");
-    try (LocalCluster cluster = LocalCluster.start(clusterOptions);
-        CheckRun run = new CheckRun(cluster.getConfig(), options)) {
+    if (scenario.needsSandbox()) {
+      List<String> missing = SandboxProcess.findMissingFacilities();
+      if (!missing.isEmpty()) {
+        throw new IOException(
+            "the scenario %s needs %s".formatted(scenario.getName(), String.join("; ", missing)));
+      }
+      return SandboxedRun.runScenario(scenario, clusterOptions, options);
+    }
+    try (LocalCluster cluster = LocalCluster.start(clusterOptions)) {
+      return runOnCluster(scenario, cluster, clusterOptions, null, options);
+    }
+  }
+
+  static CheckReport runOnCluster(
+      Scenario scenario,
+      LocalCluster cluster,
+      ClusterOptions clusterOptions,
+      @Nullable Sandbox sandbox,
+      CheckOptions options)
+      throws IOException, InterruptedException {
+    try (CheckRun run = new CheckRun(cluster.getConfig(), options)) {
+      if (scenario.hasBoundedOutage()) {
+        run.outageProbes = new OutageProbes(run.endpoints, run.recorder, run.runId);
+        run.runStep(run.outageProbes::createRecords);
+      }
       FaultContext context =
           new FaultContext(
-              cluster, clusterOptions, run.endpoints, run.monitor, run.log, options.seed());
+              cluster,
+              clusterOptions,
+              sandbox,
+              run.endpoints,
+              run.monitor,
+              run.log,
+              options.seed());
       Concurrently.Step faults = () -> scenario.injectFaults(context, options.duration());
       CheckReport report =
           run.runAndCheck(
@@ -141,6 +175,9 @@ public final class CheckRun implements AutoCloseable {
     workload.startTasks(
         options.backgroundRate(),
         Math.clamp(Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
+    if (outageProbes != null) {
+      workload.startProbes(outageProbes);
+    }
     try {
       Thread.sleep(QUIET_PERIOD);
       runStep(faults);

@@ -43,6 +43,20 @@ public record ClusterOptions(
     return new ClusterOptions(null, true, null, null, null, null, null, Map.of(), false);
   }
 
+  /** The cluster is then not owned: it outlives this process. */
+  public ClusterOptions withDirectory(Path value) {
+    return new ClusterOptions(
+        value,
+        false,
+        siteCount,
+        storageNodeCount,
+        queueNodeCount,
+        partitionCount,
+        basePort,
+        settings,
+        secure);
+  }
+
   public ClusterOptions withSiteCount(int value) {
     return new ClusterOptions(
         directory,

@@ -37,6 +37,15 @@ public final class FileTrees {
     }
   }
 
+  /** Keeps {@code directory} itself, which may be a mount point. */
+  public static void deleteContents(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      for (Path child : children.toList()) {
+        deleteTree(child);
+      }
+    }
+  }
+
   /** Sums the file sizes under {@code root}, while a running node adds and deletes files. */
   public static long computeSize(Path root) throws IOException {
     AtomicLong totalBytes = new AtomicLong();

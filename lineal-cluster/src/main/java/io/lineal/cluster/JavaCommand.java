@@ -8,14 +8,22 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Builds the command of a child JVM that has this JVM's runtime and class path. */
-final class JavaCommand {
+public final class JavaCommand {
   private JavaCommand() {}
 
-  /** The child gets a session of its own, so a terminal's Ctrl-C or hangup does not reach it. */
-  static ProcessBuilder createBuilder(
-      List<Integer> cpus, List<String> jvmOptions, List<String> arguments) {
+  /**
+   * The child gets a session of its own, so a terminal's Ctrl-C or hangup does not reach it.
+   *
+   * @param commandPrefix a command that runs the rest of its command line, or empty
+   */
+  public static ProcessBuilder createBuilder(
+      List<String> commandPrefix,
+      List<Integer> cpus,
+      List<String> jvmOptions,
+      List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add("setsid");
+    command.addAll(commandPrefix);
     command.addAll(
         List.of(
             "taskset",

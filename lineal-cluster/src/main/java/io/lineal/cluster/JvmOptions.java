@@ -130,7 +130,7 @@ public final class JvmOptions {
             "-XX:MaxDirectMemorySize=" + (WanProxy.MAX_DIRECT_BYTES + 64 * Units.MIB)));
   }
 
-  static List<String> forWatchdog() {
+  public static List<String> forWatchdog() {
     return concatenate(COMMON, MINIMAL_RUNTIME, List.of("-Xmx64m"));
   }
 

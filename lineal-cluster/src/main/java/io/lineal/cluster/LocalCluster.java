@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,15 +60,24 @@ public final class LocalCluster implements AutoCloseable {
    * the cluster is ready. If it fails and no process was running before, none is left.
    */
   public static LocalCluster start(ClusterOptions options) throws IOException {
+    return start(options, _ -> List.of());
+  }
+
+  /**
+   * The same, but runs each process under the command that {@code commandPrefixes} has for its
+   * name.
+   */
+  public static LocalCluster start(
+      ClusterOptions options, Function<String, List<String>> commandPrefixes) throws IOException {
     Path path = options.directory();
     if (needsFreePorts(options)) {
       try (DatagramSocket reservation = Ports.reserveFreeRange()) {
-        return start(options.withBasePort(reservation.getLocalPort()));
+        return start(options.withBasePort(reservation.getLocalPort()), commandPrefixes);
       }
     }
     ClusterDirectory directory =
         ClusterDirectory.create(path == null ? Files.createTempDirectory("lineal-") : path);
-    ProcessTable processes = new ProcessTable(directory);
+    ProcessTable processes = new ProcessTable(directory, commandPrefixes);
     try (Closeable _ = directory.acquireLock()) {
       if (!processes.findProcesses().isEmpty()) {
         if (options.owned()) {
@@ -266,8 +276,8 @@ public final class LocalCluster implements AutoCloseable {
       throw new IOException("%s is running; stop it before wiping its data".formatted(name));
     }
     Path dataDirectory = config.getNode(name).dataDirectory();
-    FileTrees.deleteTree(dataDirectory);
     FileTrees.createDataDirectory(dataDirectory);
+    FileTrees.deleteContents(dataDirectory);
   }
 
   public boolean isRunning(String name) {

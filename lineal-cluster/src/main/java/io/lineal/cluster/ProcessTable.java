@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -34,12 +35,18 @@ final class ProcessTable {
 
   private final ClusterDirectory directory;
   private final String directoryOption;
+  private final Function<String, List<String>> commandPrefixes;
   private final Map<String, Process> children = new ConcurrentHashMap<>();
   private final Map<String, Long> logStartOffsets = new ConcurrentHashMap<>();
   private volatile Map<String, ProcessHandle> lastFound = Map.of();
   private boolean closed;
 
   ProcessTable(ClusterDirectory directory) {
+    this(directory, _ -> List.of());
+  }
+
+  ProcessTable(ClusterDirectory directory, Function<String, List<String>> commandPrefixes) {
+    this.commandPrefixes = commandPrefixes;
     this.directory = directory;
     this.directoryOption = "-Dlineal.cluster=" + directory.root();
   }
@@ -58,7 +65,8 @@ final class ProcessTable {
     File logFile = directory.getLogFile(spec.name()).toFile();
     logStartOffsets.put(spec.name(), logFile.length());
     Process process =
-        JavaCommand.createBuilder(spec.cpus(), options, spec.arguments())
+        JavaCommand.createBuilder(
+                commandPrefixes.apply(spec.name()), spec.cpus(), options, spec.arguments())
             .directory(directory.getLogDirectory().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile))

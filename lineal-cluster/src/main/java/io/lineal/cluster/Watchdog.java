@@ -40,7 +40,7 @@ final class Watchdog {
         List.of(Watchdog.class.getName(), directory.root().toString(), Boolean.toString(temporary));
     Process process =
         JavaCommand.createBuilder(
-                ThreadScheduling.getProcessCpus(), JvmOptions.forWatchdog(), arguments)
+                List.of(), ThreadScheduling.getProcessCpus(), JvmOptions.forWatchdog(), arguments)
             .redirectOutput(Redirect.DISCARD)
             .start();
     Watchdog watchdog = new Watchdog(directory, processes, temporary, process);

@@ -68,6 +68,7 @@ class ProcessTableTest {
     ProcessTable processes = new ProcessTable(directory);
     Process owner =
         JavaCommand.createBuilder(
+                List.of(),
                 ThreadScheduling.getProcessCpus(),
                 JvmOptions.forWatchdog(),
                 List.of(OwnerProgram.class.getName(), directory.root().toString()))

@@ -2,12 +2,14 @@ package io.lineal.check.fault;
 
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.sandbox.Sandbox;
 import io.lineal.check.verify.Violation;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,10 +18,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster of a run, and what a scenario needs to inject faults into it. */
 public final class FaultContext {
@@ -32,6 +36,7 @@ public final class FaultContext {
   final WanFaults wan;
   final RandomGenerator random;
   private final ClusterOptions clusterOptions;
+  private final @Nullable Sandbox sandbox;
   private final List<Concurrently.Step> finalChecks = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();
@@ -39,6 +44,7 @@ public final class FaultContext {
   public FaultContext(
       LocalCluster cluster,
       ClusterOptions clusterOptions,
+      @Nullable Sandbox sandbox,
       Endpoints endpoints,
       StatusMonitor monitor,
       FaultLog log,
@@ -46,6 +52,7 @@ public final class FaultContext {
       throws IOException {
     this.cluster = cluster;
     this.clusterOptions = clusterOptions;
+    this.sandbox = sandbox;
     this.endpoints = endpoints;
     this.monitor = monitor;
     this.log = log;
@@ -93,6 +100,10 @@ public final class FaultContext {
         : options.withBasePort(basePort + LocalCluster.MAX_PORT_COUNT);
   }
 
+  PartialFaults getPartialFaults() {
+    return new PartialFaults(Objects.requireNonNull(sandbox), cluster, nodes, log);
+  }
+
   void waitUntilReady() throws IOException {
     cluster.waitUntilReady(NodeFaults.RECOVERY_TIMEOUT);
   }
@@ -136,6 +147,13 @@ public final class FaultContext {
 
   NodeConfig drawLeader(int site) throws IOException {
     return findLeader(site, random.nextInt(config.partitionCount()));
+  }
+
+  /** Returns the queue nodes of {@code site} in random order. */
+  List<QueueNodeConfig> drawQueueNodes(int site) {
+    List<QueueNodeConfig> queueNodes = new ArrayList<>(config.sites().get(site).queueNodes());
+    Collections.shuffle(queueNodes, random);
+    return queueNodes;
   }
 
   int drawSite() {

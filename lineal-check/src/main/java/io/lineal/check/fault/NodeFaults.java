@@ -97,8 +97,9 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
           startNodes(List.of(node));
           Thread.sleep(age);
           sendKill(List.of(node));
-          FileTrees.deleteTree(node.dataDirectory());
-          Files.move(copy, node.dataDirectory());
+          cluster.wipeNode(node.name());
+          copyTree(copy, node.dataDirectory());
+          FileTrees.deleteTree(copy);
           startNodes(List.of(node));
         });
   }
@@ -163,8 +164,9 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
   }
 
   private static void copyTree(Path source, Path destination) throws IOException {
+    FileTrees.createDataDirectory(destination);
     try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
+      for (Path path : paths.skip(1).toList()) {
         Files.copy(path, destination.resolve(source.relativize(path)));
       }
     }

@@ -65,6 +65,18 @@ public enum Scenario {
   BACKUP_RESTORE(
       "Restores a backup to the moment before a mass delete, on 500 more ports (one round)",
       RestoreScenario::runRound),
+  FULL_DISK("Fills a leader's disk (root)", PartialScenarios::fillDisk),
+  SLOW_DISK("Limits a leader's disk to 20 IOPS (root)", PartialScenarios::limitDisk),
+  HUNG_DISK("Lets no read or write of a leader's disk complete (root)", PartialScenarios::hangDisk),
+  CUT_FROM_QUEUE(
+      "Cuts a leader from a majority of its queue nodes (root)", PartialScenarios::cutFromQueue),
+  CUT_FROM_SITES(
+      "Cuts a leader, but not its standby, from the other sites (root)",
+      PartialScenarios::cutFromSites),
+  CUT_FROM_STANDBY("Cuts a leader from its standby (root)", PartialScenarios::cutFromStandby),
+  SLOW_QUEUE_NODE(
+      "Limits a queue node's disk to 20 IOPS, then kills another (root)",
+      PartialScenarios::requireSlowQueueNode),
   RANDOM("Overlapping random faults of nodes, disks, links and sites", RandomScenario::runRound);
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
@@ -106,6 +118,26 @@ public enum Scenario {
     return description;
   }
 
+  /** Returns true if the faults need root, because they act on devices and packets. */
+  public boolean needsSandbox() {
+    return hasBoundedOutage();
+  }
+
+  /** Returns true if the run checks P22, with more probes and with data beyond the cache. */
+  public boolean hasBoundedOutage() {
+    return switch (this) {
+      case FULL_DISK,
+          SLOW_DISK,
+          HUNG_DISK,
+          CUT_FROM_QUEUE,
+          CUT_FROM_SITES,
+          CUT_FROM_STANDBY,
+          SLOW_QUEUE_NODE ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Small logs and histories make checkpoints, trimming and copies happen within a short run. */
   public Map<String, String> getSettings() {
     if (this == BACKUP_RESTORE) {
@@ -120,13 +152,13 @@ public enum Scenario {
             "replication.history_size",
             "4MiB",
             "storage.cache_size",
-            "256MiB");
+            hasBoundedOutage() ? "8MiB" : "256MiB");
   }
 
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
   public void injectFaults(FaultContext context, Duration duration)
       throws IOException, InterruptedException {
-    if (this == ROLLING_RESTART || this == SITE_DRAIN) {
+    if (this == ROLLING_RESTART || this == SITE_DRAIN || hasBoundedOutage()) {
       Thread.sleep(WARM_UP_DURATION);
     }
     long deadlineNanos = System.nanoTime() + duration.toNanos();

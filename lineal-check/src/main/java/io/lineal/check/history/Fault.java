@@ -32,8 +32,34 @@ public record Fault(
     CUT_LINK,
     CUT_ONE_WAY,
     SLOW_LINK,
+    FULL_DISK,
+    SLOW_DISK,
+    HUNG_DISK,
+    CUT_FROM_QUEUE,
+    CUT_FROM_REPLICAS,
+    CUT_FROM_SITES,
+    /** A queue node's disk is slow, and then another queue node is killed. */
+    SLOW_QUEUE_NODE,
+    /** The time from the end of a node's fault until it has all its work again. */
+    REJOIN,
     /** The whole run against a cluster whose faults another program injects. */
     EXTERNAL;
+
+    /** Returns true if P22 limits the time without writes. */
+    public boolean hasBoundedOutage() {
+      return switch (this) {
+        case FULL_DISK,
+            SLOW_DISK,
+            HUNG_DISK,
+            CUT_FROM_QUEUE,
+            CUT_FROM_REPLICAS,
+            CUT_FROM_SITES,
+            SLOW_QUEUE_NODE,
+            REJOIN ->
+            true;
+        default -> false;
+      };
+    }
 
     public boolean affectsOnlyWan() {
       return this == CUT_SITE || this == CUT_LINK || this == CUT_ONE_WAY || this == SLOW_LINK;

@@ -8,6 +8,10 @@ public enum KeyClass {
   INSERT,
   /** One per site and partition, written continuously to measure outages. */
   PROBE,
+  /** Many per site and partition, which one probe writes in turn, so that they are not cached. */
+  COLD,
+  /** One per site and partition, which a probe writes with {@code SITES 2}. */
+  REPLICATED,
   /** Written mostly from one site, to fill the logs. */
   BACKGROUND,
   /** Written from one site after another, once the faults have ended. */
@@ -15,6 +19,15 @@ public enum KeyClass {
 
   public String createKey(String runId, Object suffix) {
     return runId + ":" + this + ":" + suffix;
+  }
+
+  public static boolean isProbeKey(String key) {
+    return PROBE.containsKey(key) || COLD.containsKey(key) || REPLICATED.containsKey(key);
+  }
+
+  /** Returns the prefix that the keys of one probe share. */
+  public static String getProbeName(String key) {
+    return key.substring(0, key.lastIndexOf('-') + 1);
   }
 
   public boolean containsKey(String key) {

@@ -137,11 +137,16 @@ public final class Endpoints implements AutoCloseable {
   }
 
   String createProbeKey(String runId, int site, int partition) {
+    return createProbeKeys(KeyClass.PROBE, runId, site, partition, 1).getFirst();
+  }
+
+  List<String> createProbeKeys(
+      KeyClass keyClass, String runId, int site, int partition, int keyCount) {
     return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> KeyClass.PROBE.createKey(runId, site + "-" + index))
+        .mapToObj(index -> keyClass.createKey(runId, site + "-" + partition + "-" + index))
         .filter(key -> computePartition(key) == partition)
-        .findFirst()
-        .orElseThrow();
+        .limit(keyCount)
+        .toList();
   }
 
   @Override

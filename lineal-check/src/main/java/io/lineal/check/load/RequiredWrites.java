@@ -68,11 +68,13 @@ public final class RequiredWrites {
 
   private Call writeUntilAcknowledged(String key, int site)
       throws IOException, InterruptedException {
+    return writeUntilAcknowledged(Request.createUpdate(key, List.of(), List.of()), site);
+  }
+
+  Call writeUntilAcknowledged(Request write, int site) throws IOException, InterruptedException {
     long deadlineNanos = recorder.getElapsedNanos() + WRITE_TIMEOUT.toNanos();
     while (true) {
-      Call call =
-          recorder.sendRequest(
-              endpoints.getJavaEndpoint(site), Request.createUpdate(key, List.of(), List.of()));
+      Call call = recorder.sendRequest(endpoints.getJavaEndpoint(site), write);
       if (call.isAcknowledgedWrite()) {
         return call;
       }

@@ -70,6 +70,10 @@ public final class Workload {
     }
   }
 
+  public void startProbes(OutageProbes probes) {
+    probes.scheduleTasks(scheduler);
+  }
+
   /** Ends the traffic, and returns the first reply that the documentation does not allow. */
   public Optional<Exception> stopTasks() {
     return scheduler.stopTasks();

@@ -4,38 +4,55 @@ import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Measures outages as the intervals between acknowledged writes to each probe key. */
+/**
+ * Measures outages as the intervals between the acknowledged writes of each probe. A probe writes
+ * to one partition at one site, and has one call in flight.
+ */
 public final class WriteGaps {
-  private final Collection<List<Call>> writesByKey;
+  /** The time between two acknowledged writes, or after the last one if later calls failed. */
+  record Gap(Call first, Call last) {
+    long getMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(last.endNanos() - first.endNanos());
+    }
+  }
+
+  private final List<Gap> gaps = new ArrayList<>();
 
   public WriteGaps(History history) {
-    writesByKey =
-        history.calls().stream()
-            .filter(call -> call.isAcknowledgedWrite() && KeyClass.PROBE.containsKey(call.getKey()))
-            .sorted(Comparator.comparingLong(Call::endNanos))
-            .collect(Collectors.groupingBy(Call::getKey))
-            .values();
+    history.calls().stream()
+        .filter(call -> !call.request().isRead() && KeyClass.isProbeKey(call.getKey()))
+        .sorted(Comparator.comparingLong(Call::endNanos))
+        .collect(Collectors.groupingBy(call -> KeyClass.getProbeName(call.getKey())))
+        .values()
+        .forEach(this::addGaps);
   }
 
   /** Returns the longest interval that overlaps {@code fault}, at the sites that it affects. */
   public long computeWorstGapMillis(Fault fault) {
-    long worstNanos = 0;
-    for (List<Call> writes : writesByKey) {
-      for (int index = 1; index < writes.size(); index++) {
-        long fromNanos = writes.get(index - 1).endNanos();
-        long toNanos = writes.get(index).endNanos();
-        if (fault.affectsSite(writes.get(index).site())
-            && fault.overlapsInterval(fromNanos, toNanos)) {
-          worstNanos = Math.max(worstNanos, toNanos - fromNanos);
-        }
+    return findWorstGap(fault).map(Gap::getMillis).orElse(0L);
+  }
+
+  Optional<Gap> findWorstGap(Fault fault) {
+    return gaps.stream()
+        .filter(gap -> fault.affectsSite(gap.last().site()))
+        .filter(gap -> fault.overlapsInterval(gap.first().endNanos(), gap.last().endNanos()))
+        .max(Comparator.comparingLong(Gap::getMillis));
+  }
+
+  private void addGaps(List<Call> writes) {
+    Call first = writes.getFirst();
+    for (Call write : writes) {
+      if (write.isAcknowledgedWrite() || write.id() == writes.getLast().id()) {
+        gaps.add(new Gap(first, write));
+        first = write;
       }
     }
-    return TimeUnit.NANOSECONDS.toMillis(worstNanos);
   }
 }
