@@ -3,6 +3,8 @@ package io.lineal.core;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.health.ReplicaHealth;
+import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.Host;
@@ -27,18 +29,17 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replication protocol for one replica. It owns the current role and passes events to it. */
 public final class PartitionReplica implements Replica {
-  /** The period of heartbeats, site statuses and timeout checks. */
-  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
-
   private final Host host;
+  private final ReplicaHealth health;
   private final Partition partition;
   private final Eligibility eligibility;
   private final CopyReceiver copyReceiver;
@@ -48,6 +49,7 @@ public final class PartitionReplica implements Replica {
   private Runnable onRoutingChange = () -> {};
   private @Nullable Runnable onStopped;
   private boolean announcedReadable;
+  private boolean announcedHealthy;
   private boolean stopped;
 
   /** While {@code isWarm} is false, a leader that can go on does not hand over to this replica. */
@@ -59,7 +61,8 @@ public final class PartitionReplica implements Replica {
       RecordStore store,
       BooleanSupplier isWarm) {
     this.host = new Host(settings, scheduler, transport, new Metrics());
-    this.partition = Partition.open(host, store);
+    this.health = new ReplicaHealth(host, store, log);
+    this.partition = Partition.open(host, health.getMonitoredStore());
     this.eligibility = new Eligibility(host, isWarm);
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
@@ -70,6 +73,7 @@ public final class PartitionReplica implements Replica {
             new CopySource(partition),
             copyReceiver,
             eligibility,
+            health,
             new StatusInbox(host),
             this::transitionTo);
     this.role = Standby.createInitial(context);
@@ -88,6 +92,7 @@ public final class PartitionReplica implements Replica {
     if (role instanceof Leader leader) {
       leader.getRouter().handleRequest(request, responder);
     } else if (isReadable()
+        && !leavesReadsToLeader()
         && request instanceof ReadRequest read
         && read.level() == ReadLevel.ANY) {
       staleReader.handleRead(read, responder);
@@ -129,6 +134,7 @@ public final class PartitionReplica implements Replica {
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
       context.statusInbox().add(node, status);
     }
+    health.getSiteContacts().handleMessage(node, message);
     role.handleMessage(node, message);
   }
 
@@ -157,6 +163,7 @@ public final class PartitionReplica implements Replica {
         leader != null,
         eligibility.getEpoch(),
         isReadable(),
+        isHealthy(),
         partition.state().getPosition(),
         partition.checkpointer().getCheckpoint().position(),
         partition.state().getProgress().cursor().toList(),
@@ -164,15 +171,23 @@ public final class PartitionReplica implements Replica {
         leader == null ? 0 : leader.getStandbys().countSynchronized(),
         leader == null ? List.of() : leader.getReplication().getLags(),
         host.metrics().getCounters(),
-        leader == null || partition.state().isServing()
-            ? eligibility.getProblem()
-            : condition.describeProblem(),
+        describeProblems(condition),
         condition);
   }
 
   @Override
   public long getClusterId() {
     return partition.state().getMembership().clusterId();
+  }
+
+  private String describeProblems(SiteCondition condition) {
+    String roleProblem =
+        role instanceof Leader && !partition.state().isServing()
+            ? condition.describeProblem()
+            : eligibility.getProblem();
+    return Stream.of(health.getImpairment().getDescription(), roleProblem)
+        .filter(problem -> !problem.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   private SiteCondition getCondition() {
@@ -211,15 +226,26 @@ public final class PartitionReplica implements Replica {
     return eligibility.isReadable() && partition.state().isServing() && !stopped;
   }
 
+  /** A slow leader that stays has no better standby, so its node must go on taking requests. */
+  private boolean isHealthy() {
+    return !health.isImpaired() || (role instanceof Leader && health.getImpairment().isSlowness());
+  }
+
+  private boolean leavesReadsToLeader() {
+    return health.isStoreImpaired() && role instanceof Standby standby && standby.hasLeader();
+  }
+
   private void runTick() {
     if (stopped) {
       return;
     }
-    host.scheduler().schedule(TICK_NANOS, this::runTick);
+    host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
+    health.getClock().tick();
+    health.tick(role.getPeerSites(), role.getImpairment());
     role.tick();
     copyReceiver.tick();
     partition.checkpointer().tick();
-    if (announcedReadable != isReadable()) {
+    if (announcedReadable != isReadable() || announcedHealthy != isHealthy()) {
       announceRouting();
     }
   }
@@ -238,6 +264,7 @@ public final class PartitionReplica implements Replica {
 
   private void announceRouting() {
     announcedReadable = isReadable();
+    announcedHealthy = isHealthy();
     onRoutingChange.run();
   }
 }

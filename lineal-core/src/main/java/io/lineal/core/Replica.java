@@ -18,8 +18,8 @@ public interface Replica {
   /**
    * Starts the replica.
    *
-   * @param onRoutingChange runs when {@link ReplicaStatus#leader} or {@link ReplicaStatus#readable}
-   *     changes
+   * @param onRoutingChange runs when {@link ReplicaStatus#leader}, {@link ReplicaStatus#readable}
+   *     or {@link ReplicaStatus#healthy} changes
    */
   void start(Runnable onRoutingChange);
 

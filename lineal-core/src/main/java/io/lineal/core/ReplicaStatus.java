@@ -7,18 +7,21 @@ import java.util.List;
  *
  * @param epoch the epoch that it leads, else the highest that it has seen
  * @param readable F4, B5: true if it answers {@code ANY} reads for every key
+ * @param healthy H1: false while it makes no progress, for a reason that {@code problem} names
  * @param position the last applied log position
  * @param cursor for each origin site, the highest applied sequence
  * @param logBytes the untrimmed log, before compression; known to the leader only
- * @param synchronizedStandbyCount the standbys that are current; known to the leader only
+ * @param synchronizedStandbyCount the standbys that are current and healthy; known to the leader
+ *     only
  * @param sites replication from each other site; empty unless it leads
- * @param problem why the replica cannot serve, or empty
+ * @param problem why the replica cannot serve or is impaired, or empty
  */
 public record ReplicaStatus(
     int partition,
     boolean leader,
     long epoch,
     boolean readable,
+    boolean healthy,
     long position,
     long checkpointPosition,
     List<Long> cursor,
@@ -44,7 +47,9 @@ public record ReplicaStatus(
       double copyProgress,
       long remainingMillis) {}
 
-  /** Totals since the replica started. A failover is a promotion that was not a handover. */
+  /**
+   * Totals since the replica started. A failover is a promotion that was not a planned handover.
+   */
   public record Counters(
       long requests,
       long commits,

@@ -169,6 +169,7 @@ public final class TestNode implements NodeView, AutoCloseable {
             leader,
             3,
             true,
+            true,
             100,
             90,
             List.of(7L, 8L),

@@ -26,6 +26,10 @@ final class FaultInjector {
     FALSE_DISCONNECT,
     QUEUE_OUTAGE,
     QUEUE_CUT,
+    SILENT_QUEUE_CUT,
+    DISK_FAULT,
+    STARVATION,
+    WAN_CUT,
     SITE_CUT,
     LINK_CUT,
     ONE_WAY_CUT,
@@ -87,6 +91,10 @@ final class FaultInjector {
       case FALSE_DISCONNECT -> sendDisconnectHints(node);
       case QUEUE_OUTAGE -> scheduleRepair(fault, cluster.getLog(site).startOutage(_ -> true));
       case QUEUE_CUT -> scheduleRepair(fault, cutFromQueue(node));
+      case SILENT_QUEUE_CUT -> scheduleRepair(fault, silenceQueue(node));
+      case DISK_FAULT -> scheduleRepair(fault, startDiskFault(node));
+      case STARVATION -> scheduleRepair(fault, starveNode(node));
+      case WAN_CUT -> scheduleRepair(fault, cutFromOtherSites(node));
       case SITE_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site != site);
       case LINK_CUT -> cutBothWays(fault, (from, to) -> from.site == site && to.site == other);
       case ONE_WAY_CUT -> cutLinks(fault, (from, to) -> from.site == site && to.site == other);
@@ -192,7 +200,15 @@ final class FaultInjector {
   /** Disables one replica at a site that has others, and returns the action that restores it. */
   Runnable disableNode(Node node) {
     environment.trace("%s is disabled", node);
-    List<Fault> faults = List.of(Fault.CRASH, Fault.PAUSE, Fault.QUEUE_CUT, Fault.NODE_CUT);
+    List<Fault> faults =
+        List.of(
+            Fault.CRASH,
+            Fault.PAUSE,
+            Fault.QUEUE_CUT,
+            Fault.SILENT_QUEUE_CUT,
+            Fault.DISK_FAULT,
+            Fault.WAN_CUT,
+            Fault.NODE_CUT);
     return switch (environment.drawElement(faults)) {
       case CRASH -> {
         node.crash();
@@ -203,6 +219,9 @@ final class FaultInjector {
         yield node.getProcess()::resume;
       }
       case QUEUE_CUT -> cutFromQueue(node);
+      case SILENT_QUEUE_CUT -> silenceQueue(node);
+      case DISK_FAULT -> startDiskFault(node);
+      case WAN_CUT -> cutFromOtherSites(node);
       default ->
           cluster.network.cutLinks(
               (from, to) -> from == node || to == node, /* buffersMessages= */ false);
@@ -211,6 +230,25 @@ final class FaultInjector {
 
   private Runnable cutFromQueue(Node node) {
     return cluster.getLog(node.site).startOutage(process -> process == node.getProcess());
+  }
+
+  private Runnable silenceQueue(Node node) {
+    return cluster.getLog(node.site).startSilence(process -> process == node.getProcess());
+  }
+
+  private Runnable startDiskFault(Node node) {
+    return node.getDevice().startFault(environment.drawElement(List.of(DiskDevice.Fault.values())));
+  }
+
+  private Runnable starveNode(Node node) {
+    return node.getProcess()
+        .startStarvation(environment.drawDuration(50 * MILLISECOND, 2 * SECOND));
+  }
+
+  private Runnable cutFromOtherSites(Node node) {
+    return cluster.network.cutLinks(
+        (from, to) -> from.site != to.site && (from == node || to == node),
+        /* buffersMessages= */ false);
   }
 
   private void crashNode(Node node) {

@@ -77,6 +77,10 @@ class FeedScenarioTest extends ScriptedScenario {
         cluster.network.cutLinks(
             (source, target) -> source == successor || target == successor,
             /* buffersMessages= */ false);
+    // H4: a leader appends, and so finds a fence, during the first minutes of a standby's silence.
+    successor.getProcess().pause();
+    environment.loop.runFor(601 * SECOND);
+    successor.getProcess().resume();
     waitUntil(successor::isLeader);
     Write write =
         createWrite(KEY, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);

@@ -79,6 +79,14 @@ final class LivenessChecker {
     checkLostInsertsHidden();
   }
 
+  /** H1: every impairment ends with its cause. */
+  void checkReplicasHealthy() {
+    waitUntil(
+        "replica stays impaired",
+        RECOVERY_TIMEOUT,
+        () -> cluster.nodes.stream().allMatch(node -> node.getStatus().healthy()));
+  }
+
   private boolean areCursorsEqual() {
     return cluster.nodes.stream().map(node -> node.getStatus().cursor()).distinct().count() == 1;
   }

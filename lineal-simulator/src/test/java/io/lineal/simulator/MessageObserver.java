@@ -28,7 +28,11 @@ final class MessageObserver {
     environment.trace("%s -> %s %s", source, target, message);
     switch (message) {
       case Message.Forward forward -> checkForward(target, forward);
-      case Message.Handover _ -> environment.count(Coverage.HANDOVER);
+      case Message.Handover handover ->
+          environment.count(
+              handover.cause().concernsStore()
+                  ? Coverage.HANDOVER_FOR_IMPAIRED_STORE
+                  : Coverage.HANDOVER);
       case Message.Heartbeat heartbeat when !heartbeat.applied().isComplete() ->
           environment.count(Coverage.INCOMPLETE_REPLICA);
       case Message.StreamBatch batch

@@ -24,8 +24,10 @@ final class Node {
 
   private final Cluster cluster;
   private final Environment environment;
+  private final DiskDevice device;
   private SimulatedDisk disk = new SimulatedDisk();
   private SimulatedProcess process;
+  private SimulatedStore store;
   private Replica replica;
   private final SequenceVector lostCheckpointCursor;
   private List<Integer> localPlacement;
@@ -36,6 +38,7 @@ final class Node {
   Node(Cluster cluster, int id, int site) {
     this.cluster = cluster;
     this.environment = cluster.environment;
+    this.device = new DiskDevice(environment.loop);
     this.id = id;
     this.site = site;
     this.lostCheckpointCursor = new SequenceVector(cluster.getSiteCount());
@@ -48,12 +51,13 @@ final class Node {
   void start() {
     environment.trace("%s starts", this);
     process = new SimulatedProcess(environment, Configuration.getWallOriginMillis(site));
-    SimulatedStore store =
+    store =
         new SimulatedStore(
             environment,
             cluster.configuration.rates(),
             process,
             disk,
+            device,
             cluster.timelines::checkRecord);
     process.setOnTaskEnd(store::endTask);
     Replica started =
@@ -128,6 +132,14 @@ final class Node {
     return process;
   }
 
+  DiskDevice getDevice() {
+    return device;
+  }
+
+  SimulatedStore getStore() {
+    return store;
+  }
+
   SimulatedDisk getDisk() {
     return disk;
   }
@@ -187,6 +199,19 @@ final class Node {
     @Override
     public List<Integer> getReplicaNodes(int replicaSite) {
       return replicaSite == site ? localPlacement : cluster.getNodeIds(replicaSite);
+    }
+
+    @Override
+    public long getLeaderSilenceNanos() {
+      return cluster.nodes.stream().anyMatch(this::announcesLeadership) ? 0 : Long.MAX_VALUE;
+    }
+
+    private boolean announcesLeadership(Node peer) {
+      return peer != Node.this
+          && peer.site == site
+          && !peer.process.isPaused()
+          && !cluster.network.isCut(peer, Node.this)
+          && peer.isLeader();
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedLog {
   private static final int MAX_UNCOMMITTED_COUNT = 8;
   private static final String CONTRACT = "log contract";
+  private static final long SILENCE_DETECTION_DELAY = 600 * MILLISECOND;
+  private static final long OPERATION_TIMEOUT = 2 * SECOND;
+  private static final long RETRANSMISSION_DELAY = 100 * MILLISECOND;
 
   private final Environment environment;
   private final FaultRates rates;
@@ -26,10 +30,13 @@ final class SimulatedLog {
   private final Consumer<byte[]> onTrim;
   private final List<byte[]> entries = new ArrayList<>();
   private final List<Predicate<SimulatedProcess>> outages = new ArrayList<>();
+  private final List<Silence> silences = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
   private long epoch;
   private long firstPosition = 1;
   private long trimPosition = 1;
+
+  private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
   /**
    * {@code onCommit} sees each entry at the moment from which it can no longer be lost, and {@code
@@ -57,7 +64,15 @@ final class SimulatedLog {
 
       @Override
       public boolean isMajorityReachable() {
-        return outages.stream().noneMatch(outage -> outage.test(process));
+        return !hasOutage(process) && !isSilent(process, SILENCE_DETECTION_DELAY);
+      }
+
+      @Override
+      public void probeTail(LongConsumer onTail) {
+        if (!hasOutage(process) && !isSilent(process, 0)) {
+          long tail = entries.size();
+          process.deliver(drawLatency(), () -> onTail.accept(tail));
+        }
       }
     };
   }
@@ -66,6 +81,13 @@ final class SimulatedLog {
   Runnable startOutage(Predicate<SimulatedProcess> affected) {
     outages.add(affected);
     return () -> outages.remove(affected);
+  }
+
+  /** Like {@link #startOutage}, but as with dropped packets, operations fail only by a timeout. */
+  Runnable startSilence(Predicate<SimulatedProcess> affected) {
+    Silence silence = new Silence(affected, environment.loop.getNanos());
+    silences.add(silence);
+    return () -> silences.remove(silence);
   }
 
   /** Ends the log, whose processes have all exited. Nothing commits afterwards. */
@@ -93,7 +115,8 @@ final class SimulatedLog {
       Consumer<PartitionLog.Writer> onOpened,
       Consumer<Exception> onFailure) {
     if (drawFailure(process)) {
-      process.deliver(drawLatency(), () -> onFailure.accept(new IOException("open timed out")));
+      long delayNanos = isSilent(process, 0) ? OPERATION_TIMEOUT : drawLatency();
+      process.deliver(delayNanos, () -> onFailure.accept(new IOException("open timed out")));
       return;
     }
     if (firstNeededPosition < firstPosition) {
@@ -138,8 +161,17 @@ final class SimulatedLog {
   }
 
   private boolean drawFailure(SimulatedProcess process) {
-    return outages.stream().anyMatch(outage -> outage.test(process))
-        || environment.drawFault(rates.logFailure());
+    return hasOutage(process) || isSilent(process, 0) || environment.drawFault(rates.logFailure());
+  }
+
+  private boolean hasOutage(SimulatedProcess process) {
+    return outages.stream().anyMatch(outage -> outage.test(process));
+  }
+
+  private boolean isSilent(SimulatedProcess process, long minDurationNanos) {
+    long latestStartNanos = environment.loop.getNanos() - minDurationNanos;
+    return silences.stream()
+        .anyMatch(each -> each.startNanos <= latestStartNanos && each.affected.test(process));
   }
 
   private long drawLatency() {
@@ -211,6 +243,10 @@ final class SimulatedLog {
 
     private void completeAppend() {
       if (failed) {
+        return;
+      }
+      if (isSilent(process, 0) && !isSilent(process, OPERATION_TIMEOUT)) {
+        environment.loop.schedule(RETRANSMISSION_DELAY, this::completeAppend);
         return;
       }
       if (currentWriter != this || drawFailure(process)) {

@@ -95,6 +95,10 @@ final class SimulatedNetwork {
     siteGenerations[site]++;
   }
 
+  boolean isCut(Node source, Node target) {
+    return cuts.stream().anyMatch(cut -> cut.links.test(source, target));
+  }
+
   Node getNode(int id) {
     return nodes.get(id);
   }

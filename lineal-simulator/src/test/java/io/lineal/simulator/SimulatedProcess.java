@@ -9,6 +9,7 @@ import io.lineal.protocol.DeadlineClock;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One run of a storage node's process: its clock and its thread, which can pause or exit. */
 final class SimulatedProcess implements Scheduler {
@@ -27,6 +28,7 @@ final class SimulatedProcess implements Scheduler {
   private Runnable onTaskEnd = () -> {};
   private boolean alive = true;
   private boolean paused;
+  private int blockCount;
 
   /** The time that the monotonic clock has missed in earlier suspensions. */
   private long suspendedNanos;
@@ -156,7 +158,6 @@ final class SimulatedProcess implements Scheduler {
     }
   }
 
-  /** Runs the deferred tasks. Timers and input each keep their order, but either may go first. */
   void resume() {
     paused = false;
     if (suspended && getUptimeNanos() - suspensionStartNanos >= MIN_SUSPENSION) {
@@ -164,8 +165,45 @@ final class SimulatedProcess implements Scheduler {
     }
     suspended = false;
     deadlineClock.getNanos();
+    runDeferredTasks();
+  }
+
+  /** Stops the replica's thread for {@code nanos}, while the rest of the process runs. */
+  void blockThread(long nanos) {
+    blockCount++;
+    environment.loop.schedule(
+        nanos,
+        () -> {
+          blockCount--;
+          runDeferredTasks();
+        });
+  }
+
+  /** Blocks the thread again and again, for up to {@code maxNanos}, until the returned action. */
+  Runnable startStarvation(long maxNanos) {
+    AtomicBoolean ended = new AtomicBoolean();
+    starveUntil(ended, maxNanos);
+    return () -> ended.set(true);
+  }
+
+  private void starveUntil(AtomicBoolean ended, long maxNanos) {
+    if (alive && !ended.get()) {
+      long blockedNanos = environment.drawDuration(maxNanos / 10, maxNanos);
+      blockThread(blockedNanos);
+      environment.loop.schedule(
+          blockedNanos + environment.drawDuration(MILLISECOND, 30 * MILLISECOND),
+          () -> starveUntil(ended, maxNanos));
+    }
+  }
+
+  private boolean isThreadStopped() {
+    return paused || blockCount > 0;
+  }
+
+  /** Timers and input each keep their order, but either may go first. */
+  private void runDeferredTasks() {
     double timerProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
-    while (!paused && !(deferredTimers.isEmpty() && deferredInput.isEmpty())) {
+    while (!isThreadStopped() && !(deferredTimers.isEmpty() && deferredInput.isEmpty())) {
       boolean isTimerNext =
           deferredInput.isEmpty()
               || (!deferredTimers.isEmpty() && environment.drawBoolean(timerProbability));
@@ -174,7 +212,7 @@ final class SimulatedProcess implements Scheduler {
   }
 
   private void runOrDefer(Runnable task, Queue<Runnable> deferredTasks) {
-    if (alive && paused) {
+    if (alive && isThreadStopped()) {
       deferredTasks.add(task);
     } else {
       runTask(task);

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 /** One process's cache over a {@link SimulatedDisk}. It rejects calls that the contract forbids. */
 final class SimulatedStore implements RecordStore {
   private static final String CONTRACT = "store contract";
+  private static final int MAX_UNWRITTEN_CHANGE_COUNT = 8;
 
   private final Environment environment;
   private final FaultRates rates;
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
+  private final DiskDevice device;
+  private final boolean reportsStalls;
   private final BiConsumer<Key, byte[]> onChange;
   private final byte @Nullable [] initialMetadata;
   private final List<Key> cachedKeys = new ArrayList<>();
@@ -37,6 +40,9 @@ final class SimulatedStore implements RecordStore {
   private @Nullable Runnable completeFlush;
   private long fullUntilNanos;
   private long lastMetadataNanos;
+  private int unwrittenChangeCount;
+  private int capacity = Integer.MAX_VALUE;
+  private long loadLatencyNanos;
 
   /** {@code onChange} sees each value that could survive a crash. */
   SimulatedStore(
@@ -44,13 +50,26 @@ final class SimulatedStore implements RecordStore {
       FaultRates rates,
       SimulatedProcess process,
       SimulatedDisk disk,
+      DiskDevice device,
       BiConsumer<Key, byte[]> onChange) {
     this.environment = environment;
     this.rates = rates;
     this.process = process;
     this.disk = disk;
+    this.device = device;
+    this.reportsStalls = environment.random.nextBoolean();
     this.onChange = onChange;
     this.initialMetadata = disk.getMetadata();
+  }
+
+  /** From now on, a load evicts the oldest key if {@code keyCount} are cached. */
+  void setCapacity(int keyCount) {
+    capacity = keyCount;
+  }
+
+  /** Adds {@code nanos} to every load. Loads still run in parallel. */
+  void setLoadLatency(long nanos) {
+    loadLatencyNanos = nanos;
   }
 
   /** Must be called after each task of the process. */
@@ -106,24 +125,39 @@ final class SimulatedStore implements RecordStore {
   @Override
   public void load(Key key, Runnable onCached) {
     environment.count(Coverage.CACHE_MISS);
-    process.deliver(
-        drawLatency(),
-        () -> {
-          if (!cachedKeys.contains(key)) {
-            cachedKeys.add(key);
-          }
-          pinnedKey = key;
-          onCached.run();
-        });
+    device.submitRead(
+        () -> process.deliver(loadLatencyNanos + drawLatency(), () -> finishLoad(key, onCached)));
+  }
+
+  private void finishLoad(Key key, Runnable onCached) {
+    if (!cachedKeys.contains(key)) {
+      if (cachedKeys.size() >= capacity) {
+        cachedKeys.removeFirst();
+      }
+      cachedKeys.add(key);
+    }
+    pinnedKey = key;
+    onCached.run();
   }
 
   @Override
   public boolean isFull() {
-    return environment.loop.getNanos() < fullUntilNanos;
+    return environment.loop.getNanos() < fullUntilNanos
+        || (!device.acceptsWrites() && unwrittenChangeCount >= MAX_UNWRITTEN_CHANGE_COUNT);
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return reportsStalls && !device.acceptsWrites();
   }
 
   @Override
   public void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    device.submitRead(() -> startScan(from, maxBytes, filter, onPage));
+  }
+
+  private void startScan(
       ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
     environment.loop.schedule(
         drawLatency(),
@@ -155,6 +189,10 @@ final class SimulatedStore implements RecordStore {
 
   @Override
   public void saveMetadata(byte[] metadata, Runnable onDurable) {
+    device.submitWrite(() -> writeMetadata(metadata, onDurable));
+  }
+
+  private void writeMetadata(byte[] metadata, Runnable onDurable) {
     long nanos = environment.loop.getNanos();
     lastMetadataNanos = Math.max(lastMetadataNanos, nanos + drawLatency());
     process.deliver(
@@ -172,14 +210,14 @@ final class SimulatedStore implements RecordStore {
 
   private void scheduleFlushCompletion(long delayNanos) {
     Runnable completion = completeFlush;
-    process.deliver(
-        delayNanos,
+    Runnable finish =
         () -> {
           if (completion != null && completion.equals(completeFlush)) {
             completeFlush = null;
             completion.run();
           }
-        });
+        };
+    process.deliver(delayNanos, () -> device.submitWrite(() -> process.execute(finish)));
   }
 
   /** Examines one to three keys, so that other changes interleave with a scan. */
@@ -213,6 +251,7 @@ final class SimulatedStore implements RecordStore {
   private void storeValue(Key key, byte[] value) {
     onChange.accept(key, value);
     disk.putValue(key, value);
+    unwrittenChangeCount = device.acceptsWrites() ? 0 : unwrittenChangeCount + 1;
     if (environment.drawFault(rates.cacheFull())) {
       environment.count(Coverage.CACHE_FULL);
       fullUntilNanos = environment.loop.getNanos() + environment.drawDuration(MILLISECOND, SECOND);

@@ -17,7 +17,13 @@ class SimulatedStoreTest extends RecordStoreContract {
     disk = disk.createCrashImage(environment);
     SimulatedProcess process = new SimulatedProcess(environment, /* wallOriginMillis= */ 0);
     SimulatedStore store =
-        new SimulatedStore(environment, FaultRates.NONE, process, disk, (_, _) -> {});
+        new SimulatedStore(
+            environment,
+            FaultRates.NONE,
+            process,
+            disk,
+            new DiskDevice(environment.loop),
+            (_, _) -> {});
     process.setOnTaskEnd(store::endTask);
     return store;
   }

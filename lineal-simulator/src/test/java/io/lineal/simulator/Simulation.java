@@ -66,6 +66,7 @@ final class Simulation {
     }
     checkKeysWritable();
     liveness.checkConvergence();
+    liveness.checkReplicasHealthy();
     feedConsumer.checkContents();
     if (environment.drawBoolean(0.1)) {
       liveness.checkPreferredLeaders();

@@ -8,7 +8,6 @@ import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.ScanPosition;
-import io.lineal.protocol.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -83,7 +82,7 @@ public final class CopyReceiver {
   /** Returns the fraction of the partition's slots that has been copied. */
   public double getProgress() {
     int remainingSlots = getRemainingSlots().stream().mapToInt(SlotRange::getSlotCount).sum();
-    return 1 - (double) remainingSlots / getPartitionSlots().getSlotCount();
+    return 1 - (double) remainingSlots / host.getSlots().getSlotCount();
   }
 
   /** Extrapolates the time until the active copy ends, or returns -1 before any progress. */
@@ -112,7 +111,7 @@ public final class CopyReceiver {
   }
 
   public void start(Copy newCopy, int maxRangeCount) {
-    start(newCopy, getPartitionSlots().split(maxRangeCount));
+    start(newCopy, host.getSlots().split(maxRangeCount));
   }
 
   public void start(Copy newCopy, List<SlotRange> slots) {
@@ -216,13 +215,5 @@ public final class CopyReceiver {
 
   private long countAwaitedPages(int node) {
     return ranges.stream().filter(range -> range.sourceNode == node).count();
-  }
-
-  private SlotRange getPartitionSlots() {
-    int partition = host.settings().partition();
-    int partitionCount = host.settings().partitionCount();
-    return new SlotRange(
-        Slots.getFirstSlot(partition, partitionCount),
-        Slots.getFirstSlot(partition + 1, partitionCount));
   }
 }

@@ -1,7 +1,7 @@
 package io.lineal.core.log;
 
+import io.lineal.core.health.Impairment;
 import io.lineal.core.message.Message.Heartbeat;
-import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Host;
@@ -50,6 +50,29 @@ public final class StandbyFeed {
     return node;
   }
 
+  /** Returns true if the standby's disk is so slow that nothing should wait for it. */
+  public boolean isStalled() {
+    return status != null && status.storeImpaired();
+  }
+
+  /** Returns true if the standby's last status reported no impairment. */
+  public boolean isHealthy() {
+    return status != null && status.impairment() == Impairment.NONE;
+  }
+
+  public boolean isOnProbation() {
+    return status != null && status.onProbation();
+  }
+
+  /** Returns the other sites that the standby reaches reliably, as a mask. */
+  public int getStableSites() {
+    return status == null ? 0 : status.stableSites();
+  }
+
+  long getSilenceNanos() {
+    return host.getNanos() - statusNanos;
+  }
+
   /** Returns false once the standby has been silent for so long that it must not block trimming. */
   public boolean isLive() {
     return !host.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
@@ -86,6 +109,7 @@ public final class StandbyFeed {
   boolean isBacklogged() {
     long maxBytes = Math.min(MAX_BACKLOG_BYTES, host.settings().historyBytes() / 2);
     return status != null
+        && !isStalled()
         && window.getUnacknowledgedBytes() > maxBytes
         && state.getPosition() - status.appliedPosition() > MAX_PROMPT_LAG_ENTRIES
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
@@ -163,7 +187,6 @@ public final class StandbyFeed {
   }
 
   void sendHeartbeat() {
-    host.send(node, new KeepAlive(epoch));
     long firstRetainedPosition = state.getPosition() + 1 - state.getHistory().getEntryCount();
     host.send(
         node,

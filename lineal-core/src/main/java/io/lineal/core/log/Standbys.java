@@ -1,5 +1,7 @@
 package io.lineal.core.log;
 
+import io.lineal.core.health.ReplicaHealth;
+import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Partition;
 import java.util.Collection;
@@ -12,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** A leader's feeds to the other replicas of its site. */
 public final class Standbys {
   private final Partition partition;
+  private final ReplicaHealth health;
   private final Appender appender;
   private final Lease lease;
   private final long epoch;
   private final Map<Integer, StandbyFeed> feeds = new TreeMap<>();
 
-  public Standbys(Partition partition, Appender appender, Lease lease, long epoch) {
+  public Standbys(
+      Partition partition, ReplicaHealth health, Appender appender, Lease lease, long epoch) {
     this.partition = partition;
+    this.health = health;
     this.appender = appender;
     this.lease = lease;
     this.epoch = epoch;
@@ -54,20 +59,36 @@ public final class Standbys {
   }
 
   public void sendHeartbeats() {
-    feeds.values().forEach(StandbyFeed::sendHeartbeat);
+    KeepAlive keepAlive =
+        new KeepAlive(
+            epoch,
+            health.getClock().getStarvationNanos(),
+            health.getSiteContacts().getStableSites());
+    for (StandbyFeed feed : feeds.values()) {
+      partition.host().send(feed.getNode(), keepAlive);
+      feed.sendHeartbeat();
+    }
   }
 
   public boolean isAnyBacklogged() {
     return feeds.values().stream().anyMatch(StandbyFeed::isBacklogged);
   }
 
-  public int countSynchronized() {
-    return (int) feeds.values().stream().filter(StandbyFeed::isSynchronized).count();
+  /** Returns true if a standby has been silent for {@code minNanos} to {@code maxNanos}. */
+  public boolean isAnySilent(long minNanos, long maxNanos) {
+    return feeds.values().stream()
+        .mapToLong(StandbyFeed::getSilenceNanos)
+        .anyMatch(silenceNanos -> silenceNanos >= minNanos && silenceNanos < maxNanos);
   }
 
-  /** Returns the most preferred node that could take over, or null. */
-  public @Nullable Integer findSuccessor() {
-    return findSuccessor(_ -> true);
+  public int countSynchronized() {
+    return (int)
+        feeds.values().stream().filter(feed -> feed.isSynchronized() && feed.isHealthy()).count();
+  }
+
+  /** Returns the most preferred node that could take over and is not impaired, or null. */
+  public @Nullable Integer findHealthySuccessor() {
+    return findSuccessor(StandbyFeed::isHealthy);
   }
 
   /** Returns the most preferred node that could take over and whose feed matches, or null. */

@@ -4,6 +4,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.health.Impairment;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -43,6 +44,9 @@ public sealed interface Message {
    * @param promotable true if it is readable and has not recently failed to lead
    * @param warm false while its process is preparing to run a leader's code
    * @param missingImportCount {@link Progress#countMissingImports} at {@code appliedPosition}
+   * @param storeImpaired true if its store is impaired, whichever {@code impairment} is reported
+   * @param onProbation H3: true if it was impaired as a leader, and has not been healthy for long
+   * @param stableSites {@link io.lineal.core.health.SiteContacts#getStableSites}
    */
   record StandbyStatus(
       long epoch,
@@ -54,27 +58,41 @@ public sealed interface Message {
       boolean copying,
       boolean promotable,
       boolean warm,
-      long missingImportCount)
+      long missingImportCount,
+      Impairment impairment,
+      boolean storeImpaired,
+      boolean onProbation,
+      int stableSites)
       implements Message {}
 
   /**
    * Leader to standby: the leader of {@code epoch} is running. A {@link Heartbeat} follows the
    * pushes that it describes, so it can be late by any partition's backlog; this overtakes them.
+   *
+   * @param starvationNanos {@link io.lineal.core.health.RunClock#getStarvationNanos}
+   * @param stableSites {@link io.lineal.core.health.SiteContacts#getStableSites}
    */
-  record KeepAlive(long epoch) implements Message {}
+  record KeepAlive(long epoch, long starvationNanos, int stableSites) implements Message {}
+
+  /** Any replica to the leader of another site, which answers with a {@link Pong}. */
+  record Ping() implements Message {}
+
+  /** Proves that messages pass in both directions between the receiver and {@code site}. */
+  record Pong(int site) implements Message {}
 
   /**
    * The sender is opening the log or replaying it from {@code position}, so the site's other
-   * replicas should not, unless they are far ahead of it.
+   * replicas should not, unless they are far ahead of it, or only the sender is {@code impaired}.
    */
-  record Candidacy(long position) implements Message {}
+  record Candidacy(long position, boolean impaired) implements Message {}
 
   /**
    * The leader of {@code epoch} has stopped and asks the receiver to lead.
    *
    * @param leaseReleased F3: true if the successor need not wait for a lease to expire
+   * @param cause H2: the impairment for which the sender gave up its epoch at once, if any
    */
-  record Handover(long epoch, boolean leaseReleased) implements Message {}
+  record Handover(long epoch, boolean leaseReleased, Impairment cause) implements Message {}
 
   /**
    * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.

@@ -6,6 +6,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.health.Impairment;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
 public final class MessageCodec {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final int PUSH = 1;
   private static final int HEARTBEAT = 2;
@@ -53,7 +54,10 @@ public final class MessageCodec {
   private static final int COPY_PROGRESS = 13;
   private static final int MUTATION_REQUEST = 14;
   private static final int MUTATION_PAGE = 15;
+  private static final int PING = 20;
+  private static final int PONG = 21;
 
+  private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
   private static final ReadLevel[] READ_LEVELS = ReadLevel.values();
   private static final Operation[] OPERATIONS = Operation.values();
@@ -70,10 +74,18 @@ public final class MessageCodec {
       }
       case Heartbeat heartbeat -> writeHeartbeat(output.putByte(HEARTBEAT), heartbeat);
       case StandbyStatus status -> writeStandbyStatus(output.putByte(STANDBY_STATUS), status);
-      case KeepAlive keepAlive -> output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
-      case Candidacy candidacy -> output.putByte(CANDIDACY).putLong(candidacy.position());
-      case Handover handover ->
-          output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
+      case KeepAlive keepAlive -> {
+        output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
+        output.putLong(keepAlive.starvationNanos()).putInt(keepAlive.stableSites());
+      }
+      case Message.Ping _ -> output.putByte(PING);
+      case Message.Pong pong -> output.putByte(PONG).putByte(pong.site());
+      case Candidacy candidacy ->
+          output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());
+      case Handover handover -> {
+        output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
+        output.putByte(handover.cause().ordinal());
+      }
       case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
       case StreamBatch batch -> {
         output.putByte(STREAM_BATCH).putByte(batch.origin()).putLong(batch.subscriberEpoch());
@@ -118,9 +130,11 @@ public final class MessageCodec {
       case PUSH -> new Push(input.getLong(), input.getLong(), input.getLong(), readSized(input));
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
-      case KEEP_ALIVE -> new KeepAlive(input.getLong());
-      case CANDIDACY -> new Candidacy(input.getLong());
-      case HANDOVER -> new Handover(input.getLong(), readBoolean(input));
+      case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
+      case PING -> new Message.Ping();
+      case PONG -> new Message.Pong(input.get());
+      case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
+      case HANDOVER -> new Handover(input.getLong(), readBoolean(input), IMPAIRMENTS[input.get()]);
       case SITE_STATUS -> readSiteStatus(input);
       case STREAM_BATCH ->
           new StreamBatch(
@@ -172,7 +186,9 @@ public final class MessageCodec {
     output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
     output.putLong(status.checkpointPosition());
     output.putBoolean(status.copying()).putBoolean(status.promotable()).putBoolean(status.warm());
-    output.putLong(status.missingImportCount());
+    output.putLong(status.missingImportCount()).putByte(status.impairment().ordinal());
+    output.putBoolean(status.storeImpaired()).putBoolean(status.onProbation());
+    output.putInt(status.stableSites());
   }
 
   private static StandbyStatus readStandbyStatus(ByteBuffer input) {
@@ -186,7 +202,11 @@ public final class MessageCodec {
         readBoolean(input),
         readBoolean(input),
         readBoolean(input),
-        input.getLong());
+        input.getLong(),
+        IMPAIRMENTS[input.get()],
+        readBoolean(input),
+        readBoolean(input),
+        input.getInt());
   }
 
   private static void writeSiteStatus(ByteSink output, SiteStatus status) {

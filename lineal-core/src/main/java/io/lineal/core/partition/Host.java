@@ -1,11 +1,13 @@
 package io.lineal.core.partition;
 
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.Transport;
 import io.lineal.core.spi.Transport.Lane;
+import io.lineal.protocol.Slots;
 import java.util.List;
 
 /** A replica's settings, clock and network. */
@@ -14,6 +16,12 @@ public record Host(
 
   public int getSite() {
     return settings.site();
+  }
+
+  public SlotRange getSlots() {
+    return new SlotRange(
+        Slots.getFirstSlot(settings.partition(), settings.partitionCount()),
+        Slots.getFirstSlot(settings.partition() + 1, settings.partitionCount()));
   }
 
   public long getNanos() {

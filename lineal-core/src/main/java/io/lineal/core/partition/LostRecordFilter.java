@@ -109,6 +109,11 @@ final class LostRecordFilter implements RecordStore {
   }
 
   @Override
+  public boolean isDiskStalled() {
+    return store.isDiskStalled();
+  }
+
+  @Override
   public void flush(long durationNanos, Runnable onDurable) {
     store.flush(durationNanos, onDurable);
   }

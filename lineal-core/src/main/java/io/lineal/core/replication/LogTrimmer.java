@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * S4, S5, B9: trims the log. An entry is always kept until the live local replicas and one other
- * site have checkpointed it. Within the retention, it is also kept for every other site and
- * standby, and for feeds (W2).
+ * S4, S5, B9: trims the log. An entry is always kept until the leader and one other site have
+ * checkpointed it, and unless the log is nearly full, the standbys that make progress. Within the
+ * retention, it is also kept for every other site and standby, and for feeds (W2).
  */
 final class LogTrimmer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogTrimmer.class);
@@ -41,7 +41,7 @@ final class LogTrimmer {
   private boolean closed;
 
   /**
-   * @param requiredPosition the lowest checkpoint of a live local replica
+   * @param requiredPosition the lowest checkpoint of a local replica that the log waits for
    * @param retainedPosition the lowest checkpoint of any local replica
    * @param requiredSequence this site's sequence in the highest checkpoint of another site
    * @param retainedSequence this site's sequence in the lowest checkpoint of another site
@@ -113,7 +113,8 @@ final class LogTrimmer {
     long retainedPosition = requiredPosition;
     for (StandbyFeed feed : standbys.getFeeds()) {
       retainedPosition = Math.min(retainedPosition, feed.getCheckpointPosition());
-      if (feed.isLive()) {
+      // H1: a standby that checkpoints too slowly must not make the log refuse writes.
+      if (feed.isLive() && !feed.isStalled() && !isNearlyFull()) {
         requiredPosition = Math.min(requiredPosition, feed.getCheckpointPosition());
       }
     }

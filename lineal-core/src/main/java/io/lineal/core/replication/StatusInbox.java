@@ -27,6 +27,12 @@ public final class StatusInbox {
     itemsBySite.put(status.site(), new Item(node, status, host.getNanos()));
   }
 
+  /** Returns true if statuses arrive, and all of them say that this site has fallen silent. */
+  public boolean isSiteUnheard() {
+    List<Item> items = getRecentItems();
+    return !items.isEmpty() && items.stream().noneMatch(item -> item.status().receiving());
+  }
+
   List<Item> getRecentItems() {
     return itemsBySite.values().stream()
         .filter(item -> !host.hasReached(item.receivedNanos() + MAX_AGE_NANOS))

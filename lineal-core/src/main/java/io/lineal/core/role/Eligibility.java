@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import io.lineal.core.health.RunClock;
 import io.lineal.core.partition.Host;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -10,6 +11,8 @@ public final class Eligibility {
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long STABLE_LEADERSHIP_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long FAILED_HANDOVER_PENALTY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long MIN_PROBATION_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAX_PROBATION_NANOS = Duration.ofMinutes(1).toNanos();
 
   private final Host host;
   private final BooleanSupplier isWarm;
@@ -17,6 +20,8 @@ public final class Eligibility {
   private boolean readable;
   private long backoffNanos;
   private long promotableNanos;
+  private long probationNanos;
+  private long remainingProbationNanos;
   private String problem = "waiting for the partition's leader";
 
   public Eligibility(Host host, BooleanSupplier isWarm) {
@@ -64,6 +69,27 @@ public final class Eligibility {
    */
   void recordFailedHandover() {
     promotableNanos = host.getNanos() + FAILED_HANDOVER_PENALTY_NANOS;
+  }
+
+  boolean isOnProbation() {
+    return remainingProbationNanos > 0;
+  }
+
+  /**
+   * H3: delays the return of the leadership, twice as long after each relapse. Some faults show
+   * only under a leader's load.
+   */
+  void startProbation(long leadershipNanos) {
+    probationNanos =
+        leadershipNanos >= MAX_PROBATION_NANOS
+            ? 0
+            : Math.clamp(2 * probationNanos, MIN_PROBATION_NANOS, MAX_PROBATION_NANOS);
+    remainingProbationNanos = probationNanos;
+  }
+
+  /** Counts one tick in which the replica was a healthy standby. */
+  void serveProbation() {
+    remainingProbationNanos = Math.max(remainingProbationNanos - RunClock.TICK_NANOS, 0);
   }
 
   /**

@@ -36,6 +36,7 @@ final class Follower {
   private final int leaderNode;
   private final long epoch;
   private final ArrayDeque<LogEntry> uncommitted = new ArrayDeque<>();
+  private final LagTimer lagTimer;
   private @Nullable LeaderCopy copy;
   private long generation;
   private long unacknowledgedBytes;
@@ -49,10 +50,15 @@ final class Follower {
     this.applier = partition.applier();
     this.leaderNode = leaderNode;
     this.epoch = epoch;
+    this.lagTimer = new LagTimer(context.health().getClock());
   }
 
   int getLeaderNode() {
     return leaderNode;
+  }
+
+  boolean isLagging() {
+    return lagTimer.isLagging();
   }
 
   long getEpoch() {
@@ -83,6 +89,7 @@ final class Follower {
 
   void handleHeartbeat(Heartbeat heartbeat) {
     submitCommitted(heartbeat.applied().position());
+    lagTimer.update(heartbeat.applied().position(), partition.state().getPosition());
     if (heartbeat.generation() == generation
         && heartbeat.pushedPosition() != getReceivedPosition()) {
       generation++;
@@ -135,7 +142,11 @@ final class Follower {
             isCopying(),
             context.eligibility().isPromotable(),
             context.eligibility().isWarm(),
-            partition.state().getProgress().countMissingImports()));
+            partition.state().getProgress().countMissingImports(),
+            context.health().getImpairment(),
+            context.health().isStoreImpaired(),
+            context.eligibility().isOnProbation(),
+            context.health().getSiteContacts().getStableSites()));
   }
 
   private long getReceivedPosition() {

@@ -1,5 +1,9 @@
 package io.lineal.core.role;
 
+import io.lineal.core.health.Impairment;
+import io.lineal.core.health.ReplicaHealth;
+import io.lineal.core.health.SiteContacts;
+import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -8,20 +12,23 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a healthy leader hands over, and to whom. */
+/** Decides when a leader that can finish its requests hands over, and to whom. */
 final class HandoverPolicy {
   // Lets a returning node warm its cache before it takes its partitions back.
   private static final long DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Partition partition;
   private final Host host;
+  private final ReplicaHealth health;
   private final Standbys standbys;
   private final long recoveredPosition;
   private long balancedNanos;
 
-  HandoverPolicy(Partition partition, Standbys standbys, long recoveredPosition) {
+  HandoverPolicy(
+      Partition partition, ReplicaHealth health, Standbys standbys, long recoveredPosition) {
     this.partition = partition;
     this.host = partition.host();
+    this.health = health;
     this.standbys = standbys;
     this.recoveredPosition = recoveredPosition;
     this.balancedNanos = host.getNanos();
@@ -29,16 +36,22 @@ final class HandoverPolicy {
 
   /** Returns the standby that should lead now, or null. Runs once per tick. */
   @Nullable Integer selectSuccessor() {
+    if (health.getImpairment() == Impairment.SITES_UNREACHABLE) {
+      return standbys.findSuccessor(this::reachesMoreSites);
+    }
     long missingCount = partition.state().getProgress().countMissingImports();
     // B5: that standby can serve records for which this replica would have to wait.
-    Integer moreComplete = findStandbyLackingAtMost(missingCount - 1);
+    Integer moreComplete = standbys.findSuccessor(feed -> isFit(feed, missingCount - 1));
     if (moreComplete != null) {
       return moreComplete;
     }
-    Integer candidate = findStandbyLackingAtMost(missingCount);
+    Integer candidate =
+        standbys.findSuccessor(feed -> isFit(feed, missingCount) && !feed.isOnProbation());
     List<Integer> nodes = host.getLocalNodes();
     int ownRank = nodes.indexOf(host.settings().node());
-    if (candidate == null || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
+    if (candidate == null
+        || health.isImpaired()
+        || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
       balancedNanos = host.getNanos();
     }
     return host.hasReached(balancedNanos + DELAY_NANOS)
@@ -47,11 +60,25 @@ final class HandoverPolicy {
         : null;
   }
 
-  /** A standby below the recovered position has not seen all that this replica lacks. */
-  private @Nullable Integer findStandbyLackingAtMost(long maxImportCount) {
-    return standbys.findSuccessor(
-        feed ->
-            feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)
-                <= maxImportCount);
+  /** Returns the stable sites of a standby that reaches more than this leader, or 0. */
+  int findPeerSites() {
+    return standbys.getFeeds().stream()
+        .filter(feed -> feed.isSynchronized() && reachesMoreSites(feed))
+        .mapToInt(StandbyFeed::getStableSites)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private boolean reachesMoreSites(StandbyFeed feed) {
+    return feed.isHealthy() && health.getSiteContacts().isExceededBy(feed.getStableSites());
+  }
+
+  /** H3. A standby below the recovered position has not seen all that this replica lacks. */
+  private boolean isFit(StandbyFeed feed, long maxMissingImportCount) {
+    return feed.isHealthy()
+        && SiteContacts.containsAll(
+            feed.getStableSites(), health.getSiteContacts().getStableSites())
+        && feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)
+            <= maxMissingImportCount;
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.core.role;
 
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.health.Impairment;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
@@ -29,12 +30,18 @@ public final class Leader implements Role, Appender.Listener {
   private final Replication replication;
   private final Router router;
   private final HandoverPolicy handoverPolicy;
+  private final EvacuationPolicy evacuationPolicy;
+  private final TailKeeper tailKeeper;
   private final FeedSource feedSource;
   private boolean leaseWaitEnded;
   private @Nullable Integer successor;
   private boolean closed;
 
-  Leader(RoleContext context, PartitionLog.Writer writer, long activationNanos) {
+  Leader(
+      RoleContext context,
+      PartitionLog.Writer writer,
+      long activationNanos,
+      boolean followsSlowLeader) {
     this.context = context;
     this.partition = context.partition();
     this.host = partition.host();
@@ -42,13 +49,16 @@ public final class Leader implements Role, Appender.Listener {
     this.activationNanos = activationNanos;
     this.lease = new Lease(host);
     this.appender = new Appender(partition, writer, lease, this);
-    this.standbys = new Standbys(partition, appender, lease, writer.getEpoch());
+    this.standbys = new Standbys(partition, context.health(), appender, lease, writer.getEpoch());
     this.replication =
         new Replication(partition, writer, appender, lease, standbys, context.copyReceiver());
     this.router =
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
-    this.handoverPolicy = new HandoverPolicy(partition, standbys, writer.getRecoveredPosition());
+    this.handoverPolicy =
+        new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
+    this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, followsSlowLeader);
+    this.tailKeeper = new TailKeeper(partition, context.health(), appender, standbys);
     this.feedSource = new FeedSource(partition, writer, appender, replication);
   }
 
@@ -103,8 +113,21 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   @Override
+  public int getPeerSites() {
+    return handoverPolicy.findPeerSites();
+  }
+
+  @Override
   public void tick() {
+    Integer rescuer = evacuationPolicy.selectSuccessor();
+    if (rescuer != null) {
+      evacuateTo(rescuer);
+      return;
+    }
     updateReadability();
+    if (lease.isActive()) {
+      tailKeeper.tick();
+    }
     standbys.tick();
     replication.tick();
     router.tick();
@@ -176,16 +199,41 @@ public final class Leader implements Role, Appender.Listener {
           host.settings().partition(),
           writer.getEpoch(),
           cause.toString());
+      Integer nextLeader = standbys.findHealthySuccessor();
+      if (nextLeader != null) {
+        context.eligibility().startProbation(getLeadershipNanos());
+      }
       resignLeadership(
-          standbys.findSuccessor(),
-          context.eligibility().computeBackoffNanos(host.getNanos() - activationNanos));
+          nextLeader,
+          Impairment.QUEUE_UNREACHABLE,
+          context.eligibility().computeBackoffNanos(getLeadershipNanos()));
     }
+  }
+
+  /** H2: unlike a handover, this does not wait for the entries in progress, which may never end. */
+  private void evacuateTo(int nextLeader) {
+    Impairment cause = context.health().getImpairment();
+    LOGGER.warn(
+        "Partition {} gives epoch {} up to node {}: {}",
+        host.settings().partition(),
+        writer.getEpoch(),
+        nextLeader,
+        cause.getDescription());
+    context.eligibility().startProbation(getLeadershipNanos());
+    resignLeadership(nextLeader, cause, 0);
+  }
+
+  private long getLeadershipNanos() {
+    return host.getNanos() - activationNanos;
   }
 
   /** Starts to hand over, and returns false if no standby could take over. */
   public boolean startHandover() {
     if (successor == null) {
-      successor = standbys.findSuccessor();
+      successor = standbys.findHealthySuccessor();
+    }
+    if (successor == null) {
+      successor = standbys.findSuccessor(_ -> true);
     }
     if (successor == null) {
       return false;
@@ -217,6 +265,9 @@ public final class Leader implements Role, Appender.Listener {
     if (successor == null) {
       successor = handoverPolicy.selectSuccessor();
       if (successor != null) {
+        if (context.health().isImpaired()) {
+          context.eligibility().startProbation(getLeadershipNanos());
+        }
         startHandover();
       }
     }
@@ -235,22 +286,19 @@ public final class Leader implements Role, Appender.Listener {
           writer.getEpoch(),
           successor);
       standbys.sendHeartbeats();
-      resignLeadership(successor, 0);
+      resignLeadership(successor, Impairment.NONE, 0);
     }
   }
 
-  private void resignLeadership(@Nullable Integer nextLeader, long backoffNanos) {
+  private void resignLeadership(@Nullable Integer nextLeader, Impairment cause, long backoffNanos) {
+    Message.Handover handover = new Message.Handover(writer.getEpoch(), leaseWaitEnded, cause);
     if (nextLeader != null && nextLeader == host.settings().node()) {
-      context
-          .transition()
-          .accept(
-              Standby.createSuccessor(
-                  context, new Message.Handover(writer.getEpoch(), leaseWaitEnded)));
+      context.transition().accept(Standby.createSuccessor(context, handover));
       return;
     }
     context.transition().accept(new Standby(context, backoffNanos));
     if (nextLeader != null) {
-      host.send(nextLeader, new Message.Handover(writer.getEpoch(), leaseWaitEnded));
+      host.send(nextLeader, handover);
     }
   }
 }

@@ -102,7 +102,9 @@ final class LogSalvage implements Role, PartitionLog.Listener {
 
   @Override
   public void tick() {
-    host.broadcast(host.getSite(), new Message.Candidacy(writer.getRecoveredPosition()));
+    host.broadcast(
+        host.getSite(),
+        new Message.Candidacy(writer.getRecoveredPosition(), /* impaired= */ false));
   }
 
   /** A later epoch needs no message: it makes the append fail. */

@@ -25,6 +25,7 @@ public final class Recovery implements Role {
   private final Map<Long, LogEntry> pushedEntries;
   private final long fenceNanos;
   private final boolean skipsLeaseWait;
+  private final boolean followsSlowLeader;
   private boolean promoted;
   private boolean closed;
 
@@ -32,7 +33,8 @@ public final class Recovery implements Role {
       RoleContext context,
       PartitionLog.Writer writer,
       Map<Long, LogEntry> pushedEntries,
-      boolean skipsLeaseWait) {
+      boolean skipsLeaseWait,
+      boolean followsSlowLeader) {
     this.context = context;
     this.host = context.partition().host();
     this.applier = context.partition().applier();
@@ -40,6 +42,7 @@ public final class Recovery implements Role {
     this.pushedEntries = pushedEntries;
     this.fenceNanos = host.getNanos();
     this.skipsLeaseWait = skipsLeaseWait;
+    this.followsSlowLeader = followsSlowLeader;
   }
 
   @Override
@@ -59,7 +62,9 @@ public final class Recovery implements Role {
 
   @Override
   public void tick() {
-    host.broadcast(host.getSite(), new Message.Candidacy(applier.getSubmittedPosition()));
+    host.broadcast(
+        host.getSite(),
+        new Message.Candidacy(applier.getSubmittedPosition(), context.health().isImpaired()));
   }
 
   @Override
@@ -125,7 +130,7 @@ public final class Recovery implements Role {
       long leaseNanos =
           skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
       long activationNanos = fenceNanos + Lease.getTakeoverWaitNanos(leaseNanos);
-      context.transition().accept(new Leader(context, writer, activationNanos));
+      context.transition().accept(new Leader(context, writer, activationNanos, followsSlowLeader));
     }
   }
 }

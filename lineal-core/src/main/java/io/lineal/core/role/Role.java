@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import io.lineal.core.health.Impairment;
 import io.lineal.core.message.Message;
 
 /** The behaviour and the state of a replica while it has one role. */
@@ -9,6 +10,16 @@ public sealed interface Role permits Standby, Recovery, LogSalvage, Leader {
   void tick();
 
   void handleMessage(int node, Message message);
+
+  /** Returns the stable sites of a replica that leads or could lead instead of this one, or 0. */
+  default int getPeerSites() {
+    return 0;
+  }
+
+  /** Returns an impairment that only this role can observe. */
+  default Impairment getImpairment() {
+    return Impairment.NONE;
+  }
 
   /** Ends the role. Its pending callbacks then do nothing. */
   void close();

@@ -2,6 +2,7 @@ package io.lineal.core.role;
 
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
+import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.spi.PartitionLog;
@@ -18,5 +19,6 @@ public record RoleContext(
     CopySource copySource,
     CopyReceiver copyReceiver,
     Eligibility eligibility,
+    ReplicaHealth health,
     StatusInbox statusInbox,
     Consumer<Role> transition) {}

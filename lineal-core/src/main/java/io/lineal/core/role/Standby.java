@@ -1,5 +1,6 @@
 package io.lineal.core.role;
 
+import io.lineal.core.health.Impairment;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.Handover;
@@ -24,22 +25,17 @@ public final class Standby implements Role {
   private static final long STARTUP_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long UNREADABLE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
   private static final long RANK_DELAY_NANOS = Duration.ofMillis(150).toNanos();
-
-  // A longer gap between ticks means that this process paused, which says nothing of the leader.
-  private static final long MAX_COUNTED_TICK_NANOS = Duration.ofMillis(75).toNanos();
   private static final long MAX_CANDIDATE_LAG_ENTRIES = 64;
-  private static final long NO_EPOCH = -1;
 
   private final RoleContext context;
   private final Host host;
   private final Eligibility eligibility;
+  private final LeaderDetector detector;
   private @Nullable Follower follower;
   private @Nullable Handover ownHandover;
-  private long silenceNanos;
-  private long lastTickNanos;
+  private @Nullable Handover acceptedHandover;
   private long openingNanos;
-  private long handoverEpoch = NO_EPOCH;
-  private boolean leaseReleased;
+  private int leaderSites;
   private boolean opening;
   private boolean failedToOpen;
   private boolean logTrimmed;
@@ -53,8 +49,7 @@ public final class Standby implements Role {
     this.context = context;
     this.host = context.partition().host();
     this.eligibility = context.eligibility();
-    this.silenceNanos = -extraDelayNanos;
-    this.lastTickNanos = host.getNanos();
+    this.detector = new LeaderDetector(context, extraDelayNanos);
   }
 
   /** Creates the first role of a process. */
@@ -86,15 +81,36 @@ public final class Standby implements Role {
   }
 
   @Override
+  public int getPeerSites() {
+    return hasLeader() ? leaderSites : 0;
+  }
+
+  @Override
+  public Impairment getImpairment() {
+    if (detector.isCutFromLeader()) {
+      return Impairment.LEADER_UNREACHABLE;
+    }
+    return eligibility.isReadable() && hasLeader() && follower != null && follower.isLagging()
+        ? Impairment.LAGGING
+        : Impairment.NONE;
+  }
+
+  public boolean hasLeader() {
+    return follower != null && !opening && detector.isLeaderHeard();
+  }
+
+  @Override
   public void tick() {
-    long nowNanos = host.getNanos();
-    silenceNanos += Math.min(nowNanos - lastTickNanos, MAX_COUNTED_TICK_NANOS);
-    lastTickNanos = nowNanos;
+    if (!context.health().isImpaired()) {
+      eligibility.serveProbation();
+    }
     if (follower != null) {
       follower.sendStatus();
     }
     if (opening) {
       announceCandidacy();
+    } else {
+      detector.probeTail();
     }
     openIfSuspected();
   }
@@ -114,9 +130,11 @@ public final class Standby implements Role {
           current.handleHeartbeat(heartbeat);
         }
       }
-      case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> silenceNanos = 0;
-      case Candidacy candidacy when !isFarBehind(candidacy) ->
-          silenceNanos = Math.min(silenceNanos, 0);
+      case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> {
+        leaderSites = keepAlive.stableSites();
+        detector.handleKeepAlive(node, keepAlive);
+      }
+      case Candidacy candidacy when defersTo(candidacy) -> detector.handleCandidate(node);
       case Handover handover -> acceptHandover(handover);
       default -> {}
     }
@@ -124,10 +142,8 @@ public final class Standby implements Role {
 
   /** Skips the suspicion timeout if the process that has exited is the leader's. */
   public void handleDisconnect(int node) {
-    if (follower != null && follower.getLeaderNode() == node) {
-      silenceNanos = Math.max(silenceNanos, host.settings().suspicionTimeout().toNanos());
-      openIfSuspected();
-    }
+    detector.handleExit(node);
+    openIfSuspected();
   }
 
   /** Returns true if no leader is heard, and the log no longer has what this replica lacks. */
@@ -145,7 +161,7 @@ public final class Standby implements Role {
     if (epoch < eligibility.getEpoch()) {
       return null;
     }
-    silenceNanos = 0;
+    detector.handleLeader(node);
     failedToOpen = false;
     logTrimmed = false;
     rebuildOrdered = false;
@@ -164,18 +180,15 @@ public final class Standby implements Role {
 
   private void acceptHandover(Handover handover) {
     if (handover.epoch() == eligibility.getEpoch()) {
-      handoverEpoch = handover.epoch();
-      leaseReleased = handover.leaseReleased();
+      acceptedHandover = handover;
       openLog();
     }
   }
 
   private void openIfSuspected() {
-    long timeoutNanos =
-        host.settings().suspicionTimeout().toNanos()
-            + getRank() * RANK_DELAY_NANOS
-            + (eligibility.isReadable() ? 0 : UNREADABLE_DELAY_NANOS);
-    if (silenceNanos >= timeoutNanos) {
+    long delayNanos =
+        getRank() * RANK_DELAY_NANOS + (eligibility.isReadable() ? 0 : UNREADABLE_DELAY_NANOS);
+    if (detector.isLeaderSuspected(delayNanos)) {
       openLog();
     }
   }
@@ -183,10 +196,13 @@ public final class Standby implements Role {
   /** Returns how many other standbys should try to lead before this one. */
   private long getRank() {
     List<Integer> nodes = host.getLocalNodes();
-    return nodes.stream()
-        .takeWhile(node -> node != host.settings().node())
-        .filter(node -> follower == null || node != follower.getLeaderNode())
-        .count();
+    // Two nodes are this replica and its leader. The healthy ones among the others go first.
+    long healthyCount = context.health().isImpaired() ? Math.max(nodes.size() - 2, 0) : 0;
+    return healthyCount
+        + nodes.stream()
+            .takeWhile(node -> node != host.settings().node())
+            .filter(node -> follower == null || node != follower.getLeaderNode())
+            .count();
   }
 
   private void openLog() {
@@ -207,9 +223,11 @@ public final class Standby implements Role {
     return context.partition().applier().getSubmittedPosition();
   }
 
-  /** Fencing such a candidate is faster than waiting for its replay. */
-  private boolean isFarBehind(Candidacy candidacy) {
-    return getPosition() - candidacy.position() > MAX_CANDIDATE_LAG_ENTRIES;
+  /** Fencing a candidate that is impaired or far behind is faster than waiting for its replay. */
+  private boolean defersTo(Candidacy candidacy) {
+    return candidacy.impaired() == context.health().isImpaired()
+        ? getPosition() - candidacy.position() <= MAX_CANDIDATE_LAG_ENTRIES
+        : !candidacy.impaired();
   }
 
   /**
@@ -218,7 +236,7 @@ public final class Standby implements Role {
    */
   private void announceCandidacy() {
     if (!failedToOpen) {
-      host.broadcast(host.getSite(), new Candidacy(getPosition()));
+      host.broadcast(host.getSite(), new Candidacy(getPosition(), context.health().isImpaired()));
     }
   }
 
@@ -233,12 +251,16 @@ public final class Standby implements Role {
         host.settings().partition(),
         Duration.ofNanos(host.getNanos() - openingNanos).toMillis(),
         writer.getRecoveredPosition() - context.partition().state().getPosition());
-    boolean handedOver = writer.getEpoch() == handoverEpoch + 1;
-    if (writer.getEpoch() > 1 && !handedOver) {
+    Handover handover =
+        acceptedHandover != null && acceptedHandover.epoch() + 1 == writer.getEpoch()
+            ? acceptedHandover
+            : null;
+    if (writer.getEpoch() > 1 && (handover == null || handover.cause() != Impairment.NONE)) {
       host.metrics().failovers++;
     }
     // F3: there is no lease to wait for if nobody has led, or the fenced epoch gave its lease up.
-    boolean skipsLeaseWait = writer.getEpoch() == 1 || (handedOver && leaseReleased);
+    boolean skipsLeaseWait =
+        writer.getEpoch() == 1 || (handover != null && handover.leaseReleased());
     context
         .transition()
         .accept(
@@ -246,7 +268,8 @@ public final class Standby implements Role {
                 context,
                 writer,
                 follower == null ? Map.of() : follower.getUncommittedEntries(),
-                skipsLeaseWait));
+                skipsLeaseWait,
+                handover != null && handover.cause().concernsStore()));
   }
 
   private void startSalvage(PartitionLog.Writer writer) {
@@ -262,10 +285,10 @@ public final class Standby implements Role {
     opening = false;
     failedToOpen = true;
     logTrimmed |= cause instanceof LogTrimmedException;
-    silenceNanos = 0;
-    if (handoverEpoch == eligibility.getEpoch()) {
+    detector.restartTimeout();
+    if (acceptedHandover != null && acceptedHandover.epoch() == eligibility.getEpoch()) {
       eligibility.recordFailedHandover();
-      handoverEpoch = NO_EPOCH;
+      acceptedHandover = null;
     }
     String problem =
         cause instanceof LogTrimmedException

@@ -2,6 +2,7 @@ package io.lineal.core.spi;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The durable queue topic of one partition at one site, with a single writer.
@@ -29,6 +30,12 @@ public interface PartitionLog {
   default boolean isMajorityReachable() {
     return true;
   }
+
+  /**
+   * H4: asks the queue for a number that grows whenever any writer appends. It fences nobody, and
+   * calls back at most once: not if the queue does not answer.
+   */
+  default void probeTail(LongConsumer onTail) {}
 
   /** One epoch's access to the log. */
   interface Writer {

@@ -54,6 +54,11 @@ public interface RecordStore {
    */
   boolean isFull();
 
+  /** Returns true while the disk fails writes, or is very late with an operation. */
+  default boolean isDiskStalled() {
+    return false;
+  }
+
   /**
    * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each
    * key in the page's range that exists now is tested with its current or a later value.

@@ -31,4 +31,10 @@ public interface Transport {
 
   /** Returns the nodes that should hold this partition at {@code site}, preferred leader first. */
   List<Integer> getReplicaNodes(int site);
+
+  /**
+   * H4: returns the time since another node of this site last announced that it leads this
+   * partition. Announcements come from a thread that the load of the replicas does not delay.
+   */
+  long getLeaderSilenceNanos();
 }

@@ -9,6 +9,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.health.Impairment;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -44,14 +45,14 @@ class MessageCodecTest {
 
   /** A rolling upgrade compares only the versions, so the encoding must not change without one. */
   @Test
-  void encodingOfVersion2IsUnchanged() {
+  void encodingOfVersion3IsUnchanged() {
     random.setSeed(1);
     CRC32C checksum = new CRC32C();
     createMessages().forEach(message -> checksum.update(MessageCodec.encode(message)));
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2900313260L);
+        .isEqualTo(1965520513L);
   }
 
   private List<Message> createMessages() {
@@ -76,12 +77,18 @@ class MessageCodecTest {
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
-            drawLong()),
-        new Message.KeepAlive(drawLong()),
+            drawLong(),
+            drawElement(Impairment.values()),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            random.nextInt()),
+        new Message.KeepAlive(drawLong(), drawLong(), random.nextInt()),
+        new Message.Ping(),
+        new Message.Pong(drawSite()),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
-        new Message.Candidacy(drawLong()),
-        new Message.Handover(drawLong(), random.nextBoolean()),
+        new Message.Candidacy(drawLong(), random.nextBoolean()),
+        new Message.Handover(drawLong(), random.nextBoolean(), drawElement(Impairment.values())),
         new Message.MutationRequest(drawLong(), drawLong()),
         new Message.MutationPage(drawLong(), random.nextBoolean() ? drawBytes() : null),
         new Message.SiteStatus(

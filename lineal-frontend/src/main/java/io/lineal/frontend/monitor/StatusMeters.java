@@ -40,6 +40,7 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     Tags tags = Tags.of("partition", Integer.toString(replica.partition()));
     addFlag("leader", "1 if the replica leads its partition", tags, replica.leader());
     addFlag("readable", "1 if the replica answers ANY reads", tags, replica.readable());
+    addFlag("healthy", "1 if the replica makes progress", tags, replica.healthy());
     addGauge("epoch", "Highest leader epoch seen", tags, replica.epoch());
     addGauge("log.position", "Last applied log position", tags, replica.position());
     addGauge("checkpoint.position", "Last persisted position", tags, replica.checkpointPosition());

@@ -25,7 +25,9 @@ record MoveProgress(SiteHealth health) {
       return assignment.withLeavingNode(failed.get());
     }
     ReplicaState joined = health.getState(joining, partition);
-    boolean isBuilt = joining == Assignment.NONE || (joined.readable() && joined.checkpointed());
+    boolean isBuilt =
+        joining == Assignment.NONE
+            || (joined.readable() && joined.healthy() && joined.checkpointed());
     if (!isBuilt || !(hasFailed(leaving) || health.areReadable(staying, partition))) {
       return assignment;
     }

@@ -14,7 +14,7 @@ import java.util.List;
  * A message between storage nodes that concerns no single partition: {@code version:1 type:1 body}.
  */
 public sealed interface NodeMessage {
-  int VERSION = 1;
+  int VERSION = 2;
 
   /** The sender's replicas, sent to every node of its site. */
   record Announcement(List<ReplicaState> states) implements NodeMessage {}

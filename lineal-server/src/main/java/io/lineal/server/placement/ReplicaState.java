@@ -7,13 +7,23 @@ import java.io.IOException;
 /**
  * What routing and the coordinator need to know about one replica.
  *
+ * @param healthy H1: false while it makes no progress
  * @param checkpointed true if its own disk has a checkpoint to restart from
  */
 public record ReplicaState(
-    int partition, boolean leader, long epoch, boolean readable, boolean checkpointed) {
+    int partition,
+    boolean leader,
+    long epoch,
+    boolean readable,
+    boolean healthy,
+    boolean checkpointed) {
   /** Returns the state of a replica that is starting, stopped or unreachable. */
   public static ReplicaState createUnavailable(int partition) {
-    return new ReplicaState(partition, false, 0, false, false);
+    return new ReplicaState(partition, false, 0, false, false, false);
+  }
+
+  public ReplicaState markUnhealthy() {
+    return new ReplicaState(partition, leader, epoch, readable, false, checkpointed);
   }
 
   static void write(DataOutput output, ReplicaState state) throws IOException {
@@ -21,6 +31,7 @@ public record ReplicaState(
     output.writeBoolean(state.leader);
     output.writeLong(state.epoch);
     output.writeBoolean(state.readable);
+    output.writeBoolean(state.healthy);
     output.writeBoolean(state.checkpointed);
   }
 
@@ -29,6 +40,7 @@ public record ReplicaState(
         input.readUnsignedShort(),
         input.readBoolean(),
         input.readLong(),
+        input.readBoolean(),
         input.readBoolean(),
         input.readBoolean());
   }

@@ -12,6 +12,7 @@ import io.lineal.server.peer.PeerLinks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Exchanges announcements within the site, and derives the {@link SiteView} from them and the
@@ -25,6 +26,7 @@ public final class SiteMonitor {
   private final PeerLinks links;
   private final PushPacer pushPacer;
   private final Announcements announcements;
+  private final Map<Integer, Long> leaderAnnouncementNanos = new ConcurrentHashMap<>();
   private Placement placement;
   private long clusterId;
   private volatile SiteView view;
@@ -59,6 +61,15 @@ public final class SiteMonitor {
     return view;
   }
 
+  /**
+   * H4: returns the time since another node announced that it leads {@code partition}. May be
+   * called on any thread.
+   */
+  public long getLeaderSilenceNanos(int partition) {
+    Long announcementNanos = leaderAnnouncementNanos.get(partition);
+    return announcementNanos == null ? Long.MAX_VALUE : System.nanoTime() - announcementNanos;
+  }
+
   /** F9: keeps the first ID that a replica of this node reports. 0 stands for none. */
   public void setClusterId(long reportedId) {
     if (clusterId == 0) {
@@ -83,6 +94,10 @@ public final class SiteMonitor {
   }
 
   void handleAnnouncement(int node, List<ReplicaState> states) {
+    long nowNanos = System.nanoTime();
+    states.stream()
+        .filter(ReplicaState::leader)
+        .forEach(state -> leaderAnnouncementNanos.put(state.partition(), nowNanos));
     refreshViewIf(announcements.put(node, states));
   }
 

@@ -86,7 +86,8 @@ public record SiteView(
   }
 
   /**
-   * Returns true if {@code node} is a member that serves its replicas, except those still joining.
+   * Returns true if {@code node} is a member whose replicas serve and make progress, except those
+   * still joining.
    */
   public boolean isReady(int node) {
     SitePlacement local = getLocalPlacement();
@@ -96,6 +97,7 @@ public record SiteView(
             .allMatch(
                 partition ->
                     health.getState(node, partition).readable()
+                        && health.getState(node, partition).healthy()
                         && leaders.get(partition) != NO_LEADER);
   }
 

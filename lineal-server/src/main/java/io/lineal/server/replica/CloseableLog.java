@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.core.spi.PartitionLog;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A log whose writer the host can release, because a replica that has thrown cannot. */
@@ -28,6 +29,11 @@ final class CloseableLog implements PartitionLog {
   @Override
   public boolean isMajorityReachable() {
     return log.isMajorityReachable();
+  }
+
+  @Override
+  public void probeTail(LongConsumer onTail) {
+    log.probeTail(onTail);
   }
 
   void close() {

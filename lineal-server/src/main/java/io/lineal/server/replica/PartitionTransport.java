@@ -4,12 +4,11 @@ import io.lineal.core.spi.Transport;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.peer.PeerLinks;
-import io.lineal.server.placement.SiteView;
+import io.lineal.server.placement.SiteMonitor;
 import java.util.List;
-import java.util.function.Supplier;
 
 /** The {@link Transport} of one partition, on the links of its shard. */
-record PartitionTransport(int partition, PeerLinks links, Supplier<SiteView> view)
+record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
     implements Transport {
   @Override
   public void send(int node, Lane lane, byte[] message) {
@@ -21,7 +20,7 @@ record PartitionTransport(int partition, PeerLinks links, Supplier<SiteView> vie
    * opened only then adds a WAN round trip to the outage (journal/failover-gap.md).
    */
   void openLinks() {
-    Topology topology = view.get().topology();
+    Topology topology = monitor.getView().topology();
     for (int site = 0; site < topology.siteNames().size(); site++) {
       if (site != topology.site()) {
         for (int node : getReplicaNodes(site)) {
@@ -34,6 +33,11 @@ record PartitionTransport(int partition, PeerLinks links, Supplier<SiteView> vie
 
   @Override
   public List<Integer> getReplicaNodes(int site) {
-    return view.get().getReplicaNodes(site, partition);
+    return monitor.getView().getReplicaNodes(site, partition);
+  }
+
+  @Override
+  public long getLeaderSilenceNanos() {
+    return monitor.getLeaderSilenceNanos(partition);
   }
 }

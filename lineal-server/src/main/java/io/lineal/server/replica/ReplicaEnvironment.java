@@ -47,7 +47,7 @@ public record ReplicaEnvironment(
   }
 
   PartitionTransport createTransport(int partition, int shardIndex) {
-    return new PartitionTransport(partition, links.get(shardIndex), monitor::getView);
+    return new PartitionTransport(partition, links.get(shardIndex), monitor);
   }
 
   /** Blocks while the files are opened. */

@@ -18,6 +18,7 @@ public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable Store
             false,
             0,
             false,
+            false,
             0,
             0,
             List.of(),

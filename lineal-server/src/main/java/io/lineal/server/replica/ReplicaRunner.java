@@ -257,6 +257,7 @@ public final class ReplicaRunner {
             status.leader(),
             status.epoch(),
             status.readable(),
+            status.healthy(),
             status.checkpointPosition() > 0));
   }
 

@@ -142,7 +142,7 @@ final class ModelSite {
       for (int node : placement.partitions().get(partition).listNodes()) {
         int age = replicaAges.getOrDefault(List.of(partition, node), 0);
         if (reachable.contains(node) && age > 0) {
-          byNode.put(node, new ReplicaState(partition, byNode.isEmpty(), 1, true, age > 1));
+          byNode.put(node, new ReplicaState(partition, byNode.isEmpty(), 1, true, true, age > 1));
         }
       }
       states.put(partition, byNode);

@@ -28,8 +28,8 @@ class SiteViewTest {
 
   @Test
   void leaderWithTheHighestEpochWins() {
-    announceStates(0, new ReplicaState(0, true, 4, true, true));
-    announceStates(1, new ReplicaState(0, true, 5, true, true));
+    announceStates(0, new ReplicaState(0, true, 4, true, true, true));
+    announceStates(1, new ReplicaState(0, true, 5, true, true, true));
 
     assertThat(createView().topology().partitions().getFirst().replicas())
         .extracting(Topology.Replica::leader)
@@ -38,7 +38,7 @@ class SiteViewTest {
 
   @Test
   void silentNodeStopsServingAndLaterCountsAsFailed() {
-    announceStates(0, new ReplicaState(0, true, 4, true, true));
+    announceStates(0, new ReplicaState(0, true, 4, true, true, true));
     assertThat(createView().isReady(0)).isTrue();
 
     advanceTime(Duration.ofMillis(500));
@@ -54,19 +54,19 @@ class SiteViewTest {
   @Test
   void surplusReplicaStaysUntilTheAssignedOnesAreReadable() {
     announceStates(0, ReplicaState.createUnavailable(0));
-    announceStates(1, new ReplicaState(0, true, 2, true, true));
-    announceStates(2, new ReplicaState(0, false, 2, true, true));
+    announceStates(1, new ReplicaState(0, true, 2, true, true, true));
+    announceStates(2, new ReplicaState(0, false, 2, true, true, true));
     assertThat(createView().getReplicaNodes(0, 0)).containsExactly(0, 1, 2);
     assertThat(createView().isDeletable(0, 2)).isFalse();
 
-    announceStates(0, new ReplicaState(0, false, 2, true, true));
+    announceStates(0, new ReplicaState(0, false, 2, true, true, true));
     assertThat(IntStream.range(0, 3).filter(node -> createView().isDeletable(0, node)))
         .containsExactly(2);
   }
 
   @Test
   void nodeThatIsNoMemberIsIgnored() {
-    announceStates(7, new ReplicaState(0, true, 9, true, true));
+    announceStates(7, new ReplicaState(0, true, 9, true, true, true));
 
     assertThat(createView().leaders()).containsExactly(SiteView.NO_LEADER);
   }

@@ -1,0 +1,173 @@
+package io.lineal.core.health;
+
+import io.lineal.core.format.SlotRange;
+import io.lineal.core.spi.RecordStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges a store by the operations that {@link MonitoredStore} reports. A store is slow only if
+ * operations wait long and few complete, so one that is overloaded at a high rate is not.
+ */
+final class StoreMonitor {
+  private static final long WAIT_TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long MAX_LOAD_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long MIN_OPERATIONS_PER_SECOND = 500;
+  private static final int BYTES_PER_OPERATION = 4096;
+
+  // Requests wait for a stalled disk only through loads or a full cache, which are judged sooner.
+  private static final long STALLED_DISK_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final RecordStore store;
+  private final RunClock clock;
+  private final ReadProbe readProbe;
+  private final SustainedCondition diskStall;
+  private final SustainedCondition recovery;
+  private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
+  private long completedLoadCount;
+  private long loadCompletionNanos;
+  private long changeCount;
+  private @Nullable Sample fullSample;
+  private Impairment fullImpairment = Impairment.NONE;
+  private long checkpointDeadlineNanos = NEVER;
+  private Impairment impairment = Impairment.NONE;
+
+  /** A counter's value at one time. */
+  private record Sample(long nanos, long count) {}
+
+  /** The loads that started in one tick. */
+  static final class LoadGroup {
+    private final Sample start;
+    private int pendingCount;
+
+    private LoadGroup(Sample start) {
+      this.start = start;
+    }
+  }
+
+  StoreMonitor(RecordStore store, RunClock clock, SlotRange slots) {
+    this.store = store;
+    this.clock = clock;
+    this.readProbe = new ReadProbe(store, clock, slots, WAIT_TIMEOUT_NANOS);
+    this.diskStall = new SustainedCondition(clock, STALLED_DISK_TIMEOUT_NANOS);
+    this.recovery = new SustainedCondition(clock, RECOVERY_NANOS);
+  }
+
+  Impairment getImpairment() {
+    return impairment;
+  }
+
+  LoadGroup startLoad() {
+    if (loadGroups.isEmpty() || loadGroups.getLast().start.nanos != clock.getNanos()) {
+      loadGroups.add(new LoadGroup(new Sample(clock.getNanos(), completedLoadCount)));
+    }
+    loadGroups.getLast().pendingCount++;
+    return loadGroups.getLast();
+  }
+
+  void finishLoad(LoadGroup group) {
+    group.pendingCount--;
+    completedLoadCount++;
+    loadCompletionNanos = clock.getNanos();
+  }
+
+  void countChange(int length) {
+    changeCount += 1 + length / BYTES_PER_OPERATION;
+  }
+
+  /** Expects the current step of a checkpoint to end in about {@code durationNanos}, or sooner. */
+  void expectCheckpointStep(long durationNanos) {
+    // A paced flush yields to requests, and so can take twice its duration.
+    long deadlineNanos = clock.getNanos() + 2 * durationNanos + CHECKPOINT_TIMEOUT_NANOS;
+    checkpointDeadlineNanos = Math.min(checkpointDeadlineNanos, deadlineNanos);
+  }
+
+  void expediteCheckpointStep() {
+    if (checkpointDeadlineNanos != NEVER) {
+      expectCheckpointStep(0);
+    }
+  }
+
+  void finishCheckpointStep() {
+    checkpointDeadlineNanos = NEVER;
+  }
+
+  void tick() {
+    Impairment reads = checkLoads();
+    Impairment writes = checkWrites();
+    if (reads != Impairment.NONE) {
+      readProbe.require();
+    }
+    readProbe.tick();
+    Impairment current =
+        reads == Impairment.NONE || writes == Impairment.WRITES_STALLED ? writes : reads;
+    boolean isRecovered = recovery.update(current == Impairment.NONE);
+    if (current != Impairment.NONE) {
+      impairment = current;
+    } else if (readProbe.isRequired()) {
+      impairment = Impairment.READS_SLOW;
+    } else if (isRecovered) {
+      impairment = Impairment.NONE;
+    } else if (impairment == Impairment.WRITES_STALLED) {
+      impairment = Impairment.WRITES_SLOW;
+    }
+  }
+
+  private Impairment checkLoads() {
+    while (!loadGroups.isEmpty() && loadGroups.getFirst().pendingCount == 0) {
+      loadGroups.removeFirst();
+    }
+    LoadGroup oldest = loadGroups.peekFirst();
+    if (oldest == null || clock.getNanosSince(oldest.start.nanos) < WAIT_TIMEOUT_NANOS) {
+      return Impairment.NONE;
+    }
+    if (clock.getNanosSince(loadCompletionNanos) >= WAIT_TIMEOUT_NANOS) {
+      return Impairment.READS_STALLED;
+    }
+    return isRateLow(oldest.start, completedLoadCount)
+            || clock.getNanosSince(oldest.start.nanos) >= MAX_LOAD_NANOS
+        ? Impairment.READS_SLOW
+        : Impairment.NONE;
+  }
+
+  private Impairment checkWrites() {
+    boolean isDiskStalled = diskStall.update(store.isDiskStalled());
+    checkFullCache();
+    if (fullImpairment != Impairment.NONE) {
+      return fullImpairment;
+    }
+    if (isDiskStalled) {
+      return Impairment.WRITES_SLOW;
+    }
+    return clock.getNanos() >= checkpointDeadlineNanos
+        ? Impairment.CHECKPOINT_OVERDUE
+        : Impairment.NONE;
+  }
+
+  /** While the cache stays full, changes enter it at the rate at which the disk takes them. */
+  private void checkFullCache() {
+    if (!store.isFull()) {
+      fullSample = null;
+      fullImpairment = Impairment.NONE;
+    } else if (fullSample == null) {
+      fullSample = new Sample(clock.getNanos(), changeCount);
+    } else if (clock.getNanosSince(fullSample.nanos) >= WAIT_TIMEOUT_NANOS) {
+      if (changeCount == fullSample.count) {
+        fullImpairment = Impairment.WRITES_STALLED;
+      } else {
+        fullImpairment =
+            isRateLow(fullSample, changeCount) ? Impairment.WRITES_SLOW : Impairment.NONE;
+      }
+      fullSample = new Sample(clock.getNanos(), changeCount);
+    }
+  }
+
+  private boolean isRateLow(Sample start, long count) {
+    long elapsedMillis = Duration.ofNanos(clock.getNanosSince(start.nanos)).toMillis();
+    return (count - start.count) * 1000 < MIN_OPERATIONS_PER_SECOND * elapsedMillis;
+  }
+}

@@ -1,0 +1,48 @@
+package io.lineal.core.role;
+
+import io.lineal.core.health.Impairment;
+import io.lineal.core.health.ReplicaHealth;
+import io.lineal.core.health.SustainedCondition;
+import io.lineal.core.log.Standbys;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** H2: decides when a leader whose store or queue is impaired gives up its epoch, and to whom. */
+final class EvacuationPolicy {
+  // A fault that both replicas share reaches them, and leaves them, at slightly different times.
+  private static final long COMPARISON_NANOS = Duration.ofMillis(300).toNanos();
+  private static final long STABLE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long OVERLOAD_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final ReplicaHealth health;
+  private final Standbys standbys;
+  private final SustainedCondition standbyAdvantage;
+  private final SustainedCondition stability;
+  private long overloadEndNanos;
+
+  /** {@code followsSlowLeader} is true if the previous leader gave up because it was slow. */
+  EvacuationPolicy(ReplicaHealth health, Standbys standbys, boolean followsSlowLeader) {
+    this.health = health;
+    this.standbys = standbys;
+    this.standbyAdvantage = new SustainedCondition(health.getClock(), COMPARISON_NANOS);
+    this.stability = new SustainedCondition(health.getClock(), STABLE_NANOS);
+    this.overloadEndNanos =
+        followsSlowLeader ? health.getClock().getNanos() + OVERLOAD_TIMEOUT_NANOS : 0;
+  }
+
+  /** Returns the standby that should lead at once, or null. Runs once per tick. */
+  @Nullable Integer selectSuccessor() {
+    if (stability.update(!health.isImpaired())) {
+      overloadEndNanos = 0;
+    }
+    Integer successor = mustLeave(health.getImpairment()) ? standbys.findHealthySuccessor() : null;
+    return standbyAdvantage.update(successor != null) ? successor : null;
+  }
+
+  /** If two leaders in a row are slow, the cause is the load, which a handover takes along. */
+  private boolean mustLeave(Impairment impairment) {
+    return impairment.isSlowness()
+        ? health.getClock().getNanos() >= overloadEndNanos
+        : impairment.concernsStore() || impairment == Impairment.QUEUE_UNREACHABLE;
+  }
+}

@@ -1,0 +1,130 @@
+package io.lineal.core.role;
+
+import io.lineal.core.health.RunClock;
+import io.lineal.core.message.Message.KeepAlive;
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/**
+ * H4: decides when a standby takes its leader for failed. A process that has exited is replaced at
+ * once. Silence alone is weighed against the signs that the leader is only slow, or cut off from
+ * this standby (journal/health.md).
+ */
+final class LeaderDetector {
+  /** Bounds how much a busy machine delays the replacement of a frozen leader. */
+  private static final long MAX_STARVATION_ALLOWANCE_NANOS = Duration.ofMillis(1200).toNanos();
+
+  /** The further wait for a replica whose process is known to run, but whose thread is silent. */
+  private static final long LIVE_PROCESS_ALLOWANCE_NANOS = Duration.ofMillis(1200).toNanos();
+
+  private static final long TAIL_PROBE_DELAY_NANOS = 2 * RunClock.TICK_NANOS;
+  private static final long UNKNOWN_TAIL = Long.MIN_VALUE;
+  private static final int NO_NODE = -1;
+
+  private final RoleContext context;
+  private final Host host;
+  private final RunClock clock;
+  private final long timeoutNanos;
+
+  /** When the silence began. It lies in the future while a longer wait applies. */
+  private long contactNanos;
+
+  private long tailGrowthNanos;
+  private long tail = UNKNOWN_TAIL;
+  private long leaderStarvationNanos;
+  private int watchedNode = NO_NODE;
+  private boolean exited;
+  private boolean tailGrew;
+
+  /** Creates a detector that waits {@code extraDelayNanos} longer for its first leader. */
+  LeaderDetector(RoleContext context, long extraDelayNanos) {
+    this.context = context;
+    this.host = context.partition().host();
+    this.clock = context.health().getClock();
+    this.timeoutNanos = host.settings().suspicionTimeout().toNanos();
+    this.contactNanos = clock.getNanos() + extraDelayNanos;
+  }
+
+  void handleLeader(int node) {
+    watchedNode = node;
+    restartTimeout();
+  }
+
+  void handleKeepAlive(int node, KeepAlive keepAlive) {
+    leaderStarvationNanos = keepAlive.starvationNanos();
+    handleLeader(node);
+  }
+
+  /** A candidate is silent while it first runs a leader's code, which is slow in a cold JVM. */
+  void handleCandidate(int node) {
+    long previousNanos = contactNanos;
+    handleLeader(node);
+    contactNanos = Math.max(previousNanos, clock.getNanos() + LIVE_PROCESS_ALLOWANCE_NANOS);
+  }
+
+  void handleExit(int node) {
+    if (node == watchedNode && !exited) {
+      exited = true;
+      contactNanos = Math.min(contactNanos, clock.getNanos() - timeoutNanos);
+    }
+  }
+
+  void restartTimeout() {
+    contactNanos = clock.getNanos();
+    tail = UNKNOWN_TAIL;
+    tailGrew = false;
+    exited = false;
+  }
+
+  /** Runs once per tick. */
+  void probeTail() {
+    if (!exited && getSilenceNanos() >= TAIL_PROBE_DELAY_NANOS) {
+      long probedContactNanos = contactNanos;
+      context.log().probeTail(latest -> handleTail(probedContactNanos, latest));
+    }
+  }
+
+  private void handleTail(long probedContactNanos, long latest) {
+    if (probedContactNanos == contactNanos && latest > tail) {
+      tailGrew = tail != UNKNOWN_TAIL;
+      tailGrowthNanos = clock.getNanos();
+      tail = latest;
+    }
+  }
+
+  /** Returns true if the leader has been heard within the suspicion timeout. */
+  boolean isLeaderHeard() {
+    return getSilenceNanos() < timeoutNanos;
+  }
+
+  /** Returns true if only its appends show that a leader exists. */
+  boolean isCutFromLeader() {
+    return tailGrew && getSilenceNanos() >= timeoutNanos + LIVE_PROCESS_ALLOWANCE_NANOS;
+  }
+
+  /** Returns true if this standby should fence, given that it defers for {@code delayNanos}. */
+  boolean isLeaderSuspected(long delayNanos) {
+    long silenceNanos = getSilenceNanos() - delayNanos;
+    if (exited) {
+      return silenceNanos >= timeoutNanos;
+    }
+    long starvationNanos = Math.max(clock.getStarvationNanos(), leaderStarvationNanos);
+    long limitNanos = timeoutNanos + Math.min(starvationNanos, MAX_STARVATION_ALLOWANCE_NANOS);
+    boolean isProcessRunning =
+        host.transport().getLeaderSilenceNanos() < limitNanos
+            && silenceNanos < timeoutNanos + LIVE_PROCESS_ALLOWANCE_NANOS;
+    boolean isAppending =
+        tailGrew && clock.getNanosSince(tailGrowthNanos) < limitNanos && !isLeaderIsolated();
+    return silenceNanos >= limitNanos && !isProcessRunning && !isAppending;
+  }
+
+  /** Returns true if this standby reaches other sites, and none of those hears the leader. */
+  private boolean isLeaderIsolated() {
+    return context.health().getSiteContacts().getStableSites() != 0
+        && context.statusInbox().isSiteUnheard();
+  }
+
+  private long getSilenceNanos() {
+    return clock.getNanosSince(contactNanos);
+  }
+}

@@ -1,0 +1,59 @@
+package io.lineal.core.role;
+
+import io.lineal.core.health.ReplicaHealth;
+import io.lineal.core.health.RunClock;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Standbys;
+import io.lineal.core.partition.Partition;
+import java.time.Duration;
+
+/**
+ * H4: keeps the log of an idle leader growing while a standby is silent. If only the link between
+ * them is cut, that standby then sees in the queue that its leader is alive.
+ */
+final class TailKeeper {
+  private static final long MIN_SILENCE_NANOS = 2 * RunClock.TICK_NANOS;
+
+  // Empty entries do not count towards the log's limit, so a dead standby must not cause them long.
+  private static final long MAX_SILENCE_NANOS = Duration.ofMinutes(10).toNanos();
+  private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Partition partition;
+  private final ReplicaHealth health;
+  private final Appender appender;
+  private final Standbys standbys;
+  private long position;
+  private long requestCount;
+  private long requestNanos;
+
+  TailKeeper(Partition partition, ReplicaHealth health, Appender appender, Standbys standbys) {
+    this.partition = partition;
+    this.health = health;
+    this.appender = appender;
+    this.standbys = standbys;
+    this.requestCount = partition.host().metrics().requests;
+    this.requestNanos = health.getClock().getNanos() - REQUEST_TIMEOUT_NANOS;
+  }
+
+  /** Runs once per tick while the lease is active. */
+  void tick() {
+    if (requestCount != partition.host().metrics().requests) {
+      requestCount = partition.host().metrics().requests;
+      requestNanos = health.getClock().getNanos();
+    }
+    boolean isIdle = position == partition.state().getPosition() && appender.isIdle();
+    position = partition.state().getPosition();
+    if (isIdle
+        && standbys.isAnySilent(MIN_SILENCE_NANOS, MAX_SILENCE_NANOS)
+        && !health.isImpaired()
+        && isReached()) {
+      appender.addBarrier(() -> {});
+    }
+  }
+
+  /** A leader that only the queue can reach is to be replaced. */
+  private boolean isReached() {
+    return health.getSiteContacts().getReachedSites() != 0
+        || health.getClock().getNanosSince(requestNanos) < REQUEST_TIMEOUT_NANOS;
+  }
+}

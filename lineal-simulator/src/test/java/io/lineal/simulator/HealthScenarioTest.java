@@ -1,0 +1,273 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.health.Impairment;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Status;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** H1 to H4 at site 0, which takes 50 writes per second. Each one misses the cache. */
+class HealthScenarioTest extends ScriptedScenario {
+  private static final long WRITE_INTERVAL = 20 * MILLISECOND;
+  private static final long MAX_WRITE_GAP = 2 * SECOND;
+  private static final int KEY_COUNT = 64;
+  private static final int CACHE_CAPACITY = 16;
+
+  private final Node preferred = cluster.getNodes(0).getFirst();
+  private final Node standby = cluster.getNodes(0).getLast();
+  private int writeCount;
+
+  /** The start of the latest write that was acknowledged within half a second. */
+  private long servedNanos;
+
+  private long longestGapNanos;
+
+  HealthScenarioTest() {
+    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+  }
+
+  @BeforeEach
+  void startWrites() {
+    cluster.getNodes(0).forEach(node -> node.getStore().setCapacity(CACHE_CAPACITY));
+    liveness.checkConvergence();
+    writeFor(5 * SECOND);
+    assertThat(preferred.isLeader()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void leaderWithFailingDiskIsReplacedAndReturns(DiskDevice.Fault fault) {
+    Runnable repair = preferred.getDevice().startFault(fault);
+
+    assertReplacedOnce("its");
+    assertThat(standby.getStatus().synchronizedStandbyCount()).isZero();
+    assertReturnsAfter(repair);
+  }
+
+  @Test
+  void leaderCutFromItsQueueIsReplacedAndReturns() {
+    Runnable repair = cluster.getLog(0).startSilence(process -> process == preferred.getProcess());
+
+    assertReplacedOnce(Impairment.QUEUE_UNREACHABLE.getDescription());
+    assertReturnsAfter(repair);
+  }
+
+  @Test
+  void leaderCutFromOtherSitesIsReplacedAndReturns() {
+    Runnable repair =
+        cluster.network.cutLinks(
+            (from, to) -> from.site != to.site && (from == preferred || to == preferred), false);
+
+    assertReplacedOnce(Impairment.SITES_UNREACHABLE.getDescription());
+    awaitVersion(update(1, KEY, "forwarded"));
+    assertReturnsAfter(repair);
+  }
+
+  @Test
+  void slowDiskOfAnIdleStandbyGetsNoLeadership() {
+    preferred.getDevice().startFault(DiskDevice.Fault.SLOW);
+    writeFor(3 * SECOND);
+    long epoch = standby.getStatus().epoch();
+    environment.loop.runFor(120 * SECOND);
+
+    assertThat(standby.isLeader()).isTrue();
+    assertThat(standby.getStatus().epoch()).isEqualTo(epoch);
+    assertThat(preferred.getStatus().problem()).contains(Impairment.READS_SLOW.getDescription());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicasWithTheSameDiskFaultDoNotAlternate(DiskDevice.Fault fault) {
+    long epoch = preferred.getStatus().epoch();
+    List<Runnable> repairs =
+        cluster.getNodes(0).stream().map(node -> node.getDevice().startFault(fault)).toList();
+    writeFor(40 * SECOND);
+
+    assertThat(getHighestEpoch()).isLessThanOrEqualTo(epoch + 1);
+    repairs.forEach(Runnable::run);
+    liveness.checkConvergence();
+    liveness.checkKeysWritable();
+  }
+
+  /** The disks keep up with a standby's load, but not with the reads of a leader. */
+  @Test
+  void overloadThatFollowsTheLeaderMovesItOnce() {
+    long epoch = preferred.getStatus().epoch();
+    for (int second = 0; second < 120; second++) {
+      Runnable repair = cluster.selectLeader(0).getDevice().startFault(DiskDevice.Fault.SLOW);
+      writeFor(SECOND);
+      Node leader = cluster.selectLeader(0);
+      // The next fault starts before this one ends, so that the backlog stays.
+      environment.loop.schedule(MILLISECOND, repair);
+      assertThat(leader.getStatus().healthy()).isTrue();
+    }
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void silentQueueAndCutOffSiteMoveNoLeader() {
+    long epoch = preferred.getStatus().epoch();
+    Runnable repair = cluster.getLog(0).startSilence(_ -> true);
+    writeFor(1500 * MILLISECOND);
+    repair.run();
+    Runnable heal = cluster.network.isolateSite(0);
+    writeFor(10 * SECOND);
+
+    assertThat(cluster.getNodes(0)).allMatch(node -> node.getStatus().healthy());
+    heal.run();
+    writeFor(10 * SECOND);
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyThatIsCutFromItsLeaderDoesNotFenceIt(boolean hasWrites) {
+    long epoch = preferred.getStatus().epoch();
+    cluster.network.cutLinks((from, to) -> from.site == 0 && to.site == 0, false);
+    if (hasWrites) {
+      writeFor(20 * SECOND);
+    } else {
+      environment.loop.runFor(20 * SECOND);
+    }
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+    assertThat(standby.getStatus().problem())
+        .contains(Impairment.LEADER_UNREACHABLE.getDescription());
+    preferred.crash();
+    assertThat(environment.loop.runUntil(standby::isLeader, SECOND)).isTrue();
+  }
+
+  @Test
+  void leaderThatReachesOnlyItsQueueIsReplaced() {
+    cluster.network.cutLinks((from, to) -> from == preferred || to == preferred, false);
+    writeFor(3 * SECOND);
+    long epoch = standby.getStatus().epoch();
+    writeFor(20 * SECOND);
+
+    assertThat(standby.isLeader()).isTrue();
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void starvedLeaderIsKept() {
+    long epoch = preferred.getStatus().epoch();
+    cluster.getNodes(0).forEach(node -> node.getProcess().startStarvation(SECOND));
+    writeFor(60 * SECOND);
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void pausesOnABusyMachineReplaceNoLeaderButAnExitDoes() {
+    long epoch = preferred.getStatus().epoch();
+    cluster.getNodes(0).forEach(node -> node.getProcess().startStarvation(100 * MILLISECOND));
+    writeFor(10 * SECOND);
+    for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+      preferred.getProcess().pause();
+      writeFor(600 * MILLISECOND);
+      preferred.getProcess().resume();
+      writeFor(2 * SECOND);
+    }
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+    preferred.crash();
+    environment.loop.runFor(10 * MILLISECOND);
+    standby.run(replica -> replica.handleDisconnect(preferred.id));
+    assertThat(environment.loop.runUntil(standby::isLeader, 500 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void frozenLeaderOnAnIdleMachineIsReplacedWithinTheSuspicionTimeout() {
+    preferred.getProcess().pause();
+
+    assertThat(environment.loop.runUntil(standby::isLeader, 350 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void leaderWhoseThreadHangsIsReplaced() {
+    preferred.getProcess().blockThread(60 * SECOND);
+
+    assertThat(environment.loop.runUntil(standby::isLeader, 1600 * MILLISECOND)).isTrue();
+  }
+
+  @Test
+  void stoppingLeaderWithHungDiskEnds() {
+    preferred.getDevice().startFault(DiskDevice.Fault.HUNG);
+    writeFor(200 * MILLISECOND);
+    boolean[] stopped = {false};
+    preferred.run(replica -> replica.stop(() -> stopped[0] = true));
+
+    assertThat(environment.loop.runUntil(() -> stopped[0], MAX_WRITE_GAP)).isTrue();
+    waitUntil(standby::isLeader);
+  }
+
+  @Test
+  void standbyThatIsFarBehindIsNotHealthy() {
+    standby.getProcess().pause();
+    writeFor(5 * SECOND);
+    standby.getStore().setLoadLatency(400 * MILLISECOND);
+    standby.getProcess().resume();
+    writeFor(4 * SECOND);
+
+    assertThat(standby.getStatus().healthy()).isFalse();
+    assertThat(standby.getStatus().problem()).contains(Impairment.LAGGING.getDescription());
+    standby.getStore().setLoadLatency(0);
+    writeFor(5 * SECOND);
+    assertThat(standby.getStatus().healthy()).isTrue();
+  }
+
+  /** Writes resume in time, and the impaired replica does not get the leadership back. */
+  private void assertReplacedOnce(String expectedProblem) {
+    long epoch = preferred.getStatus().epoch();
+    writeFor(30 * SECOND);
+
+    assertThat(longestGapNanos).isLessThan(MAX_WRITE_GAP);
+    assertThat(standby.isLeader()).isTrue();
+    assertThat(standby.getStatus().epoch()).isEqualTo(epoch + 1);
+    ReplicaStatus status = preferred.getStatus();
+    assertThat(status.healthy()).isFalse();
+    assertThat(status.problem()).contains(expectedProblem);
+  }
+
+  private void assertReturnsAfter(Runnable repair) {
+    repair.run();
+    writeFor(20 * SECOND);
+
+    assertThat(longestGapNanos).isLessThan(MAX_WRITE_GAP);
+    assertThat(preferred.isLeader()).isTrue();
+    assertThat(cluster.getNodes(0)).allMatch(node -> node.getStatus().healthy());
+    liveness.checkConvergence();
+  }
+
+  private long getHighestEpoch() {
+    return Math.max(preferred.getStatus().epoch(), standby.getStatus().epoch());
+  }
+
+  private void writeFor(long durationNanos) {
+    servedNanos = environment.loop.getNanos();
+    longestGapNanos = 0;
+    for (long count = durationNanos / WRITE_INTERVAL; count > 0; count--) {
+      long startNanos = environment.loop.getNanos();
+      longestGapNanos = Math.max(longestGapNanos, startNanos - servedNanos);
+      submitUpdate(
+          0,
+          Key.of("user" + writeCount++ % KEY_COUNT),
+          reply -> {
+            if (reply.status() == Status.OK
+                && environment.loop.getNanos() - startNanos < SECOND / 2) {
+              servedNanos = Math.max(servedNanos, startNanos);
+            }
+          });
+      environment.loop.runFor(WRITE_INTERVAL);
+    }
+  }
+}
