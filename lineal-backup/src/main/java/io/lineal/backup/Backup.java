@@ -1,5 +1,6 @@
 package io.lineal.backup;
 
+import io.lineal.client.BoundedFeed;
 import io.lineal.client.ChangeBatch;
 import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
@@ -9,11 +10,23 @@ import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Adds an increment to a backup directory: a full one if it has none, or none to continue. */
 public final class Backup {
+  /** How long an increment waits for the writes of a site that is unreachable or lagging. */
+  private static final Duration MAX_SITE_DELAY = Duration.ofSeconds(10);
+
+  /** Times are in whole milliseconds, and a range must end after its snapshot. */
+  private static final Duration CLOCK_TICK_WAIT = Duration.ofMillis(2);
+
+  private static final int MAX_SKIP_COUNT = 3;
+
   private final LinealClient client;
   private final BackupDirectory directory;
   private final LongConsumer onProgress;
@@ -21,11 +34,10 @@ public final class Backup {
   /**
    * The outcome of one run.
    *
-   * @param lostWrites true if it is full because a site rebuild lost writes that the feed had
-   *     delivered
-   * @param complete false if it lacks recent writes of a site that was unreachable or lagging
+   * @param restartCause why the increment is full although the directory has earlier ones, or null
+   * @param clockStep true if the nodes' clocks were set since the previous increment
    */
-  public record Result(Increment increment, boolean lostWrites, boolean complete) {
+  public record Result(Increment increment, @Nullable String restartCause, boolean clockStep) {
     public boolean isFull() {
       return increment.manifest().isFull();
     }
@@ -38,31 +50,47 @@ public final class Backup {
     this.onProgress = onProgress;
   }
 
+  /** Continues the earlier increments only after checking everything that a restore would. */
   public Result writeIncrement() throws IOException, InterruptedException {
     try (FileChannel _ = directory.acquireLock()) {
       int number = directory.findLastNumber();
-      Manifest previous =
-          number == 0 ? null : Increment.read(directory.getIncrementDirectory(number)).manifest();
-      if (previous != null && previous.partitionCount() != client.getAdmin().getPartitionCount()) {
-        throw createForeignBackupFailure();
-      }
       Path target = directory.getIncrementDirectory(number + 1);
+      if (number == 0) {
+        return writeIncrement(target, /* previous= */ null, /* restartCause= */ null);
+      }
+      checkCluster();
+      List<Increment> chain;
       try {
-        return writeIncrement(target, previous, /* lostWrites= */ false);
+        chain = directory.readChain(number);
+        Increment.verifyChecksums(chain);
+      } catch (DamagedBackupException e) {
+        return writeIncrement(target, /* previous= */ null, e.getMessage());
+      }
+      try {
+        return writeIncrement(target, chain.getLast().manifest(), /* restartCause= */ null);
       } catch (RefusedException e) {
-        if (e.getStatus() == Status.INVALID) {
-          throw createForeignBackupFailure();
-        }
         if (e.getStatus() != Status.VERSION_NOT_FOUND) {
           throw e;
         }
         // W5: no event removes a lost insert, so nothing may build on the earlier increments.
-        return writeIncrement(target, /* previous= */ null, /* lostWrites= */ true);
+        return writeIncrement(
+            target, /* previous= */ null, "a site rebuild has lost writes that the backup had");
       }
     }
   }
 
-  private Result writeIncrement(Path target, @Nullable Manifest previous, boolean lostWrites)
+  private void checkCluster() throws IOException {
+    for (Increment increment : directory.readIntactManifests()) {
+      if (FeedPosition.parse(increment.manifest().endPosition()).getClusterId()
+          != client.awaitClusterId()) {
+        throw new IOException(
+            directory.root() + " holds the backup of another cluster; use a new directory");
+      }
+    }
+  }
+
+  private Result writeIncrement(
+      Path target, @Nullable Manifest previous, @Nullable String restartCause)
       throws IOException, InterruptedException {
     int partitionCount = client.getAdmin().getPartitionCount();
     FeedPosition position =
@@ -70,40 +98,67 @@ public final class Backup {
             ? FeedPosition.createEmpty(client)
             : FeedPosition.parse(previous.endPosition());
     ChangeFeed feed = ChangeFeed.openForBackup(client, position);
-    Coverage coverage = new Coverage(partitionCount, previous);
+    TimeRange range = new TimeRange(partitionCount, previous);
+    int[] skipCounts = new int[partitionCount];
     try (IncrementWriter writer = new IncrementWriter(target, partitionCount)) {
-      while (!coverage.isFinished()) {
-        ChangeBatch batch = feed.nextBatch();
-        writer.writeEntries(batch.partition(), batch.page().entries());
-        coverage.addPage(batch.partition(), batch.page());
-        onProgress.accept(writer.getEventCount());
-      }
-      Manifest manifest = createManifest(previous, feed.getPosition(), coverage, writer);
-      return new Result(writer.commit(manifest), lostWrites, coverage.isComplete());
+      BoundedFeed bounded = copyEvents(feed, writer, range, skipCounts);
+      List<String> missingSites =
+          bounded.listMissingSites().stream().map(client.getSiteNames()::get).toList();
+      long watermarkMillis =
+          bounded
+              .getEndTime()
+              .filter(_ -> missingSites.isEmpty())
+              .orElse(feed.getWatermark())
+              .toEpochMilli();
+      Manifest manifest =
+          new Manifest(
+              Manifest.FORMAT_VERSION,
+              previous == null
+                  ? new RestoreAdmin(client.getAdmin()).fetchGeneration()
+                  : previous.generation(),
+              client.getSiteNames(),
+              partitionCount,
+              previous == null ? "" : previous.endPosition(),
+              feed.getPosition().encode(),
+              range.getFromMillis(),
+              range.computeUntilMillis(watermarkMillis),
+              range.getEndMillis(),
+              writer.getEventCount(),
+              writer.getByteCount(),
+              (int) Arrays.stream(skipCounts).filter(count -> count > 0).count(),
+              missingSites);
+      return new Result(writer.commit(manifest), restartCause, range.hasClockStep());
     }
   }
 
-  private Manifest createManifest(
-      @Nullable Manifest previous, FeedPosition end, Coverage coverage, IncrementWriter writer)
-      throws IOException {
-    return new Manifest(
-        Manifest.FORMAT_VERSION,
-        previous == null
-            ? ClusterGeneration.fetchGeneration(client.getAdmin())
-            : previous.generation(),
-        client.getSiteNames(),
-        client.getAdmin().getPartitionCount(),
-        previous == null ? "" : previous.endPosition(),
-        end.encode(),
-        coverage.getFromMillis(),
-        coverage.getUntilMillis(),
-        writer.getEventCount(),
-        writer.getByteCount(),
-        coverage.countSkippedPartitions());
+  /** Copies every write before the start, and then those that were made during a snapshot. */
+  private BoundedFeed copyEvents(
+      ChangeFeed feed, IncrementWriter writer, TimeRange range, int[] skipCounts)
+      throws IOException, InterruptedException {
+    while (true) {
+      BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
+      boolean hadSnapshot = false;
+      for (ChangeBatch batch = bounded.nextBatch(); batch != null; batch = bounded.nextBatch()) {
+        countSkip(batch, skipCounts);
+        writer.writeEntries(batch.partition(), batch.page().entries());
+        hadSnapshot |= range.addPage(batch.partition(), batch.page());
+        onProgress.accept(writer.getEventCount());
+      }
+      if (!hadSnapshot || !bounded.listMissingSites().isEmpty()) {
+        return bounded;
+      }
+      Thread.sleep(CLOCK_TICK_WAIT);
+    }
   }
 
-  private IOException createForeignBackupFailure() {
-    return new IOException(
-        directory.root() + " holds the backup of another cluster; use a new directory");
+  static void countSkip(ChangeBatch batch, int[] skipCounts) throws IOException {
+    if (batch.hasSkipped() && ++skipCounts[batch.partition()] > MAX_SKIP_COUNT) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the logs of partition %d were trimmed faster than the backup read them, %d times; raise queue.retention_size",
+              batch.partition(),
+              skipCounts[batch.partition()]));
+    }
   }
 }

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -29,7 +31,7 @@ record BackupDirectory(Path root) {
 
   /** Creates the directory if need be, and excludes other backups until the result is closed. */
   FileChannel acquireLock() throws IOException {
-    Files.createDirectories(root);
+    DurableFiles.createDirectories(root);
     FileChannel channel = FileChannel.open(root.resolve(LOCK_NAME), CREATE, WRITE);
     if (channel.tryLock() == null) {
       channel.close();
@@ -46,23 +48,31 @@ record BackupDirectory(Path root) {
     return findMaxNumber(INCREMENT_NAME, "");
   }
 
-  /** Reads every manifest, and checks that each increment is full or continues the one before. */
-  List<Increment> readIncrements() throws IOException {
+  /** Returns the increments that number {@code lastNumber} depends on, from a full one to it. */
+  List<Increment> readChain(int lastNumber) throws IOException {
+    List<Increment> chain =
+        new ArrayList<>(List.of(Increment.read(getIncrementDirectory(lastNumber))));
+    for (int number = lastNumber - 1; !chain.getLast().manifest().isFull(); number--) {
+      Increment later = chain.getLast();
+      Increment earlier = Increment.read(getIncrementDirectory(number));
+      if (!later.manifest().startPosition().equals(earlier.manifest().endPosition())) {
+        throw new DamagedBackupException(
+            later.directory() + " does not continue the increments before it");
+      }
+      chain.add(earlier);
+    }
+    return List.copyOf(chain.reversed());
+  }
+
+  /** Leaves out the increments whose manifest is damaged: a later full one does not need them. */
+  List<Increment> readIntactManifests() throws IOException {
     List<Increment> increments = new ArrayList<>();
-    int lastNumber = findLastNumber();
-    for (int number = 1; number <= lastNumber; number++) {
-      Path directory = getIncrementDirectory(number);
-      if (!Files.isDirectory(directory)) {
-        throw new IOException(directory + " is missing, and the later increments depend on it");
+    for (int number : listNumbers(INCREMENT_NAME, "")) {
+      try {
+        increments.add(Increment.read(getIncrementDirectory(number)));
+      } catch (DamagedBackupException _) {
+        // readChain reports it if it is needed.
       }
-      Increment increment = Increment.read(directory);
-      Manifest manifest = increment.manifest();
-      if (!manifest.isFull()
-          && (number == 1
-              || !manifest.startPosition().equals(increments.getLast().manifest().endPosition()))) {
-        throw new IOException(directory + " does not continue the increments before it");
-      }
-      increments.add(increment);
     }
     return increments;
   }
@@ -74,6 +84,7 @@ record BackupDirectory(Path root) {
 
   void recordRestore(int generation, String description) throws IOException {
     Files.writeString(getRestoreFile(generation), description, CREATE_NEW, SYNC);
+    DurableFiles.sync(root);
   }
 
   void recordRestoreEnd(int generation) throws IOException {
@@ -85,13 +96,17 @@ record BackupDirectory(Path root) {
   }
 
   private int findMaxNumber(Pattern pattern, String prefix) throws IOException {
+    return Arrays.stream(listNumbers(pattern, prefix)).max().orElse(0);
+  }
+
+  private int[] listNumbers(Pattern pattern, String prefix) throws IOException {
     try (Stream<Path> paths = Files.list(root)) {
       return paths
           .map(path -> path.getFileName().toString())
           .filter(pattern.asMatchPredicate())
           .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())))
-          .max()
-          .orElse(0);
+          .sorted()
+          .toArray();
     }
   }
 }

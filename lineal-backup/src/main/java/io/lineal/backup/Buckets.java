@@ -1,5 +1,6 @@
 package io.lineal.backup;
 
+import io.lineal.protocol.ChangePage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,21 +18,26 @@ final class Buckets implements Closeable {
     directory = Files.createTempDirectory(parentDirectory, "lineal-restore-");
   }
 
+  /** An event file, none of whose writes was made after {@code maxTimeMillis}. */
+  record Source(Path file, long maxTimeMillis) {}
+
   /** Returns files of about {@code bucketBytes} that hold the events of {@code sources}. */
-  List<Path> splitFiles(List<Path> sources, long bucketBytes) throws IOException {
+  List<Path> splitFiles(List<Source> sources, long bucketBytes) throws IOException {
     long byteCount = 0;
-    for (Path source : sources) {
-      byteCount += Files.size(source);
+    for (Source source : sources) {
+      byteCount += Files.size(source.file());
     }
     for (int index = 0; index <= byteCount / bucketBytes; index++) {
       files.add(directory.resolve(Integer.toString(index)));
       writers.add(new EventFile.Writer(Files.newOutputStream(files.getLast())));
     }
-    for (Path source : sources) {
+    for (Source source : sources) {
       EventFile.readEntries(
-          source,
+          source.file(),
           entry ->
-              writers.get(Math.floorMod(entry.key().getHash(), writers.size())).writeEntry(entry));
+              writers
+                  .get(Math.floorMod(entry.key().getHash(), writers.size()))
+                  .writeEntry(limitTime(entry, source.maxTimeMillis())));
     }
     closeWriters();
     return files;
@@ -44,6 +50,11 @@ final class Buckets implements Closeable {
     }
     Files.delete(directory);
     closeWriters();
+  }
+
+  private static ChangePage.Entry limitTime(ChangePage.Entry entry, long maxTimeMillis) {
+    return new ChangePage.Entry(
+        entry.kind(), entry.key(), Math.min(entry.timeMillis(), maxTimeMillis), entry.record());
   }
 
   private void closeWriters() throws IOException {

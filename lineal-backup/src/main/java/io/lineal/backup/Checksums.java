@@ -22,7 +22,8 @@ final class Checksums {
 
   static Checksums read(Path increment) throws IOException {
     Checksums checksums = new Checksums();
-    checksums.lines.addAll(Files.readAllLines(increment.resolve(FILE_NAME), ISO_8859_1));
+    checksums.lines.addAll(
+        Files.readAllLines(requireFile(increment.resolve(FILE_NAME)), ISO_8859_1));
     return checksums;
   }
 
@@ -44,12 +45,21 @@ final class Checksums {
 
   void verifyFile(Path file) throws IOException {
     MessageDigest digest = createDigest();
-    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+    try (InputStream input =
+        new DigestInputStream(Files.newInputStream(requireFile(file)), digest)) {
       input.transferTo(OutputStream.nullOutputStream());
     }
     if (!lines.contains(formatLine(file, digest))) {
-      throw new IOException("%s does not match its checksum in %s".formatted(file, FILE_NAME));
+      throw new DamagedBackupException(
+          "%s does not match its checksum in %s".formatted(file, FILE_NAME));
     }
+  }
+
+  private static Path requireFile(Path file) throws DamagedBackupException {
+    if (Files.notExists(file)) {
+      throw new DamagedBackupException(file + " is missing");
+    }
+    return file;
   }
 
   private static String formatLine(Path file, MessageDigest digest) {

@@ -1,12 +1,19 @@
 package io.lineal.backup;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** One finished run of a backup: a directory with a file of events for each partition. */
 public record Increment(Path directory, Manifest manifest) {
   static Increment read(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      throw new DamagedBackupException(directory + " is missing");
+    }
     Path manifestFile = directory.resolve(Manifest.FILE_NAME);
     Checksums.read(directory).verifyFile(manifestFile);
     return new Increment(directory, Manifest.read(manifestFile));
@@ -16,10 +23,29 @@ public record Increment(Path directory, Manifest manifest) {
     return directory.resolve(String.format(Locale.ROOT, "partition-%04d.events", partition));
   }
 
-  void verifyChecksums() throws IOException {
-    Checksums checksums = Checksums.read(directory);
-    for (int partition = 0; partition < manifest.partitionCount(); partition++) {
+  /** Reads every byte of {@code increments}, several files at a time. */
+  static void verifyChecksums(List<Increment> increments) throws IOException {
+    for (Increment increment : increments) {
+      Checksums checksums = Checksums.read(increment.directory);
+      try {
+        IntStream.range(0, increment.manifest.partitionCount())
+            .parallel()
+            .forEach(partition -> increment.verifyEventFile(checksums, partition));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    }
+  }
+
+  int getNumber() {
+    return Integer.parseInt(directory.getFileName().toString());
+  }
+
+  private void verifyEventFile(Checksums checksums, int partition) {
+    try {
       checksums.verifyFile(getEventFile(directory, partition));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

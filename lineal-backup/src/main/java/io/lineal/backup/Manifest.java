@@ -1,5 +1,7 @@
 package io.lineal.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
@@ -17,8 +19,11 @@ import java.util.Locale;
  *     if it is full
  * @param restorableFromMillis the end of the last snapshot or of the previous increment
  * @param restorableUntilMillis the feed's watermark. It is below {@code restorableFromMillis} if a
- *     site was unreachable since before then.
+ *     site was unreachable since before then, or a clock was set.
+ * @param endMillis the nodes' time at its end, before which all its writes were made whatever time
+ *     they have; 0 in format 2
  * @param skippedPartitionCount the partitions whose logs no longer reached the previous increment
+ * @param missingSites the sites whose recent writes it lacks; absent in format 2
  */
 public record Manifest(
     int format,
@@ -29,11 +34,15 @@ public record Manifest(
     String endPosition,
     long restorableFromMillis,
     long restorableUntilMillis,
+    long endMillis,
     long eventCount,
     long byteCount,
-    int skippedPartitionCount) {
+    int skippedPartitionCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> missingSites) {
   /** Covers every file of an increment. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
+
+  private static final int MIN_FORMAT_VERSION = 2;
 
   static final String FILE_NAME = "manifest.json";
 
@@ -43,13 +52,14 @@ public record Manifest(
   static Manifest read(Path file) throws IOException {
     byte[] json = Files.readAllBytes(file);
     int format = MAPPER.readTree(json).path("format").asInt();
-    if (format != FORMAT_VERSION) {
+    if (format < MIN_FORMAT_VERSION || format > FORMAT_VERSION) {
       throw new IOException(
           String.format(
               Locale.ROOT,
-              "%s has format %d; this release reads format %d",
+              "%s has format %d; this release reads formats %d to %d",
               file,
               format,
+              MIN_FORMAT_VERSION,
               FORMAT_VERSION));
     }
     return MAPPER.readValue(json, Manifest.class);

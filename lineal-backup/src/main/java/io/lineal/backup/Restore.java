@@ -21,6 +21,7 @@ import java.util.function.LongConsumer;
 /**
  * Inserts the records of a {@link RestorePoint} into an empty cluster of a later generation. They
  * take that generation's versions, so no version of the old cluster means anything in the new one.
+ * The cluster refuses every other request until the last record has been inserted (W7).
  */
 public final class Restore {
   private static final byte[] NO_FIELDS = new FieldsBuilder().build();
@@ -48,8 +49,11 @@ public final class Restore {
    *
    * @param resume true to continue an interrupted restore of the same point into this cluster
    */
-  public Result restoreRecords(Path temporaryDirectory, boolean resume) throws IOException {
-    int generation = ClusterGeneration.fetchGeneration(client.getAdmin());
+  public Result restoreRecords(Path temporaryDirectory, boolean resume)
+      throws IOException, InterruptedException {
+    RestoreAdmin admin = new RestoreAdmin(client.getAdmin());
+    int generation = admin.fetchGeneration();
+    RestoreAdmin.Phase phase = admin.fetchPhase();
     String description =
         String.format(
             Locale.ROOT,
@@ -59,18 +63,36 @@ public final class Restore {
     if (resume) {
       checkResumable(generation, description);
     } else {
-      checkEmpty();
+      checkUnused(phase);
       checkGeneration(generation);
     }
     point.verifyChecksums();
     if (!resume) {
       point.getDirectory().recordRestore(generation, description + "\n");
     }
-    point.readRecords(temporaryDirectory, this::insertRecord);
-    deleteTombstones();
-    window.awaitAll();
+    if (phase == RestoreAdmin.Phase.FINISHED) {
+      // It was interrupted after its last write, and clients may have changed records since.
+      point.readRecords(temporaryDirectory, this::countRecord);
+    } else {
+      admin.startRestore();
+      point.readRecords(temporaryDirectory, this::insertRecord);
+      deleteTombstones();
+      window.awaitAll();
+    }
+    admin.finishRestore();
     point.getDirectory().recordRestoreEnd(generation);
     return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
+  }
+
+  private void checkUnused(RestoreAdmin.Phase phase) throws IOException {
+    if (phase == RestoreAdmin.Phase.STARTED) {
+      throw new IOException(
+          "a restore into the cluster has not finished; continue it with --resume, or restore into a new cluster");
+    }
+    checkEmpty();
+    if (phase == RestoreAdmin.Phase.FINISHED) {
+      throw new IOException("a backup has been restored into the cluster; restore into a new one");
+    }
   }
 
   private void checkGeneration(int generation) throws IOException {
@@ -128,23 +150,30 @@ public final class Restore {
     if (record.isPresent()) {
       byte[] encoding = record.getEncoding();
       fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
-      recordCount++;
     } else {
       pendingTombstones.add(record.getKey());
-      tombstoneCount++;
     }
+    countRecord(record);
     // A cluster without records may have tombstones, such as those of a smoke test.
-    Write write = Write.replace(fields).ifAbsent().withMasterSite(selectMasterSite(record));
+    Write write = Write.replace(fields).ifRestoring().withMasterSite(selectMasterSite(record));
     window.submit(record.getKey(), write, fields.length, recordCount + tombstoneCount);
     if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
       deleteTombstones();
     }
   }
 
+  private void countRecord(VersionedRecord record) {
+    if (record.isPresent()) {
+      recordCount++;
+    } else {
+      tombstoneCount++;
+    }
+  }
+
   private void deleteTombstones() throws IOException {
     window.awaitAll();
     for (Key key : pendingTombstones) {
-      window.submit(key, Write.delete().ifPresent(), 0, recordCount + tombstoneCount);
+      window.submit(key, Write.delete().ifRestoring(), 0, recordCount + tombstoneCount);
     }
     pendingTombstones.clear();
   }

@@ -38,38 +38,58 @@ public final class RestorePoint {
    * @throws IOException if the chain is broken, or does not cover {@code time}
    */
   public static RestorePoint select(Path root, @Nullable Instant time) throws IOException {
-    BackupDirectory directory = new BackupDirectory(root);
-    List<Increment> increments = directory.readIncrements();
-    if (increments.isEmpty()) {
-      throw new IOException(root + " holds no finished backup");
-    }
-    if (time == null) {
-      return new RestorePoint(directory, selectFromLastFull(increments), null);
-    }
-    for (int index = 0; index < increments.size(); index++) {
-      if (increments.get(index).manifest().coversTime(time)) {
-        return new RestorePoint(
-            directory, selectFromLastFull(increments.subList(0, index + 1)), time);
-      }
-    }
-    throw new IOException(
-        "%s cannot be restored to %s; it covers %s"
-            .formatted(root, time, formatRanges(increments)));
+    return select(root, time, /* incrementNumber= */ null);
   }
 
-  /** W5: the increments before a full one may hold inserts that a site rebuild has lost. */
-  private static List<Increment> selectFromLastFull(List<Increment> increments) {
-    int index = increments.size() - 1;
-    while (!increments.get(index).manifest().isFull()) {
-      index--;
+  /** If {@code incrementNumber} is not null, the point is in that increment or at its end. */
+  public static RestorePoint select(
+      Path root, @Nullable Instant time, @Nullable Integer incrementNumber) throws IOException {
+    BackupDirectory directory = new BackupDirectory(root);
+    int lastNumber = directory.findLastNumber();
+    if (lastNumber == 0) {
+      throw new IOException(root + " holds no finished backup");
     }
-    return increments.subList(index, increments.size());
+    int number = incrementNumber == null ? lastNumber : incrementNumber;
+    if (time != null) {
+      List<Increment> candidates =
+          incrementNumber == null
+              ? directory.readIntactManifests()
+              : List.of(Increment.read(directory.getIncrementDirectory(number)));
+      number = findIncrement(root, candidates, time).getNumber();
+    }
+    return new RestorePoint(directory, directory.readChain(number), time);
+  }
+
+  private static Increment findIncrement(Path root, List<Increment> candidates, Instant time)
+      throws IOException {
+    List<Increment> matches =
+        candidates.stream().filter(increment -> increment.manifest().coversTime(time)).toList();
+    if (matches.isEmpty()) {
+      throw new IOException(
+          "%s cannot be restored to %s; it covers %s"
+              .formatted(root, time, formatRanges(candidates)));
+    }
+    // Consecutive ranges share only their boundary, at which they have the same records.
+    if (matches.stream()
+        .anyMatch(
+            match ->
+                match.manifest().restorableFromMillis()
+                        < matches.getFirst().manifest().restorableUntilMillis()
+                    && !match.equals(matches.getFirst()))) {
+      throw new IOException(
+          "%s is in the increments %s of %s, because the nodes' clocks were set back; choose one with --increment"
+              .formatted(time, matches.stream().map(Increment::getNumber).toList(), root));
+    }
+    return matches.getFirst();
   }
 
   public void verifyChecksums() throws IOException {
-    for (Increment increment : increments) {
-      increment.verifyChecksums();
-    }
+    Increment.verifyChecksums(increments);
+  }
+
+  /** Returns the sites that were unreachable or lagging, and whose last writes this point lacks. */
+  public List<String> getMissingSites() {
+    return time == null ? getManifest().missingSites() : List.of();
   }
 
   /**
@@ -110,16 +130,23 @@ public final class RestorePoint {
     return increments.getLast().manifest();
   }
 
-  private List<Path> listGroupFiles(int firstPartition) {
+  private List<Buckets.Source> listGroupFiles(int firstPartition) {
     int endPartition =
         Math.min(firstPartition + GROUP_PARTITION_COUNT, getManifest().partitionCount());
-    List<Path> files = new ArrayList<>();
-    for (Increment increment : increments) {
+    List<Buckets.Source> sources = new ArrayList<>();
+    // A write precedes the end of its own increment and of each later one, whatever its time says.
+    long maxTimeMillis = Long.MAX_VALUE;
+    for (Increment increment : increments.reversed()) {
+      if (increment.manifest().endMillis() != 0) {
+        maxTimeMillis = Math.min(maxTimeMillis, increment.manifest().endMillis());
+      }
       for (int partition = firstPartition; partition < endPartition; partition++) {
-        files.add(Increment.getEventFile(increment.directory(), partition));
+        sources.add(
+            new Buckets.Source(
+                Increment.getEventFile(increment.directory(), partition), maxTimeMillis));
       }
     }
-    return files;
+    return sources.reversed();
   }
 
   /** Joins the ranges of consecutive increments that have no snapshot between them. */

@@ -119,6 +119,51 @@ class RestorePointTest {
     assertThat(readRecords(null)).containsOnlyKeys("a", "d");
   }
 
+  @Test
+  void laterFullIncrementNeedsNoEarlierOne() throws IOException {
+    writeIncrement(4, "", 700, 800, createEntry(SNAPSHOT, "a", 8, 700, "z"));
+    Files.delete(root.resolve("000001/manifest.json"));
+
+    assertThat(readRecords(null)).containsOnlyKeys("a");
+    assertThat(readRecords(750L)).containsOnlyKeys("a");
+    assertThatThrownBy(() -> readRecords(250L)).hasMessageContaining("manifest.json is missing");
+  }
+
+  @Test
+  void includesWritesOfEarlierIncrementsThatAFastClockHasDated() throws IOException {
+    writeIncrement(4, 9000, 9100, createEntry(IMAGE, "d", 1, 9050, "x"));
+    writeIncrement(5, 710, 700);
+    writeIncrement(6, 710, 800, createEntry(IMAGE, "e", 1, 790, "x"));
+
+    assertThat(readRecords(750L)).containsOnlyKeys("a", "b", "c", "d");
+  }
+
+  @Test
+  void refusesTimeThatTheClocksShowedTwice() throws IOException {
+    writeIncrement(4, 150, 140);
+    writeIncrement(5, 150, 900);
+
+    assertThatThrownBy(() -> readRecords(250L)).hasMessageContaining("increments [2, 5]");
+    assertThat(RestorePoint.select(root, Instant.ofEpochMilli(250), 2).getManifest().endPosition())
+        .isEqualTo("pp");
+  }
+
+  @Test
+  void readsManifestOfFormat2() throws IOException {
+    Path file =
+        Files.writeString(
+            temporaryDirectory.resolve("manifest.json"),
+            """
+            {"format": 2, "generation": 0, "site_names": ["west"], "partition_count": 1,
+             "start_position": "", "end_position": "p", "restorable_from_millis": 1,
+             "restorable_until_millis": 2, "event_count": 3, "byte_count": 4,
+             "skipped_partition_count": 0}
+            """);
+
+    assertThat(Manifest.read(file))
+        .isEqualTo(new Manifest(2, 0, List.of("west"), 1, "", "p", 1, 2, 0, 3, 4, 0, List.of()));
+  }
+
   /** Returns each key's version and field names. */
   private Map<String, String> readRecords(@Nullable Long millis) throws IOException {
     RestorePoint point =
@@ -160,9 +205,11 @@ class RestorePointTest {
               "p".repeat(number),
               fromMillis,
               untilMillis,
+              Math.max(fromMillis, untilMillis) + 1,
               writer.getEventCount(),
               writer.getByteCount(),
-              0));
+              0,
+              List.of()));
     }
   }
 

@@ -43,9 +43,14 @@ final class BackupCommand extends ClientCommand {
             .writeIncrement();
     Report report = createReport(result);
     printResult(report, formatReport(report));
-    if (result.lostWrites()) {
+    if (result.restartCause() != null) {
       printMessage(
-          "lineal: a site rebuild has lost writes that the backup had, so this increment is full, and the time since the previous one cannot be restored");
+          "lineal: %s, so this increment is full, and the time since the previous one cannot be restored"
+              .formatted(result.restartCause()));
+    }
+    if (result.clockStep()) {
+      printMessage(
+          "lineal: the nodes' clocks were set or differ by over a minute, so this increment can be restored only to its end");
     }
     if (report.skippedPartitionCount() > 0) {
       printMessage(
@@ -55,7 +60,9 @@ final class BackupCommand extends ClientCommand {
               report.skippedPartitionCount()));
     }
     if (!report.complete()) {
-      printMessage("lineal: a site is unreachable or lagging; the backup lacks its recent writes");
+      printMessage(
+          "lineal: a site is unreachable or lagging; the backup lacks the recent writes of "
+              + String.join(", ", result.increment().manifest().missingSites()));
     }
     return report.complete() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -66,7 +73,7 @@ final class BackupCommand extends ClientCommand {
     return new Report(
         result.increment().directory().toString(),
         result.isFull(),
-        result.complete(),
+        manifest.missingSites().isEmpty(),
         manifest.eventCount(),
         manifest.byteCount(),
         manifest.skippedPartitionCount(),

@@ -29,6 +29,12 @@ final class RestoreCommand extends ClientCommand {
           "Omit the writes after this time, such as 2027-01-08T12:30:00Z. Default: restore all.")
   private @Nullable Instant time;
 
+  @Option(
+      names = "--increment",
+      paramLabel = "NUMBER",
+      description = "Restore to the end of this increment, or to a --time within it.")
+  private @Nullable Integer incrementNumber;
+
   @Option(names = "--resume", description = "Continue an interrupted restore.")
   private boolean resume;
 
@@ -40,11 +46,12 @@ final class RestoreCommand extends ClientCommand {
   private Path temporaryDirectory;
 
   @Override
-  int runWith(LinealClient client) throws IOException {
+  int runWith(LinealClient client) throws IOException, InterruptedException {
+    RestorePoint point = RestorePoint.select(backupDirectory, time, incrementNumber);
     Restore.Result result =
         new Restore(
                 client,
-                RestorePoint.select(backupDirectory, time),
+                point,
                 count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)))
             .restoreRecords(temporaryDirectory, resume);
     printResult(
@@ -57,6 +64,12 @@ final class RestoreCommand extends ClientCommand {
                 result.tombstoneCount(),
                 result.point(),
                 result.generation())));
+    if (!point.getMissingSites().isEmpty()) {
+      printMessage(
+          "lineal: the backup lacks the last writes of "
+              + String.join(", ", point.getMissingSites())
+              + ", which it could not reach in time");
+    }
     return ExitCode.OK;
   }
 }

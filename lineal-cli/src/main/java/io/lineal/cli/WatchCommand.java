@@ -2,6 +2,7 @@ package io.lineal.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.lineal.client.BoundedFeed;
 import io.lineal.client.ChangeBatch;
 import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Option;
     description = "Print the writes of all sites as JSON Lines, in version order per key.")
 final class WatchCommand extends ClientCommand {
   private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration MAX_SITE_DELAY = Duration.ofMinutes(1);
   private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
 
   @Option(
@@ -55,19 +58,30 @@ final class WatchCommand extends ClientCommand {
     savePosition(feed);
     endPartialLine();
     EventPrinter printer = new EventPrinter(output, client.getSiteNames());
-    long endMillis = Long.MAX_VALUE;
-    while (feed.getWatermark().toEpochMilli() < endMillis) {
-      ChangeBatch batch = feed.nextBatch();
-      printer.printBatch(batch);
-      if (untilCurrent) {
-        endMillis = Math.min(endMillis, batch.page().timeMillis());
-      }
-      if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
-        savePosition(feed);
-      }
+    while (!untilCurrent) {
+      printBatch(feed.nextBatch(), printer, feed);
+    }
+    BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
+    for (ChangeBatch batch = bounded.nextBatch(); batch != null; batch = bounded.nextBatch()) {
+      printBatch(batch, printer, feed);
     }
     savePosition(feed);
+    List<String> missingSites =
+        bounded.listMissingSites().stream().map(client.getSiteNames()::get).toList();
+    if (!missingSites.isEmpty()) {
+      throw new IOException(
+          "a site is unreachable or lagging; the output lacks the recent writes of "
+              + String.join(", ", missingSites));
+    }
     return ExitCode.OK;
+  }
+
+  private void printBatch(ChangeBatch batch, EventPrinter printer, ChangeFeed feed)
+      throws IOException {
+    printer.printBatch(batch);
+    if (System.nanoTime() - savedNanos >= SAVE_INTERVAL_NANOS) {
+      savePosition(feed);
+    }
   }
 
   private FeedPosition findStartPosition(LinealClient client)

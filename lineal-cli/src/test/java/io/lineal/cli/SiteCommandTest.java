@@ -104,6 +104,13 @@ class SiteCommandTest {
     killWest();
     assertThat(writeUntilAcknowledged(east, KEY, WRITE).masterSite()).isEqualTo(EAST);
     assertThat(writeUntilAcknowledged(east, "new user", WRITE).masterSite()).isEqualTo(EAST);
+    Path backup = cluster.getDirectory().resolve("drained-backup");
+    assertThat(
+            secured
+                .runCommand("backup", backup, "--site", "us-east", "--timeout", "10s")
+                .assertSuccess()
+                .output())
+        .contains("restorable from");
     startWest();
     repeatCommand(CommandResult::assertSuccess, "undrain");
   }

@@ -1,10 +1,16 @@
 package io.lineal.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.Hashing;
+import io.lineal.backup.Restore;
+import io.lineal.backup.RestorePoint;
+import io.lineal.client.LinealClient;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
@@ -16,7 +22,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -136,6 +147,119 @@ final class WatchAndBackupTest {
       runAt(restored, "backup", backup).assertFailure(1, "the backup of another cluster");
       checkSuccessorOfTheSameName(restored);
     }
+  }
+
+  @Test
+  void backupEndsAtAPositionAlthoughThePreviousOneWasDatedAnHourAhead() throws IOException {
+    Path backup = directory.resolve("backup");
+    runUntilSuccess(cluster, "backup", backup);
+    advanceManifestTimes(backup.resolve("000001"), Duration.ofHours(1));
+    List<String> keys = importRecords("after", 5000);
+
+    runAt(cluster, "backup", backup).assertSuccess();
+
+    assertThat(listKeys(backup).containsAll(keys)).isTrue();
+    assertThat(runAt(cluster, "backup", backup).parseJson().path("restorable_until").asText())
+        .satisfies(until -> assertThat(Instant.parse(until)).isBefore(Instant.now()));
+  }
+
+  @Test
+  void backupStartsAgainIfAnIncrementThatItNeedsIsDamaged() throws IOException {
+    Path backup = directory.resolve("backup");
+    List<String> keys = importRecords("damaged", 20);
+    runUntilSuccess(cluster, "backup", backup);
+    runUntilSuccess(cluster, "backup", backup);
+    Path file = backup.resolve("000001/partition-0001.events");
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
+
+    CommandResult result = runAt(cluster, "backup", backup);
+
+    assertThat(result.parseJson().path("full").asBoolean()).isTrue();
+    assertThat(result.errors()).contains(file + " does not match its checksum");
+    assertThat(listKeys(backup)).containsAll(keys);
+    assertThat(runAt(cluster, "backup", backup).parseJson().path("full").asBoolean()).isFalse();
+  }
+
+  @Test
+  void halfRestoredClusterRefusesRequestsAndFailsVerifyUntilTheRestoreIsResumed()
+      throws IOException {
+    Path backup = directory.resolve("backup");
+    List<String> keys = importRecords("half", 200);
+    runUntilSuccess(cluster, "backup", backup);
+    try (LocalCluster restored =
+        LocalCluster.start(
+            OPTIONS.withSiteCount(2).withPartitionCount(2).withSetting(Settings.GENERATION, "1"))) {
+      try (LinealClient client =
+          SiteClients.connectClient(restored.getConfig().sites().getFirst())) {
+        Restore restore =
+            new Restore(
+                client,
+                RestorePoint.select(backup, null),
+                _ -> {
+                  throw new CancellationException();
+                });
+        assertThatThrownBy(() -> restore.restoreRecords(directory, /* resume= */ false))
+            .isInstanceOf(CancellationException.class);
+      }
+
+      String cause = "a restore into this cluster has not finished";
+      runAt(restored, "get", keys.getFirst(), "--site", "us-east", "--consistency", "any")
+          .assertFailure(1, cause);
+      runAt(restored, "set", keys.getFirst(), "a=1").assertFailure(1, cause);
+      runAt(restored, "export", directory.resolve("export")).assertFailure(1, cause);
+      runAt(restored, "backup", directory.resolve("other")).assertFailure(1, cause);
+      runAt(restored, "restore", backup).assertFailure(1, "--resume");
+      assertThat(runAt(restored, "site", "status").output()).contains("RESTORING");
+      CommandResult verify = runAt(restored, "verify");
+      assertThat(verify.exitCode()).isOne();
+      assertThat(verify.output()).contains(cause);
+
+      runAt(restored, "restore", backup, "--resume", "--site", "us-east").assertSuccess();
+
+      runAt(restored, "get", keys.getLast(), "--consistency", "latest").assertSuccess();
+      runAt(restored, "verify").assertSuccess();
+    }
+  }
+
+  private List<String> importRecords(String prefix, int count) throws IOException {
+    List<String> keys = IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+    String row = "{\"key\": \"%s\", \"bio\": \"" + "x".repeat(500) + "\"}";
+    runUntilSuccess(
+        cluster,
+        "import",
+        Files.write(
+            directory.resolve("rows.jsonl"),
+            keys.stream().map(key -> row.replace("%s", key)).toList()));
+    return keys;
+  }
+
+  private Set<String> listKeys(Path backup) throws IOException {
+    Set<String> keys = new HashSet<>();
+    RestorePoint point = RestorePoint.select(backup, null);
+    point.verifyChecksums();
+    point.readRecords(directory, record -> keys.add(record.getKey().toString()));
+    return keys;
+  }
+
+  /** Makes the increment look as if the nodes' clocks had been ahead while it was written. */
+  private static void advanceManifestTimes(Path increment, Duration offset) throws IOException {
+    Path file = increment.resolve("manifest.json");
+    String before = Files.readString(file);
+    String after =
+        Pattern.compile("(_millis\" : )(\\d+)")
+            .matcher(before)
+            .replaceAll(
+                match -> match.group(1) + (Long.parseLong(match.group(2)) + offset.toMillis()));
+    Files.writeString(file, after);
+    Path sums = increment.resolve("SHA256SUMS");
+    Files.writeString(
+        sums, Files.readString(sums).replace(computeHash(before), computeHash(after)));
+  }
+
+  private static String computeHash(String text) {
+    return Hashing.sha256().hashString(text, UTF_8).toString();
   }
 
   /** The smoke test took the key's first two versions. */

@@ -2,13 +2,16 @@ package io.lineal.client;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -40,12 +43,13 @@ public final class ChangeFeed {
   private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
   private final Function<PullRequest, CompletableFuture<ChangePage>> source;
-  private final boolean withSnapshot;
+  private final Start start;
   private final boolean forBackup;
   private final List<Partition> partitions = new ArrayList<>();
   private final Queue<Partition> waiting =
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
   private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>(MAX_OUTSTANDING_PULLS);
+  private int outstandingCount;
 
   private static final class Partition {
     final int index;
@@ -65,10 +69,10 @@ public final class ChangeFeed {
   ChangeFeed(
       Function<PullRequest, CompletableFuture<ChangePage>> source,
       FeedPosition position,
-      boolean withSnapshot,
+      Start start,
       boolean forBackup) {
     this.source = source;
-    this.withSnapshot = withSnapshot;
+    this.start = start;
     this.forBackup = forBackup;
     position
         .getPartitions()
@@ -96,14 +100,24 @@ public final class ChangeFeed {
         new ChangeFeed(
             client.getAdmin()::pullChangesAsync,
             FeedPosition.createEmpty(client),
-            /* withSnapshot= */ false,
+            Start.CURRENT,
             /* forBackup= */ false);
-    List<byte[]> positions = new ArrayList<>(feed.getPosition().getPartitions());
-    while (positions.stream().anyMatch(position -> position.length == 0)) {
-      ChangeBatch batch = feed.nextBatch();
-      positions.set(batch.partition(), batch.page().position());
+    return new FeedPosition(feed.fetchFirstPages().stream().map(ChangePage::position).toList());
+  }
+
+  /** W6: returns, for each partition, a page whose position covers every acknowledged write. */
+  List<ChangePage> fetchEnds() throws InterruptedException {
+    FeedPosition empty = new FeedPosition(Collections.nCopies(partitions.size(), Bytes.EMPTY));
+    return new ChangeFeed(source, empty, Start.END, forBackup).fetchFirstPages();
+  }
+
+  private List<ChangePage> fetchFirstPages() throws InterruptedException {
+    ChangePage[] pages = new ChangePage[partitions.size()];
+    for (int count = 0; count < pages.length; count++) {
+      Answer answer = awaitPage();
+      pages[answer.partition().index] = answer.page().join();
     }
-    return new FeedPosition(positions);
+    return List.of(pages);
   }
 
   private static ChangeFeed createFeed(
@@ -111,8 +125,7 @@ public final class ChangeFeed {
     if (position.getPartitions().size() != client.getAdmin().getPartitionCount()) {
       throw new IllegalArgumentException("the feed position was issued by another cluster");
     }
-    return new ChangeFeed(
-        client.getAdmin()::pullChangesAsync, position, /* withSnapshot= */ true, forBackup);
+    return new ChangeFeed(client.getAdmin()::pullChangesAsync, position, Start.SNAPSHOT, forBackup);
   }
 
   /**
@@ -126,12 +139,20 @@ public final class ChangeFeed {
    *     lacks a right, or a partition has been unavailable for two minutes.
    */
   public ChangeBatch nextBatch() throws InterruptedException {
+    Answer answer = awaitPage();
+    return acceptPage(answer.partition(), answer.page().join());
+  }
+
+  /** Returns the next answer that is not a failure. */
+  private Answer awaitPage() throws InterruptedException {
     IoThread.checkBlockingAllowed();
     while (true) {
       Answer answer = answers.poll(startDuePulls(), NANOSECONDS);
       if (answer != null) {
+        outstandingCount--;
         try {
-          return acceptPage(answer.partition(), answer.page().join());
+          answer.page().join();
+          return answer;
         } catch (CompletionException e) {
           handleFailure(answer.partition(), e);
         }
@@ -146,7 +167,8 @@ public final class ChangeFeed {
 
   /**
    * Returns a time up to which the returned batches have every write of every site, by the masters'
-   * clocks. It starts at the epoch, and stands still during a snapshot or while a site is cut off.
+   * clocks. It starts at the epoch, stands still during a snapshot or while a site is cut off, and
+   * goes back if a clock does. {@link BoundedFeed} detects completeness without clocks.
    */
   public Instant getWatermark() {
     return Instant.ofEpochMilli(
@@ -155,11 +177,12 @@ public final class ChangeFeed {
 
   /** Returns the time until the next pull is due. */
   private long startDuePulls() {
-    while (!waiting.isEmpty() && partitions.size() - waiting.size() < MAX_OUTSTANDING_PULLS) {
+    while (!waiting.isEmpty() && outstandingCount < MAX_OUTSTANDING_PULLS) {
       long delayNanos = waiting.element().dueNanos - System.nanoTime();
       if (delayNanos > 0) {
         return delayNanos;
       }
+      outstandingCount++;
       startPull(waiting.remove());
     }
     return Long.MAX_VALUE;
@@ -168,14 +191,16 @@ public final class ChangeFeed {
   @SuppressWarnings("FutureReturnValueIgnored") // The answer carries the outcome.
   private void startPull(Partition partition) {
     CompletableFuture<ChangePage> page =
-        source.apply(new PullRequest(partition.index, partition.position, withSnapshot, forBackup));
+        source.apply(new PullRequest(partition.index, partition.position, start, forBackup));
     page.whenComplete((result, failure) -> answers.add(new Answer(partition, page)));
   }
 
   private ChangeBatch acceptPage(Partition partition, ChangePage page) {
     boolean idle = page.current() || Arrays.equals(partition.position, page.position());
     partition.position = page.position();
-    partition.watermarkMillis = Math.max(partition.watermarkMillis, page.watermarkMillis());
+    if (page.watermarkMillis() != 0) {
+      partition.watermarkMillis = page.watermarkMillis();
+    }
     partition.firstFailureNanos = null;
     schedulePull(partition, idle ? POLL_INTERVAL_NANOS : 0);
     startDuePulls(); // The servers work while the caller does.

@@ -54,6 +54,15 @@ public final class FeedPosition {
     return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
+  /** Returns the ID of the cluster that issued the position, or 0 if it is empty. */
+  public long getClusterId() {
+    return partitions.stream()
+        .filter(position -> position.length > 0)
+        .mapToLong(position -> PartitionPosition.parse(position).clusterId())
+        .findFirst()
+        .orElse(0);
+  }
+
   List<byte[]> getPartitions() {
     return partitions;
   }

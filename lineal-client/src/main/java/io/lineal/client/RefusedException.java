@@ -32,6 +32,8 @@ public final class RefusedException extends LinealException {
       case VERSION_NOT_FOUND -> "the minimum version has not been committed";
       case TOO_LARGE -> "the record would exceed a size limit";
       case FORBIDDEN -> "the identity may not make the request";
+      case RESTORING ->
+          "a restore into this cluster has not finished; if it was interrupted, run `lineal restore --resume`";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

@@ -100,6 +100,11 @@ public final class Write {
     return withCondition(WriteRequest.IF_PRESENT);
   }
 
+  /** For {@code lineal restore}: the only writes that a cluster accepts during a restore. */
+  public Write ifRestoring() {
+    return withCondition(WriteRequest.IF_RESTORING);
+  }
+
   /** Delays the acknowledgement until {@code count} sites have committed the write. */
   public Write withSiteCount(int count) {
     Arguments.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);

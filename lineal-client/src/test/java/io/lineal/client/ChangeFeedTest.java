@@ -106,7 +106,7 @@ class ChangeFeedTest {
   private ChangeFeed createFeed(int partitionCount) {
     FeedPosition position = new FeedPosition(Collections.nCopies(partitionCount, new byte[1]));
     return new ChangeFeed(
-        this::answerPull, position, /* withSnapshot= */ true, /* forBackup= */ false);
+        this::answerPull, position, PullRequest.Start.SNAPSHOT, /* forBackup= */ false);
   }
 
   /** A partition's position and watermark count its pages. */

@@ -17,6 +17,7 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
     SERVING,
     DRAINING,
     DRAINED,
+    RESTORING,
     LOST,
     EXHAUSTED,
     EXPORTING,

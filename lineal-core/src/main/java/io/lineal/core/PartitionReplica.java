@@ -29,6 +29,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -89,7 +90,9 @@ public final class PartitionReplica implements Replica {
   @Override
   public void handleRequest(Request request, Responder responder) {
     host.metrics().requests++;
-    if (role instanceof Leader leader) {
+    if (isRestoring() != isRestoreWrite(request) && isReadable()) {
+      responder.respond(request.requestId(), getRestoreRefusal(), 0, Bytes.EMPTY, 0);
+    } else if (role instanceof Leader leader) {
       leader.getRouter().handleRequest(request, responder);
     } else if (isReadable()
         && !leavesReadsToLeader()
@@ -102,16 +105,22 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
-  public boolean handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
-    if (isReadable()) {
-      partition.store().scan(from, maxBytes, (_, _) -> true, onPage);
+  public Status handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
+    if (!isReadable()) {
+      return Status.NOT_LEADER;
     }
-    return isReadable();
+    if (isRestoring()) {
+      return getRestoreRefusal();
+    }
+    partition.store().scan(from, maxBytes, (_, _) -> true, onPage);
+    return Status.OK;
   }
 
   @Override
   public void handlePull(FeedSource.Pull pull) {
-    if (role instanceof Leader leader && isReadable()) {
+    if (isRestoring()) {
+      pull.onRefusal().accept(getRestoreRefusal());
+    } else if (role instanceof Leader leader && isReadable()) {
       leader.getFeedSource().handlePull(pull);
     } else {
       pull.onRefusal().accept(Status.NOT_LEADER);
@@ -182,7 +191,7 @@ public final class PartitionReplica implements Replica {
 
   private String describeProblems(SiteCondition condition) {
     String roleProblem =
-        role instanceof Leader && !partition.state().isServing()
+        role instanceof Leader && (!partition.state().isServing() || isRestoring())
             ? condition.describeProblem()
             : eligibility.getProblem();
     return Stream.of(health.getImpairment().getDescription(), roleProblem)
@@ -220,6 +229,23 @@ public final class PartitionReplica implements Replica {
             0,
             Bytes.EMPTY,
             Bytes.EMPTY));
+  }
+
+  /** W7: a key that has not been restored yet would read as absent. */
+  private boolean isRestoring() {
+    return partition.state().isRestoring();
+  }
+
+  private static boolean isRestoreWrite(Request request) {
+    return request instanceof WriteRequest write && write.condition() == WriteRequest.IF_RESTORING;
+  }
+
+  /** A standby may not have applied the end of the restore yet, so only the leader decides. */
+  private Status getRestoreRefusal() {
+    if (!(role instanceof Leader)) {
+      return Status.NOT_LEADER;
+    }
+    return isRestoring() ? Status.RESTORING : Status.INVALID;
   }
 
   private boolean isReadable() {

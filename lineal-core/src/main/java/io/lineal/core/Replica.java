@@ -5,6 +5,7 @@ import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
 import java.util.function.Consumer;
 
 /**
@@ -27,9 +28,9 @@ public interface Replica {
   void handleRequest(Request request, Responder responder);
 
   /**
-   * Scans this replica at level {@code ANY}. Returns false, with no page, if it is not readable.
+   * Scans this replica at level {@code ANY}. Returns {@link Status#OK}, or a refusal with no page.
    */
-  boolean handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage);
+  Status handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage);
 
   /** Serves one page of the change feed. Only a readable leader does. */
   void handlePull(FeedSource.Pull pull);

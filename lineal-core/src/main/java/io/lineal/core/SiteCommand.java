@@ -6,5 +6,8 @@ public enum SiteCommand {
   DRAIN,
   UNDRAIN,
   /** F8: replaces the site's lost records by those of the other sites. */
-  REBUILD
+  REBUILD,
+  /** W7: makes all sites refuse every request except the writes of a restore. */
+  START_RESTORE,
+  FINISH_RESTORE
 }

@@ -3,6 +3,7 @@ package io.lineal.core;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.RestorePhase;
 import java.util.List;
 
 /**
@@ -19,11 +20,12 @@ public record SiteCondition(
     int insertSite,
     double progress,
     List<Integer> awaitedSites,
-    List<LostRange> lostRanges) {
+    List<LostRange> lostRanges,
+    RestorePhase restorePhase) {
 
   /** The condition of a replica that is not running. */
   public static final SiteCondition UNKNOWN =
-      new SiteCondition(State.JOINING, -1, 0, List.of(), List.of());
+      new SiteCondition(State.JOINING, -1, 0, List.of(), List.of(), RestorePhase.NONE);
 
   /** The phases of a {@link Member}, and those that a replica derives from them. */
   public enum State {
@@ -31,6 +33,8 @@ public record SiteCondition(
     SERVING,
     DRAINING,
     DRAINED,
+    /** W7: the cluster has only a part of a backup. */
+    RESTORING,
     /** The log or the records are gone, and only {@link SiteCommand#REBUILD} helps. */
     LOST,
     /** C5: like {@link #LOST}, but the cluster's generation has no versions left for a rebuild. */
@@ -46,7 +50,7 @@ public record SiteCondition(
     State state =
         switch (member.phase()) {
           case JOINING -> State.JOINING;
-          case SERVING -> member.drained() ? State.DRAINING : State.SERVING;
+          case SERVING -> getServingState(membership, member);
           case EXPORTING -> State.EXPORTING;
           case REBUILDING -> State.REBUILDING;
           case RETIRED -> State.RETIRED;
@@ -56,21 +60,32 @@ public record SiteCondition(
         membership.insertRecord().masterSite(),
         0,
         List.of(),
-        membership.lostRanges().stream().filter(range -> range.site() == site).toList());
+        membership.lostRanges().stream().filter(range -> range.site() == site).toList(),
+        membership.getRestorePhase());
+  }
+
+  private static State getServingState(Membership membership, Member member) {
+    if (membership.getRestorePhase() == RestorePhase.STARTED) {
+      return State.RESTORING;
+    }
+    return member.isDrainOrdered() ? State.DRAINING : State.SERVING;
   }
 
   public SiteCondition withState(State newState) {
-    return new SiteCondition(newState, insertSite, progress, awaitedSites, lostRanges);
+    return new SiteCondition(
+        newState, insertSite, progress, awaitedSites, lostRanges, restorePhase);
   }
 
   public SiteCondition withProgress(double newProgress, List<Integer> newAwaitedSites) {
-    return new SiteCondition(state, insertSite, newProgress, newAwaitedSites, lostRanges);
+    return new SiteCondition(
+        state, insertSite, newProgress, newAwaitedSites, lostRanges, restorePhase);
   }
 
   /** Returns why the partition answers no request at this site, or an empty string. */
   public String describeProblem() {
     return switch (state) {
       case SERVING, DRAINING, DRAINED -> "";
+      case RESTORING -> "a restore has not finished; if it was interrupted, run `restore --resume`";
       case JOINING -> "waiting for the first contact with every other site";
       case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
       case EXHAUSTED ->

@@ -11,6 +11,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.frontend.net.ConnectionLimits;
@@ -178,7 +179,8 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),
             new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1),
             "",
-            new SiteCondition(SiteCondition.State.SERVING, 0, 0, List.of(), List.of()));
+            new SiteCondition(
+                SiteCondition.State.SERVING, 0, 0, List.of(), List.of(), RestorePhase.NONE));
     return CompletableFuture.completedFuture(
         new NodeStatus(List.of(replica), 2048, new ReplicaLatencies("eu", "eu-a"), List.of()));
   }

@@ -30,5 +30,7 @@ public enum Status {
   /** This attempt may have been applied, or may be until its deadline. Retry with the same ID. */
   UNKNOWN,
   /** The identity lacks a right, has expired or was removed. */
-  FORBIDDEN
+  FORBIDDEN,
+  /** A restore into the cluster has started and has not finished. */
+  RESTORING
 }

@@ -6,8 +6,8 @@ package io.lineal.protocol;
  * @param writeId T1: 64 unpredictable bits, the same in every attempt of this write
  * @param fields a valid {@link FieldsFormat} encoding for {@code UPDATE} and {@code REPLACE}, else
  *     empty
- * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT} or {@link
- *     #IF_PRESENT}
+ * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT}, {@link
+ *     #IF_PRESENT} or {@link #IF_RESTORING}
  * @param siteCount T5: how many sites must commit the write before it is acknowledged
  * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
  */
@@ -25,12 +25,17 @@ public record WriteRequest(
   public static final long UNCONDITIONAL = -1;
   public static final long IF_ABSENT = -2;
   public static final long IF_PRESENT = -3;
+
+  /** W7: marks a restore's write. A delete needs a present record, and others an absent one. */
+  public static final long IF_RESTORING = -4;
+
   public static final int AUTOMATIC_MASTER = -1;
 
   public boolean isConditionMet(long version, boolean present) {
     return condition == UNCONDITIONAL
         || condition == version
-        || condition == (present ? IF_PRESENT : IF_ABSENT);
+        || condition == (present ? IF_PRESENT : IF_ABSENT)
+        || (condition == IF_RESTORING && present == (operation == Operation.DELETE));
   }
 
   /**

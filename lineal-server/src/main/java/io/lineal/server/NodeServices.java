@@ -36,7 +36,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
           List.of("undrain-site"),
           SiteCommand.UNDRAIN,
           List.of("rebuild-site"),
-          SiteCommand.REBUILD);
+          SiteCommand.REBUILD,
+          List.of("start-restore"),
+          SiteCommand.START_RESTORE,
+          List.of("finish-restore"),
+          SiteCommand.FINISH_RESTORE);
 
   private final ClusterConfig config;
   private final StorageNodeConfig self;

@@ -11,18 +11,22 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** W1 to W5: follows the feed with pauses and changes of site, and checks every entry. */
+/** W1 to W6: follows the feed with pauses and changes of site, and checks every entry. */
 final class FeedConsumer {
   private static final long PULL_TIMEOUT = 5 * SECOND;
   private static final long CATCH_UP_TIMEOUT = 120 * SECOND;
+  private static final int END_REQUEST_PERIOD = 16;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -30,6 +34,9 @@ final class FeedConsumer {
 
   /** W4: the first cursor with which each watermark was reached. */
   private final NavigableMap<Long, SequenceVector> cursorsByWatermark = new TreeMap<>();
+
+  /** W4: the sites that a watermark may have left out, because they were drained. */
+  private final BitSet drainedSites = new BitSet();
 
   private @Nullable FeedCursor position;
   private int site;
@@ -80,7 +87,9 @@ final class FeedConsumer {
     for (Commit commit = cluster.timelines.getTimeline(key).getLatest();
         commit.previous != null;
         commit = commit.previous) {
-      Map.Entry<Long, SequenceVector> passed = cursorsByWatermark.ceilingEntry(commit.commitMillis);
+      Map.Entry<Long, SequenceVector> passed =
+          cursorsByWatermark.ceilingEntry(
+              commit.commitMillis + getToleratedSkewMillis(commit.origin));
       require(
           passed == null || passed.getValue().covers(commit.origin, commit.sequence),
           "watermark overstated",
@@ -90,6 +99,41 @@ final class FeedConsumer {
           commit.commitMillis,
           String.valueOf(passed));
     }
+  }
+
+  /** While a drained site is off, the watermark follows the clocks of the others. */
+  private long getToleratedSkewMillis(int origin) {
+    return drainedSites.get(origin)
+        ? Configuration.getWallOriginMillis(cluster.getSiteCount() - 1)
+            - Configuration.getWallOriginMillis(origin)
+        : 0;
+  }
+
+  /** W6: an end that is known covers every write that had been committed when it was requested. */
+  private void requestEnd(Node node) {
+    List<Commit> commits =
+        cluster.timelines.getKeys().stream()
+            .map(key -> cluster.timelines.getTimeline(key).getLatest())
+            .filter(commit -> commit.previous != null)
+            .toList();
+    FeedSource.Pull pull =
+        new FeedSource.Pull(
+            null,
+            Start.END,
+            page -> {
+              SequenceVector end =
+                  FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1).cursor();
+              for (Commit commit : commits) {
+                require(
+                    end.covers(commit.origin, commit.sequence),
+                    "feed end too early",
+                    "%s does not cover %s",
+                    end,
+                    commit);
+              }
+            },
+            _ -> {});
+    node.run(replica -> replica.handlePull(pull));
   }
 
   /** Cancels the previous schedule, and abandons any pull in progress. */
@@ -111,10 +155,13 @@ final class FeedConsumer {
     schedulePull(PULL_TIMEOUT);
     long sentAttempt = attempt;
     Node node = cluster.selectLeader(site);
+    if (attempt % END_REQUEST_PERIOD < 2) {
+      requestEnd(node);
+    }
     FeedSource.Pull pull =
         new FeedSource.Pull(
             position,
-            /* withSnapshot= */ true,
+            Start.SNAPSHOT,
             page -> {
               if (attempt == sentAttempt) {
                 applyPage(node, page);
@@ -147,6 +194,12 @@ final class FeedConsumer {
     environment.trace("%s moves the feed to %s", node, position);
     environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
     current = page.current();
+    for (int origin = 0; origin < cluster.getSiteCount(); origin++) {
+      if (cluster.timelines.getMembership(node.site).getMember(origin).isDrained()
+          || cluster.timelines.getMembership(origin).getMember(origin).isDrained()) {
+        drainedSites.set(origin);
+      }
+    }
     if (page.watermarkMillis() > watermarkMillis) {
       watermarkMillis = page.watermarkMillis();
       cursorsByWatermark.put(watermarkMillis, position.cursor());

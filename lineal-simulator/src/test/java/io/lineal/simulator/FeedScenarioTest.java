@@ -1,12 +1,16 @@
 package io.lineal.simulator;
 
+import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
@@ -15,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** W1, W4 and W5: where a position is valid, and what a watermark promises. */
+/** W1 and W4 to W7: where a position is valid, and what a watermark and an end promise. */
 class FeedScenarioTest extends ScriptedScenario {
   private final List<ChangePage> pages = new ArrayList<>();
   private final List<Status> refusals = new ArrayList<>();
@@ -113,6 +117,82 @@ class FeedScenarioTest extends ScriptedScenario {
     assertThat(cluster.getLog(0).getLastPosition()).isEqualTo(position);
   }
 
+  @Test
+  void endCoversAcknowledgedWriteOfAnotherSiteOrIsUnknown() {
+    awaitVersion(update(0, KEY, "first"));
+    Runnable heal = cluster.network.isolateSite(0);
+    awaitVersion(update(0, KEY, "second"));
+    Commit commit = cluster.timelines.getTimeline(KEY).getLatest();
+
+    ChangePage duringCut = fetchEnd(1);
+    heal.run();
+    liveness.checkConvergence();
+    ChangePage afterCut = fetchEnd(1);
+
+    assertThat(duringCut.current()).isFalse();
+    assertThat(parsePosition(duringCut).cursor().get(0)).isEqualTo(PullRequest.UNKNOWN_SEQUENCE);
+    assertThat(afterCut.current()).isTrue();
+    assertThat(parsePosition(afterCut).cursor().get(0)).isEqualTo(commit.sequence);
+  }
+
+  @Test
+  void drainedSiteThatIsOffDelaysNeitherEndNorWatermarkEvenAfterFailover() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.operator.drain(0);
+    waitUntil(() -> cluster.operator.isDrained(0));
+    cluster.getNodes(0).forEach(Node::crash);
+    Node leader = cluster.selectLeader(1);
+    leader.crash();
+    environment.loop.runFor(3 * SECOND);
+    long offMillis =
+        Configuration.getWallOriginMillis(1) + environment.loop.getNanos() / MILLISECOND;
+
+    assertThat(fetchEnd(1).current()).isTrue();
+    pollFeed(1);
+    assertThat(pages.getLast().watermarkMillis()).isGreaterThan(offMillis);
+  }
+
+  @Test
+  void siteThatIsCutOffDuringItsDrainLeavesTheEndUnknown() {
+    awaitVersion(update(0, KEY, "name"));
+    cluster.getNodes(2).forEach(Node::crash); // The drain cannot finish without this site.
+    cluster.operator.drain(0);
+    waitUntil(() -> cluster.timelines.getMembership(1).getMember(0).isDrainOrdered());
+    cluster.network.isolateSite(0);
+
+    assertThat(parsePosition(fetchEnd(1)).cursor().get(0)).isEqualTo(PullRequest.UNKNOWN_SEQUENCE);
+  }
+
+  @Test
+  void everySiteRefusesRequestsFromTheStartOfARestoreToItsEnd() {
+    sendCommand(0, SiteCommand.START_RESTORE);
+    cluster.selectLeader(1).crash();
+    environment.loop.runFor(3 * SECOND);
+    List<Status> statuses = new ArrayList<>();
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      pullPage(site, null);
+      submitUpdate(site, KEY, reply -> statuses.add(reply.status()));
+    }
+    waitUntil(() -> statuses.size() == 3);
+    assertThat(refusals).hasSize(3).containsOnly(Status.RESTORING);
+    assertThat(statuses).containsOnly(Status.RESTORING);
+
+    sendCommand(2, SiteCommand.FINISH_RESTORE);
+    sendCommand(0, SiteCommand.START_RESTORE);
+    assertThat(awaitVersion(update(1, KEY, "name"))).isOne();
+  }
+
+  private void sendCommand(int site, SiteCommand command) {
+    cluster.selectLeader(site).run(replica -> replica.handleCommand(command));
+    environment.loop.runFor(SECOND);
+  }
+
+  private ChangePage fetchEnd(int site) {
+    pullPage(site, null, Start.END);
+    assertThat(refusals).isEmpty();
+    return pages.getLast();
+  }
+
   /** Polls for three simulated seconds. */
   private void pollFeed(int site) {
     for (int pollCount = 0; pollCount < 30; pollCount++) {
@@ -131,9 +211,12 @@ class FeedScenarioTest extends ScriptedScenario {
   }
 
   private void pullPage(int site, @Nullable FeedCursor position) {
+    pullPage(site, position, Start.CURRENT);
+  }
+
+  private void pullPage(int site, @Nullable FeedCursor position, Start start) {
     int answerCount = pages.size() + refusals.size();
-    FeedSource.Pull pull =
-        new FeedSource.Pull(position, /* withSnapshot= */ false, pages::add, refusals::add);
+    FeedSource.Pull pull = new FeedSource.Pull(position, start, pages::add, refusals::add);
     cluster.selectLeader(site).run(replica -> replica.handlePull(pull));
     waitUntil(() -> pages.size() + refusals.size() > answerCount);
   }

@@ -57,7 +57,7 @@ final class Operator {
         && IntStream.range(0, cluster.getSiteCount())
             .boxed()
             .flatMap(site -> cluster.timelines.getMembership(site).members().stream())
-            .allMatch(member -> member.isServing() && !member.drained());
+            .allMatch(member -> member.isServing() && !member.isDrainOrdered());
   }
 
   private void startOperation() {

@@ -14,7 +14,8 @@ record Reply(Status status, int affectedCount, byte[] record) {
     return switch (status) {
       case OK, UNCHANGED, CONDITION_FAILED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, FORBIDDEN ->
           true;
-      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN -> false;
+      case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN, RESTORING ->
+          false;
     };
   }
 

@@ -4,6 +4,9 @@ import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.EndReply;
+import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.partition.Host;
@@ -14,6 +17,7 @@ import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
@@ -36,30 +40,36 @@ public final class FeedSource {
   private final Appender appender;
   private final Replication replication;
   private final MutationFetcher fetcher;
+  private final EndFinder endFinder;
   private final Set<PendingPull> pendingPulls = new LinkedHashSet<>();
 
   /**
    * A pull, exactly one of whose callbacks runs.
    *
    * @param position null to start a feed
-   * @param withSnapshot true if a feed that starts delivers the existing records too
+   * @param start applies if {@code position} is null
    * @param onRefusal receives {@link Status#INVALID} if another cluster issued {@code position},
    *     and {@link Status#VERSION_NOT_FOUND} if it covers a write that a rebuild has lost
    */
   public record Pull(
       @Nullable FeedCursor position,
-      boolean withSnapshot,
+      Start start,
       Consumer<ChangePage> onPage,
       Consumer<Status> onRefusal) {}
 
   public FeedSource(
-      Partition partition, PartitionLog.Writer log, Appender appender, Replication replication) {
+      Partition partition,
+      PartitionLog.Writer log,
+      Appender appender,
+      Lease lease,
+      Replication replication) {
     this.partition = partition;
     this.host = partition.host();
     this.state = partition.state();
     this.appender = appender;
     this.replication = replication;
     this.fetcher = new MutationFetcher(partition, log, replication);
+    this.endFinder = new EndFinder(partition, log.getEpoch(), appender, lease, replication);
   }
 
   public void handlePull(Pull pull) {
@@ -87,14 +97,27 @@ public final class FeedSource {
     fetcher.handlePage(page);
   }
 
+  public void handleEndRequest(int node, EndRequest request) {
+    endFinder.handleRequest(node, request);
+  }
+
+  public void handleEndReply(EndReply reply) {
+    endFinder.handleReply(reply);
+  }
+
   public void close() {
+    endFinder.close();
     pendingPulls.forEach(pending -> pending.pull.onRefusal().accept(Status.NOT_LEADER));
     pendingPulls.clear();
   }
 
   private void startFeed(Pull pull) {
     SequenceVector empty = new SequenceVector(host.settings().siteCount());
-    startAtCursor(pull, empty, pull.withSnapshot() ? empty : null, /* skipped= */ false);
+    switch (pull.start()) {
+      case CURRENT -> startAtCursor(pull, empty, /* base= */ null, /* skipped= */ false);
+      case SNAPSHOT -> startAtCursor(pull, empty, empty, /* skipped= */ false);
+      case END -> endFinder.findEnd(pull);
+    }
   }
 
   /**
@@ -129,13 +152,23 @@ public final class FeedSource {
             appender.getAppended(),
             replication.getWatermarkClock().getConfirmedMillis());
     for (RemoteSite site : replication.getSites()) {
-      watermarkMillis =
-          Math.min(
-              watermarkMillis,
-              computeWatermarkMillis(
-                  site.getSite(), site.getAppended(), site.getConfirmedMillis()));
+      if (!isSwitchedOff(site)) {
+        watermarkMillis =
+            Math.min(
+                watermarkMillis,
+                computeWatermarkMillis(
+                    site.getSite(), site.getAppended(), site.getConfirmedMillis()));
+      }
     }
     return new Mark(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
+  }
+
+  /** W4: returns true for a drained site that is silent, and whose mutations are all applied. */
+  private boolean isSwitchedOff(RemoteSite site) {
+    int origin = site.getSite();
+    return appender.getMembership().getMember(origin).isDrained()
+        && !site.isReachable()
+        && state.getProgress().cursor().covers(origin, state.getProgress().required().get(origin));
   }
 
   /** W4: {@code origin} had ordered nothing beyond {@code appended} at {@code wallMillis}. */

@@ -120,7 +120,8 @@ final class MutationFetcher {
 
   private void askOrigin(
       RemoteSite origin, long firstSequence, Consumer<byte @Nullable []> callback) {
-    if (origin.getSilenceNanos() > MAX_SILENCE_NANOS) {
+    boolean isDrained = partition.state().getMembership().getMember(origin.getSite()).isDrained();
+    if (origin.getSilenceNanos() > MAX_SILENCE_NANOS || (isDrained && !origin.isReachable())) {
       callback.accept(null);
     } else if (origin.getEpoch() == 0 || !origin.isReachable()) {
       callback.accept(Bytes.EMPTY);

@@ -25,7 +25,10 @@ public record LogEntry(
     Membership membership,
     byte[] bytes,
     int changesOffset) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
+
+  /** Version 3 only added values to a byte of {@link Member}. */
+  private static final int MIN_FORMAT_VERSION = 2;
 
   public static LogEntry create(
       long epoch,
@@ -44,7 +47,7 @@ public record LogEntry(
   }
 
   public static LogEntry parse(byte[] bytes) {
-    ByteBuffer input = Formats.open(bytes, FORMAT_VERSION, "log entry");
+    ByteBuffer input = Formats.open(bytes, MIN_FORMAT_VERSION, FORMAT_VERSION, "log entry");
     return new LogEntry(
         input.getLong(),
         input.getLong(),

@@ -8,12 +8,24 @@ import java.nio.ByteBuffer;
  * @param incarnation F8: the number of times that a rebuild of the site was ordered
  * @param logId a random number that identifies the site's log, or 0 if the site is not known yet
  * @param revision raised by each change, so that the newer of two entries is known
+ * @param restorePhase of a restore that was run at this site
  */
-public record Member(int incarnation, long logId, int revision, Phase phase, boolean drained) {
-  static final Member UNKNOWN = new Member(0, 0, 0, Phase.JOINING, false);
+public record Member(
+    int incarnation,
+    long logId,
+    int revision,
+    Phase phase,
+    Drain drain,
+    RestorePhase restorePhase) {
+  static final Member UNKNOWN = new Member(0, 0, 0, Phase.JOINING, Drain.NONE, RestorePhase.NONE);
 
   private static final int INCARNATION_SHIFT = 48;
   private static final Phase[] PHASES = Phase.values();
+  private static final Drain[] DRAINS = Drain.values();
+  private static final RestorePhase[] RESTORE_PHASES = RestorePhase.values();
+
+  /** The drain and the restore phase share the byte that was a boolean in format version 2. */
+  private static final int DRAIN_BITS = 4;
 
   /** The ordinals are stored in logs: add new phases at the end. */
   public enum Phase {
@@ -29,15 +41,33 @@ public record Member(int incarnation, long logId, int revision, Phase phase, boo
     RETIRED
   }
 
-  static Member read(ByteBuffer input) {
-    return new Member(
-        input.getInt(), input.getLong(), input.getInt(), PHASES[input.get()], input.get() != 0);
+  /** M6: the progress of a drain. The ordinals are stored in logs. */
+  public enum Drain {
+    NONE,
+    STARTED,
+    /** The site masters nothing, and every other site has all its mutations. */
+    FINISHED
   }
 
-  @SuppressWarnings("EnumOrdinal") // The order of Phase is part of the format.
+  static Member read(ByteBuffer input) {
+    int incarnation = input.getInt();
+    long logId = input.getLong();
+    int revision = input.getInt();
+    Phase phase = PHASES[input.get()];
+    int states = input.get();
+    return new Member(
+        incarnation,
+        logId,
+        revision,
+        phase,
+        DRAINS[states & ((1 << DRAIN_BITS) - 1)],
+        RESTORE_PHASES[states >> DRAIN_BITS]);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of each enum is part of the format.
   void write(ByteSink output) {
     output.putInt(incarnation).putLong(logId).putInt(revision);
-    output.putByte(phase.ordinal()).putBoolean(drained);
+    output.putByte(phase.ordinal()).putByte(restorePhase.ordinal() << DRAIN_BITS | drain.ordinal());
   }
 
   public boolean isKnown() {
@@ -46,6 +76,16 @@ public record Member(int incarnation, long logId, int revision, Phase phase, boo
 
   public boolean isServing() {
     return phase == Phase.SERVING;
+  }
+
+  /** Returns true from the order to drain the site until the order to undrain it. */
+  public boolean isDrainOrdered() {
+    return drain != Drain.NONE;
+  }
+
+  /** W6: returns true if the site commits nothing until another one has moved a record to it. */
+  public boolean isDrained() {
+    return isServing() && drain == Drain.FINISHED;
   }
 
   /** Returns true from the order to rebuild the site until it serves again. */
@@ -75,18 +115,24 @@ public record Member(int incarnation, long logId, int revision, Phase phase, boo
   }
 
   public Member withLogId(long newLogId) {
-    return new Member(incarnation, newLogId, revision + 1, phase, drained);
+    return new Member(incarnation, newLogId, revision + 1, phase, drain, restorePhase);
   }
 
   public Member withPhase(Phase newPhase) {
-    return new Member(incarnation, logId, revision + 1, newPhase, drained);
+    return new Member(incarnation, logId, revision + 1, newPhase, drain, restorePhase);
   }
 
-  public Member withDrained(boolean newDrained) {
-    return new Member(incarnation, logId, revision + 1, phase, newDrained);
+  public Member withDrain(Drain newDrain) {
+    return new Member(incarnation, logId, revision + 1, phase, newDrain, restorePhase);
+  }
+
+  public Member withRestorePhase(RestorePhase newRestorePhase) {
+    return new Member(incarnation, logId, revision + 1, phase, drain, newRestorePhase);
   }
 
   public Member startRebuild(int newIncarnation) {
-    return new Member(newIncarnation, logId, revision + 1, Phase.REBUILDING, drained);
+    Drain newDrain = isDrainOrdered() ? Drain.STARTED : Drain.NONE;
+    return new Member(
+        newIncarnation, logId, revision + 1, Phase.REBUILDING, newDrain, restorePhase);
   }
 }

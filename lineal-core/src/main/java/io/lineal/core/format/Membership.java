@@ -72,6 +72,17 @@ public record Membership(
     return members.get(site);
   }
 
+  /** W7: returns the latest phase that any site has logged. */
+  public RestorePhase getRestorePhase() {
+    RestorePhase latest = RestorePhase.NONE;
+    for (Member member : members) {
+      if (member.restorePhase().compareTo(latest) > 0) {
+        latest = member.restorePhase();
+      }
+    }
+    return latest;
+  }
+
   /** Returns true if {@code sequence} is one of a replaced incarnation of {@code origin}. */
   public boolean isRetired(int origin, long sequence) {
     return sequence < getMember(origin).getBaseSequence();

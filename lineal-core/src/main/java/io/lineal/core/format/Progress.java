@@ -18,7 +18,10 @@ public record Progress(
     SequenceVector required,
     SequenceVector predecessors,
     Membership membership) {
-  public static final int CHECKPOINT_FORMAT_VERSION = 2;
+  public static final int CHECKPOINT_FORMAT_VERSION = 3;
+
+  /** Version 3 only added values to a byte of {@link Member}. */
+  private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
 
   public static Progress createEmpty(int partition, int siteCount) {
     return new Progress(
@@ -31,7 +34,9 @@ public record Progress(
   }
 
   public static Progress parseCheckpoint(byte[] metadata) {
-    return read(Formats.open(metadata, CHECKPOINT_FORMAT_VERSION, "checkpoint"));
+    return read(
+        Formats.open(
+            metadata, MIN_CHECKPOINT_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint"));
   }
 
   public static Progress read(ByteBuffer input) {

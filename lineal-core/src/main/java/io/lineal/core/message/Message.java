@@ -200,6 +200,18 @@ public sealed interface Message {
    */
   record MutationPage(long requestId, byte @Nullable [] mutations) implements Message {}
 
+  /** W6: asks a site's leader where its log ends. A leader that cannot commit does not reply. */
+  record EndRequest(long requestId) implements Message {}
+
+  /**
+   * The reply to an {@link EndRequest}, as of its arrival. It is sent after a later commit.
+   *
+   * @param end covers every mutation that the sender's site had ordered or imported
+   */
+  record EndReply(
+      long requestId, int site, long wallMillis, SequenceVector end, Membership membership)
+      implements Message {}
+
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
   record CopyPage(long receiverIncarnation, long pageId, @Nullable ScanPosition next, byte[] copies)
       implements Message {}

@@ -11,6 +11,8 @@ import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
+import io.lineal.core.message.Message.EndReply;
+import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.message.Message.Handover;
@@ -56,6 +58,8 @@ public final class MessageCodec {
   private static final int MUTATION_PAGE = 15;
   private static final int PING = 20;
   private static final int PONG = 21;
+  private static final int END_REQUEST = 24;
+  private static final int END_REPLY = 25;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -114,6 +118,12 @@ public final class MessageCodec {
           output.putSized(mutations);
         }
       }
+      case EndRequest request -> output.putByte(END_REQUEST).putLong(request.requestId());
+      case EndReply reply -> {
+        output.putByte(END_REPLY).putLong(reply.requestId()).putByte(reply.site());
+        reply.end().write(output.putLong(reply.wallMillis()));
+        reply.membership().write(output);
+      }
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
         writeOptionalPosition(output, page.next());
@@ -153,6 +163,14 @@ public final class MessageCodec {
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());
       case MUTATION_PAGE ->
           new MutationPage(input.getLong(), readBoolean(input) ? readSized(input) : null);
+      case END_REQUEST -> new EndRequest(input.getLong());
+      case END_REPLY ->
+          new EndReply(
+              input.getLong(),
+              input.get(),
+              input.getLong(),
+              SequenceVector.read(input),
+              Membership.read(input));
       case COPY_PAGE ->
           new CopyPage(
               input.getLong(),

@@ -5,6 +5,7 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -26,6 +27,7 @@ public final class PartitionState {
   private boolean complete;
   private boolean serving;
   private boolean servingAllKeys;
+  private boolean restoring;
   private long appliedBytes;
   private long copiedBytes;
   private long multiSiteCount;
@@ -70,6 +72,11 @@ public final class PartitionState {
   /** B5, F8: returns true if the replica's version of any key may be read. */
   public boolean isServingAllKeys() {
     return servingAllKeys;
+  }
+
+  /** W7: returns true while the cluster has only a part of a backup. */
+  public boolean isRestoring() {
+    return restoring;
   }
 
   /** M2, B6: returns true if this site masters the key whose committed header is {@code header}. */
@@ -269,6 +276,7 @@ public final class PartitionState {
     complete = progress.isComplete();
     serving = getMembership().getMember(host.getSite()).isServing();
     servingAllKeys = serving && complete;
+    restoring = getMembership().getRestorePhase() == RestorePhase.STARTED;
     records.setInsertRecord(getMembership().insertRecord());
     lostRecords.update(progress);
   }

@@ -5,6 +5,7 @@ import io.lineal.core.SiteCondition;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.log.Appender;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
@@ -98,16 +99,24 @@ final class MembershipExchange {
     Member own = getOwnMember();
     switch (command) {
       case DRAIN, UNDRAIN -> {
-        boolean drained = command == SiteCommand.DRAIN;
-        if (own.isServing() && own.drained() != drained && !sites.isEmpty()) {
-          setOwnMember(own.withDrained(drained));
+        boolean isDrain = command == SiteCommand.DRAIN;
+        if (own.isServing() && own.isDrainOrdered() != isDrain && !sites.isEmpty()) {
+          setOwnMember(own.withDrain(isDrain ? Member.Drain.STARTED : Member.Drain.NONE));
         }
       }
+      case START_RESTORE -> advanceRestore(RestorePhase.NONE, RestorePhase.STARTED);
+      case FINISH_RESTORE -> advanceRestore(RestorePhase.STARTED, RestorePhase.FINISHED);
       case REBUILD -> {
         if (isLost()) {
           startRebuild();
         }
       }
+    }
+  }
+
+  private void advanceRestore(RestorePhase expected, RestorePhase next) {
+    if (getOwnMember().isServing() && appender.getMembership().getRestorePhase() == expected) {
+      setOwnMember(getOwnMember().withRestorePhase(next));
     }
   }
 
@@ -125,6 +134,12 @@ final class MembershipExchange {
                   .withProgress(0, listUnavailableSites())
               : condition.withProgress(0, listUninformedSites());
       case EXPORTING -> condition.withProgress(0, listUnavailableSites());
+      case RESTORING ->
+          condition.withProgress(
+              0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.NONE));
+      case SERVING ->
+          condition.withProgress(
+              0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.STARTED));
       default -> condition;
     };
   }
@@ -207,11 +222,12 @@ final class MembershipExchange {
 
   private void setOwnMember(Member member) {
     LOGGER.info(
-        "Partition {} changes its site's state: phase {}, incarnation {}, drained {}",
+        "Partition {} changes its site's state: phase {}, incarnation {}, drain {}, restore {}",
         host.settings().partition(),
         member.phase(),
         member.incarnation(),
-        member.drained());
+        member.drain(),
+        member.restorePhase());
     appender.setMembership(appender.getMembership().withMember(host.getSite(), member));
   }
 }

@@ -112,7 +112,7 @@ public final class Replication {
   /** M6, F8: returns false if no record may move to {@code site}. */
   public boolean acceptsRecords(int site) {
     Member member = appender.getMembership().getMember(site);
-    return !member.drained() && !member.isRecovering();
+    return !member.isDrainOrdered() && !member.isRecovering();
   }
 
   public void handleCommand(SiteCommand command) {

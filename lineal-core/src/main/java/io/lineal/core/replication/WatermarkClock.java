@@ -40,9 +40,9 @@ public final class WatermarkClock {
     requestExpiryNanos = host.getNanos() + REQUEST_DURATION_NANOS;
   }
 
-  /** Returns the last confirmed reading, or 0 before the first of this epoch. */
+  /** Returns the last confirmed reading, or 0 if this epoch has none or the clock was set back. */
   public long getConfirmedMillis() {
-    return confirmedMillis;
+    return confirmedMillis <= host.scheduler().getWallMillis() ? confirmedMillis : 0;
   }
 
   boolean isRequestedLocally() {

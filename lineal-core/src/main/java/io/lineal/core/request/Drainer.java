@@ -58,7 +58,7 @@ final class Drainer {
 
   void tick() {
     Member own = getOwnMember();
-    if (!own.isServing() || !own.drained()) {
+    if (!own.isServing() || own.drain() != Member.Drain.STARTED) {
       drain = null;
     } else if (drain == null || !drain.isCurrent()) {
       drain = new Drain(own);
@@ -67,19 +67,36 @@ final class Drainer {
       moveInsertRecord();
       if (drain != null) {
         drain.advanceScan();
+        if (drain.walk.isFinished() && drain.listAwaitedSites().isEmpty()) {
+          appender.setMembership(
+              appender
+                  .getMembership()
+                  .withMember(host.getSite(), own.withDrain(Member.Drain.FINISHED)));
+        }
       }
     }
   }
 
   /** Adds the progress of a drain to a condition that the committed membership gave. */
   SiteCondition addProgress(SiteCondition condition) {
-    if (drain == null || !drain.isCurrent() || condition.state() != SiteCondition.State.DRAINING) {
+    if (condition.state() != SiteCondition.State.DRAINING) {
       return condition;
     }
-    List<Integer> awaitedSites = drain.listAwaitedSites();
-    return drain.walk.isFinished() && awaitedSites.isEmpty()
-        ? condition.withState(SiteCondition.State.DRAINED).withProgress(1, awaitedSites)
-        : condition.withProgress(drain.walk.getProgress(), awaitedSites);
+    if (getOwnMember().isDrained()) {
+      // W6: a site that has not logged the end would wait for this one once it is switched off.
+      List<Integer> awaitedSites =
+          replication.getSites().stream()
+              .filter(
+                  site -> !site.getMembership().getMember(host.getSite()).equals(getOwnMember()))
+              .map(RemoteSite::getSite)
+              .toList();
+      return condition
+          .withState(awaitedSites.isEmpty() ? SiteCondition.State.DRAINED : condition.state())
+          .withProgress(1, awaitedSites);
+    }
+    return drain == null || !drain.isCurrent()
+        ? condition
+        : condition.withProgress(drain.walk.getProgress(), drain.listAwaitedSites());
   }
 
   private Member getOwnMember() {

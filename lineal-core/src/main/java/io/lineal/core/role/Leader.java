@@ -59,7 +59,7 @@ public final class Leader implements Role, Appender.Listener {
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, followsSlowLeader);
     this.tailKeeper = new TailKeeper(partition, context.health(), appender, standbys);
-    this.feedSource = new FeedSource(partition, writer, appender, replication);
+    this.feedSource = new FeedSource(partition, writer, appender, lease, replication);
   }
 
   public Router getRouter() {
@@ -159,6 +159,8 @@ public final class Leader implements Role, Appender.Listener {
       }
       case Message.MutationRequest request -> feedSource.handleMutationRequest(node, request);
       case Message.MutationPage page -> feedSource.handleMutationPage(page);
+      case Message.EndRequest request -> feedSource.handleEndRequest(node, request);
+      case Message.EndReply reply -> feedSource.handleEndReply(reply);
       case Message.CopyPage _ -> replication.importChanges();
       case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
         LOGGER.info(

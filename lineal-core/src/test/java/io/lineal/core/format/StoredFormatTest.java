@@ -52,7 +52,7 @@ class StoredFormatTest {
       "02" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
 
   @Test
-  void writesLogEntryVersion2() {
+  void writesLogEntryVersion3() {
     byte[] record = RecordFormat.createHeader(5, 0);
     RecordFormat.setLastMutation(record, 1, 9);
     ByteSink changes = new ByteSink(0);
@@ -65,7 +65,7 @@ class StoredFormatTest {
 
     assertThat(LogEntry.create(3, 100, 1000, createVector(), createMembership(), changes).bytes())
         .asHexString()
-        .isEqualToIgnoringCase(ENTRY);
+        .isEqualToIgnoringCase("03" + ENTRY.substring(2));
   }
 
   @Test
@@ -90,26 +90,28 @@ class StoredFormatTest {
   }
 
   @Test
-  void readsAndWritesCheckpointVersion2() {
+  void readsCheckpointVersion2AndWritesVersion3() {
     Progress progress = Progress.parseCheckpoint(HexFormat.of().parseHex(CHECKPOINT));
 
     assertThat(progress.position()).isEqualTo(11);
     assertThat(progress.cursor().toList()).containsExactly(7L, 9L);
-    assertThat(progress.encodeCheckpoint()).asHexString().isEqualToIgnoringCase(CHECKPOINT);
+    assertThat(progress.encodeCheckpoint())
+        .asHexString()
+        .isEqualToIgnoringCase("03" + CHECKPOINT.substring(2));
   }
 
   @Test
   void refusesALaterVersion() {
-    assertThatThrownBy(() -> LogEntry.parse(new byte[] {3}))
-        .hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {4}))
+        .hasMessageContaining("format version 4");
   }
 
   private static Membership createMembership() {
     return new Membership(
         13,
         List.of(
-            new Member(1, 42, 3, Member.Phase.SERVING, true),
-            new Member(0, 43, 2, Member.Phase.EXPORTING, false)),
+            new Member(1, 42, 3, Member.Phase.SERVING, Member.Drain.STARTED, RestorePhase.NONE),
+            new Member(0, 43, 2, Member.Phase.EXPORTING, Member.Drain.NONE, RestorePhase.NONE)),
         new InsertRecord(5, 1, createVector()),
         List.of(new LostRange(0, 7, 1L << 48, 1000)),
         2000);

@@ -7,6 +7,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.health.Impairment;
@@ -52,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(1965520513L);
+        .isEqualTo(4240934762L);
   }
 
   private List<Message> createMessages() {
@@ -91,6 +92,8 @@ class MessageCodecTest {
         new Message.Handover(drawLong(), random.nextBoolean(), drawElement(Impairment.values())),
         new Message.MutationRequest(drawLong(), drawLong()),
         new Message.MutationPage(drawLong(), random.nextBoolean() ? drawBytes() : null),
+        new Message.EndRequest(drawLong()),
+        new Message.EndReply(drawLong(), drawSite(), drawLong(), drawVector(), drawMembership()),
         new Message.SiteStatus(
             drawSite(),
             drawLong(),
@@ -161,7 +164,8 @@ class MessageCodecTest {
                         drawLong(),
                         random.nextInt(),
                         drawElement(Member.Phase.values()),
-                        random.nextBoolean()))
+                        drawElement(Member.Drain.values()),
+                        drawElement(RestorePhase.values())))
             .limit(3)
             .toList(),
         new InsertRecord(drawLong(), drawSite(), drawVector()),

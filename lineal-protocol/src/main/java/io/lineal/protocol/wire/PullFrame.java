@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBuf;
 
 /** A pull, which a {@link ChangePageFrame} answers, or a {@link ReplyFrame} refuses. */
 public record PullFrame(long requestId, PullRequest request) implements Frame {
+  private static final PullRequest.Start[] STARTS = PullRequest.Start.values();
+
   @Override
   public FrameType getType() {
     return FrameType.PULL;
@@ -14,7 +16,7 @@ public record PullFrame(long requestId, PullRequest request) implements Frame {
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId).writeShortLE(request.partition());
     Encoding.writeShortBytes(out, request.position());
-    out.writeBoolean(request.withSnapshot()).writeBoolean(request.forBackup());
+    out.writeByte(Encoding.getCode(request.start())).writeBoolean(request.forBackup());
   }
 
   static PullFrame read(ByteBuf in) {
@@ -23,7 +25,7 @@ public record PullFrame(long requestId, PullRequest request) implements Frame {
         new PullRequest(
             in.readUnsignedShortLE(),
             Encoding.readShortBytes(in),
-            in.readBoolean(),
+            Encoding.readEnum(in, STARTS, "feed start"),
             in.readBoolean()));
   }
 }

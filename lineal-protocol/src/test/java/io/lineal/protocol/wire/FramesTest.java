@@ -68,7 +68,7 @@ class FramesTest {
               1,
               new ScanPage(List.of(new ScanPage.Entry(KEY, FIELDS)), ScanPosition.atSlot(16383))),
           new ScanPageFrame(1, new ScanPage(List.of(), null), true),
-          new PullFrame(1, new PullRequest(1023, FIELDS, true, false)),
+          new PullFrame(1, new PullRequest(1023, FIELDS, PullRequest.Start.END, false)),
           new ChangePageFrame(
               1,
               new ChangePage(
@@ -123,7 +123,7 @@ class FramesTest {
             "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER, ADMIN");
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
-            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN");
+            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN, RESTORING");
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
     assertThat(Arrays.toString(Operation.values())).startsWith("[UPDATE, REPLACE, DELETE, MOVE");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))

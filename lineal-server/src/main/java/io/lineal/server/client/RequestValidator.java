@@ -36,7 +36,7 @@ final class RequestValidator {
 
   /** Returns {@code write}, with its deadline limited to the time for which T1 remembers its ID. */
   static WriteRequest validateWrite(WriteRequest write, int siteCount, long nowNanos) {
-    checkRange("condition", write.condition(), WriteRequest.IF_PRESENT, Long.MAX_VALUE);
+    checkRange("condition", write.condition(), WriteRequest.IF_RESTORING, Long.MAX_VALUE);
     checkRange("siteCount", write.siteCount(), 0, siteCount);
     int minMasterSite = write.operation() == Operation.MOVE ? 0 : WriteRequest.AUTOMATIC_MASTER;
     checkRange("masterSite", write.masterSite(), minMasterSite, siteCount - 1);

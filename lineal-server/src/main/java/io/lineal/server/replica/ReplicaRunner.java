@@ -149,7 +149,7 @@ public final class ReplicaRunner {
             replica.handlePull(
                 new FeedSource.Pull(
                     position,
-                    frame.request().withSnapshot(),
+                    frame.request().start(),
                     page -> answer.accept(new ChangePageFrame(requestId, page)),
                     status -> answer.accept(createPullRefusal(requestId, status)))));
   }
@@ -162,11 +162,13 @@ public final class ReplicaRunner {
   }
 
   private void startScan(ScanFrame scan, Consumer<Frame> onAnswer) {
-    if (!replica.handleScan(
-        scan.from(),
-        Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES),
-        page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)))) {
-      onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), Status.NOT_LEADER));
+    Status status =
+        replica.handleScan(
+            scan.from(),
+            Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES),
+            page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)));
+    if (status != Status.OK) {
+      onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), status));
     }
   }
 

@@ -1,0 +1,138 @@
+package io.lineal.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lineal.client.Admin;
+import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
+import io.lineal.protocol.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+
+/** Reads a cluster's {@code restore.generation}, and reads and advances its restore phase (W7). */
+record RestoreAdmin(Admin admin) {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** The values of {@code restore_phase} in a node's status. */
+  enum Phase {
+    NONE,
+    STARTED,
+    FINISHED
+  }
+
+  /** All nodes agree on the generation. */
+  int fetchGeneration() throws IOException {
+    return fetchStatuses().getFirst().required("generation").asInt();
+  }
+
+  /** Returns the latest phase of any partition. */
+  Phase fetchPhase() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<JsonNode> conditions = fetchConditions();
+      if (conditions.size() == admin.getPartitionCount()) {
+        return conditions.stream().map(RestoreAdmin::getPhase).max(Phase::compareTo).orElseThrow();
+      }
+      sleepUnlessExpired(startNanos, "a partition has no leader");
+    }
+  }
+
+  /** Returns once every site refuses all requests except the writes of a restore. */
+  void startRestore() throws IOException, InterruptedException {
+    advancePhase("start-restore", Phase.STARTED);
+  }
+
+  /** Returns once every site serves. */
+  void finishRestore() throws IOException, InterruptedException {
+    advancePhase("finish-restore", Phase.FINISHED);
+  }
+
+  private void advancePhase(String command, Phase expected)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      var _ = callAllNodes(node -> admin.runCommandAsync(node, List.of(command)));
+      long confirmedCount =
+          fetchConditions().stream()
+              .filter(
+                  condition ->
+                      getPhase(condition) == expected
+                          && condition.required("awaited_sites").isEmpty())
+              .count();
+      if (confirmedCount == admin.getPartitionCount()) {
+        return;
+      }
+      sleepUnlessExpired(startNanos, "not every site has logged " + command);
+    }
+  }
+
+  private static void sleepUnlessExpired(long startNanos, String cause)
+      throws IOException, InterruptedException {
+    if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "after %d s, %s; see `site status`, and continue with --resume",
+              TIMEOUT.toSeconds(),
+              cause));
+    }
+    Thread.sleep(POLL_INTERVAL);
+  }
+
+  /** Returns the {@code site_condition} of each partition that has a leader. */
+  private List<JsonNode> fetchConditions() throws IOException {
+    Map<Integer, JsonNode> conditions = new HashMap<>();
+    for (JsonNode status : fetchStatuses()) {
+      for (JsonNode replica : status.required("replicas")) {
+        if (replica.required("leader").asBoolean()) {
+          conditions.put(replica.required("partition").asInt(), replica.required("site_condition"));
+        }
+      }
+    }
+    return List.copyOf(conditions.values());
+  }
+
+  private static Phase getPhase(JsonNode condition) {
+    return Phase.valueOf(condition.required("restore_phase").asText());
+  }
+
+  private List<JsonNode> fetchStatuses() throws IOException {
+    List<JsonNode> statuses = new ArrayList<>();
+    for (String json : callAllNodes(admin::getNodeStatusAsync)) {
+      statuses.add(MAPPER.readTree(json));
+    }
+    return statuses;
+  }
+
+  /** Returns the answers of the nodes that are up, of which there must be one. */
+  private List<String> callAllNodes(IntFunction<CompletableFuture<String>> call)
+      throws IOException {
+    List<String> answers = new ArrayList<>();
+    Throwable failure = null;
+    for (CompletableFuture<String> answer : admin.getNodeIds().stream().map(call::apply).toList()) {
+      try {
+        answers.add(answer.join());
+      } catch (CompletionException e) {
+        failure = LinealException.unwrap(e);
+        if (failure instanceof RefusedException refusal
+            && refusal.getStatus() == Status.FORBIDDEN) {
+          throw refusal;
+        }
+      }
+    }
+    if (answers.isEmpty()) {
+      throw new IOException("no storage node answered: " + failure, failure);
+    }
+    return answers;
+  }
+}

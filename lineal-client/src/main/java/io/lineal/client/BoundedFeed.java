@@ -1,0 +1,123 @@
+package io.lineal.client;
+
+import io.lineal.protocol.ChangePage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a {@link ChangeFeed} until it has returned every write that any site had acknowledged when
+ * this object was created. It compares positions, so no wall clock affects where it ends.
+ *
+ * <pre>{@code
+ * BoundedFeed bounded = BoundedFeed.open(feed, Duration.ofSeconds(10));
+ * for (ChangeBatch batch = bounded.nextBatch(); batch != null; batch = bounded.nextBatch()) {
+ *   batch.getEvents().forEach(index::apply);
+ * }
+ * boolean complete = bounded.listMissingSites().isEmpty();
+ * }</pre>
+ */
+public final class BoundedFeed {
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  private final ChangeFeed feed;
+  private final long deadlineNanos;
+
+  /** A page that is not {@code current} lacks the end of a site that did not answer. */
+  private final List<ChangePage> ends;
+
+  private final @Nullable PartitionPosition[] positions;
+  private final BitSet finishedPartitions = new BitSet();
+  private long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+
+  private BoundedFeed(ChangeFeed feed, List<ChangePage> ends, Duration maxSiteDelay) {
+    this.feed = feed;
+    this.deadlineNanos = System.nanoTime() + maxSiteDelay.toNanos();
+    this.ends = new ArrayList<>(ends);
+    this.positions = new PartitionPosition[ends.size()];
+  }
+
+  /**
+   * Asks every site that is not drained where its logs end. It fails as {@link
+   * ChangeFeed#nextBatch} does.
+   *
+   * @param maxSiteDelay how long to wait for a site that is unreachable or lagging
+   */
+  public static BoundedFeed open(ChangeFeed feed, Duration maxSiteDelay)
+      throws InterruptedException {
+    return new BoundedFeed(feed, feed.fetchEnds(), maxSiteDelay);
+  }
+
+  /**
+   * Like {@link ChangeFeed#nextBatch}, but returns null at the end, or once {@code maxSiteDelay}
+   * has passed and the client's site has nothing more. Later writes may be returned too.
+   */
+  public @Nullable ChangeBatch nextBatch() throws InterruptedException {
+    if (finishedPartitions.cardinality() == ends.size()) {
+      return null;
+    }
+    retryUnknownEnds();
+    ChangeBatch batch = feed.nextBatch();
+    int partition = batch.partition();
+    PartitionPosition position = PartitionPosition.parse(batch.page().position());
+    positions[partition] = position;
+    if (position.inSnapshot()) {
+      finishedPartitions.clear(partition);
+    } else if (findMissingSites(partition).findAny().isEmpty()
+        || (batch.page().current() && isOverdue())) {
+      finishedPartitions.set(partition);
+    }
+    return batch;
+  }
+
+  /** Returns the sites whose writes the batches so far lack. At the end, none means complete. */
+  public List<Integer> listMissingSites() {
+    return IntStream.range(0, ends.size())
+        .flatMap(this::findMissingSites)
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns a time, by the masters' clocks, up to which the end covers every write. It is empty if
+   * a site has not answered.
+   */
+  public Optional<Instant> getEndTime() {
+    long millis = ends.stream().mapToLong(ChangePage::watermarkMillis).min().orElseThrow();
+    return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
+  }
+
+  private IntStream findMissingSites(int partition) {
+    PartitionPosition position = positions[partition];
+    return position == null
+        ? IntStream.empty()
+        : position.findSitesBehind(PartitionPosition.parse(ends.get(partition).position()));
+  }
+
+  /** A later end covers an earlier one, so a site that was silent at first may still answer. */
+  private void retryUnknownEnds() throws InterruptedException {
+    if (System.nanoTime() - retryNanos < 0
+        || isOverdue()
+        || ends.stream().allMatch(ChangePage::current)) {
+      return;
+    }
+    List<ChangePage> laterEnds = feed.fetchEnds();
+    for (int partition = 0; partition < ends.size(); partition++) {
+      if (!ends.get(partition).current()) {
+        ends.set(partition, laterEnds.get(partition));
+      }
+    }
+    retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
+  }
+
+  private boolean isOverdue() {
+    return System.nanoTime() - deadlineNanos >= 0;
+  }
+}

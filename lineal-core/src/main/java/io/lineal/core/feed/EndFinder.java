@@ -1,0 +1,157 @@
+package io.lineal.core.feed;
+
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.EndReply;
+import io.lineal.core.message.Message.EndRequest;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest;
+import io.lineal.protocol.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * W6: finds a cursor that covers every write that any site has acknowledged, by asking each site's
+ * leader. No clock takes part in that.
+ */
+final class EndFinder {
+  private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+  private final Lease lease;
+  private final Replication replication;
+  private final Map<Long, Search> searchesByRequestId = new LinkedHashMap<>();
+  private long nextRequestId;
+
+  private record Search(
+      FeedSource.Pull pull, Set<Integer> askedSites, Map<Integer, EndReply> replies) {}
+
+  EndFinder(
+      Partition partition, long epoch, Appender appender, Lease lease, Replication replication) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+    this.lease = lease;
+    this.replication = replication;
+    this.nextRequestId = host.settings().incarnation() + (epoch << Integer.SIZE);
+  }
+
+  void findEnd(FeedSource.Pull pull) {
+    if (!canConfirmEnd()) {
+      pull.onRefusal().accept(Status.NOT_LEADER);
+      return;
+    }
+    long requestId = nextRequestId++;
+    Search search = new Search(pull, new HashSet<>(Set.of(host.getSite())), new HashMap<>());
+    searchesByRequestId.put(requestId, search);
+    for (RemoteSite site : replication.getSites()) {
+      if (site.getEpoch() != 0
+          && site.isReachable()
+          && !appender.getMembership().getMember(site.getSite()).isDrained()) {
+        search.askedSites().add(site.getSite());
+        site.send(new EndRequest(requestId));
+      }
+    }
+    confirmOwnEnd(requestId, this::handleReply);
+    host.scheduler().schedule(REPLY_TIMEOUT_NANOS, () -> finishSearch(requestId));
+  }
+
+  void handleRequest(int node, EndRequest request) {
+    if (canConfirmEnd()) {
+      confirmOwnEnd(request.requestId(), reply -> host.send(node, reply));
+    }
+  }
+
+  void handleReply(EndReply reply) {
+    Search search = searchesByRequestId.get(reply.requestId());
+    if (search != null) {
+      search.replies().put(reply.site(), reply);
+      if (search.replies().keySet().containsAll(search.askedSites())) {
+        finishSearch(reply.requestId());
+      }
+    }
+  }
+
+  void close() {
+    searchesByRequestId
+        .values()
+        .forEach(search -> search.pull().onRefusal().accept(Status.NOT_LEADER));
+    searchesByRequestId.clear();
+  }
+
+  /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
+  private boolean canConfirmEnd() {
+    return lease.isActive() && partition.state().isServing();
+  }
+
+  /** R4: the commit of a barrier proves that no successor had ordered anything by now. */
+  private void confirmOwnEnd(long requestId, Consumer<EndReply> onConfirmed) {
+    SequenceVector end = appender.getAppended().copy();
+    end.raiseTo(partition.state().getProgress().required());
+    EndReply reply =
+        new EndReply(
+            requestId,
+            host.getSite(),
+            host.scheduler().getWallMillis(),
+            end,
+            appender.getMembership());
+    appender.addBarrier(() -> onConfirmed.accept(reply));
+  }
+
+  private void finishSearch(long requestId) {
+    Search search = searchesByRequestId.remove(requestId);
+    if (search == null) {
+      return;
+    }
+    if (search.replies().containsKey(host.getSite())) {
+      search.pull().onPage().accept(createPage(search.replies()));
+    } else {
+      search.pull().onRefusal().accept(Status.NOT_LEADER);
+    }
+  }
+
+  private ChangePage createPage(Map<Integer, EndReply> replies) {
+    SequenceVector end = new SequenceVector(host.settings().siteCount());
+    long earliestMillis = Long.MAX_VALUE;
+    for (EndReply reply : replies.values()) {
+      end.raiseTo(reply.end());
+      earliestMillis = Math.min(earliestMillis, reply.wallMillis());
+    }
+    // A drained site writes again only after a site that knows of its undrain has moved a record
+    // to it. So it may be left out if all the others have replied, and none knows of that.
+    List<Membership> views = replies.values().stream().map(EndReply::membership).toList();
+    boolean isKnown = true;
+    for (int site = 0; site < host.settings().siteCount(); site++) {
+      if (!replies.containsKey(site) && !isDrainedInAll(views, site)) {
+        end.set(site, PullRequest.UNKNOWN_SEQUENCE);
+        isKnown = false;
+      }
+    }
+    return new ChangePage(
+        List.of(),
+        new FeedCursor(partition.state().getMembership().clusterId(), end, null).encode(),
+        /* skipped= */ false,
+        /* current= */ isKnown,
+        host.scheduler().getWallMillis(),
+        // Another mutation may follow within the same millisecond.
+        isKnown ? earliestMillis - 1 : 0);
+  }
+
+  private static boolean isDrainedInAll(List<Membership> views, int site) {
+    return views.stream().allMatch(view -> view.getMember(site).isDrained());
+  }
+}
