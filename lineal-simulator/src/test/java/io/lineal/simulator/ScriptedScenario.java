@@ -33,6 +33,11 @@ abstract class ScriptedScenario {
   }
 
   ScriptedScenario(boolean importsByValue, long retentionBytes, FaultRates rates) {
+    this(importsByValue, retentionBytes, /* maxLogBytes= */ 1000 * retentionBytes, rates);
+  }
+
+  ScriptedScenario(
+      boolean importsByValue, long retentionBytes, long maxLogBytes, FaultRates rates) {
     Configuration configuration =
         new Configuration(
             List.of(2, 2, 2),
@@ -41,7 +46,7 @@ abstract class ScriptedScenario {
             /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 4000,
             retentionBytes,
-            /* maxLogBytes= */ 1000 * retentionBytes,
+            maxLogBytes,
             rates);
     cluster = new Cluster(environment, configuration);
     client = new Client(cluster);

@@ -21,22 +21,17 @@ import java.util.function.Consumer;
 public final class Applier {
   private static final int GROUP_SIZE = 16;
   private static final int MAX_GROUPS_PER_TASK = 32;
-  private static final int MAX_PENDING_LOAD_COUNT = 1024;
   private static final long FULL_STORE_POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private final Scheduler scheduler;
   private final RecordStore store;
   private final PartitionState state;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-
-  /** The changes of the last {@link #batches}, whose missing keys have not been requested yet. */
-  private final ArrayDeque<ChangeReader> unrequestedChanges = new ArrayDeque<>();
-
+  private final KeyPrefetcher prefetcher;
   private final List<Key> groupKeys = new ArrayList<>();
   private Consumer<Key> changeListener = _ -> {};
   private long submittedPosition;
   private boolean running;
-  private int pendingLoadCount;
 
   private record Batch(ChangeReader changes, boolean ahead, Runnable onApplied) {}
 
@@ -44,6 +39,7 @@ public final class Applier {
     this.scheduler = scheduler;
     this.store = store;
     this.state = state;
+    this.prefetcher = new KeyPrefetcher(store, () -> batches.stream().map(Batch::changes));
     this.submittedPosition = state.getPosition();
   }
 
@@ -94,7 +90,7 @@ public final class Applier {
 
   private void submitBatch(Batch batch) {
     batches.add(batch);
-    unrequestedChanges.add(batch.changes());
+    prefetcher.handleSubmitted(batch.changes());
     if (!running) {
       running = true;
       applyBatches();
@@ -115,12 +111,11 @@ public final class Applier {
           return;
         }
         if (!applyGroup(changes, batches.getFirst().ahead())) {
-          loadMissingKeys(changes);
+          Key key = changes.peek().getKey();
+          prefetcher.handleMiss(key);
+          store.load(key, this::applyBatches);
           return;
         }
-      }
-      if (unrequestedChanges.size() == batches.size()) {
-        unrequestedChanges.removeFirst();
       }
       batches.removeFirst().onApplied().run();
     }
@@ -141,9 +136,11 @@ public final class Applier {
       groupKeys.add(ahead.next().getKey());
     }
     store.prefetch(groupKeys);
-    for (Key key : groupKeys) {
+    for (int index = 0; index < groupKeys.size(); index++) {
+      Key key = groupKeys.get(index);
       long handle = store.find(key);
       if (handle == RecordStore.NOT_CACHED) {
+        prefetcher.handleApplied(index);
         return false;
       }
       Change change = changes.next();
@@ -153,28 +150,7 @@ public final class Applier {
         changeListener.accept(key);
       }
     }
+    prefetcher.handleApplied(groupKeys.size());
     return true;
-  }
-
-  /**
-   * Resumes when the next key is cached, and loads later keys in parallel with it. Otherwise every
-   * entry would wait for the disk in turn, and a busy disk would limit the rate of entries.
-   */
-  private void loadMissingKeys(ChangeReader changes) {
-    store.load(changes.peek().getKey(), this::applyBatches);
-    while (!unrequestedChanges.isEmpty() && pendingLoadCount < MAX_PENDING_LOAD_COUNT) {
-      requestKeys(unrequestedChanges.removeFirst().copy());
-    }
-  }
-
-  private void requestKeys(ChangeReader changes) {
-    while (changes.hasNext()) {
-      Change change = changes.next();
-      if (change.getKind() != Change.Kind.COPY_END
-          && store.find(change.getKey()) == RecordStore.NOT_CACHED) {
-        pendingLoadCount++;
-        store.load(change.getKey(), () -> pendingLoadCount--);
-      }
-    }
   }
 }

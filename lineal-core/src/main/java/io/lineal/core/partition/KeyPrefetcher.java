@@ -1,0 +1,96 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Loads the keys of a window of changes ahead of the {@link Applier}, in parallel. Otherwise every
+ * miss would wait for the disk in turn.
+ *
+ * <p>A window that exceeds the cache evicts its own keys before their use. The window therefore
+ * halves at each such miss, and grows slowly (journal/health.md).
+ */
+final class KeyPrefetcher {
+  private static final int MAX_PENDING_LOAD_COUNT = 1024;
+  private static final int MIN_WINDOW_SIZE = 16;
+  private static final int MAX_WINDOW_SIZE = 16_384;
+
+  private final RecordStore store;
+  private final Supplier<Stream<ChangeReader>> unappliedChanges;
+  private final Set<Key> pendingKeys = new HashSet<>();
+
+  /** The changes after the {@link #examinedCount} next ones. Empty while that is 0. */
+  private final ArrayDeque<ChangeReader> unexaminedChanges = new ArrayDeque<>();
+
+  private int examinedCount;
+  private int windowSize = MAX_PENDING_LOAD_COUNT;
+
+  KeyPrefetcher(RecordStore store, Supplier<Stream<ChangeReader>> unappliedChanges) {
+    this.store = store;
+    this.unappliedChanges = unappliedChanges;
+  }
+
+  void handleSubmitted(ChangeReader changes) {
+    if (examinedCount > 0) {
+      unexaminedChanges.add(changes.copy());
+    }
+  }
+
+  /** Moves the window past {@code changeCount} changes, which are at most a group. */
+  void handleApplied(int changeCount) {
+    if (examinedCount > changeCount) {
+      examinedCount -= changeCount;
+    } else if (examinedCount > 0) {
+      discardWindow();
+    }
+    if (changeCount > 0 && windowSize < MAX_WINDOW_SIZE) {
+      windowSize++;
+    }
+  }
+
+  /** Fills the window. The next change has {@code missingKey}, which is not cached. */
+  void handleMiss(Key missingKey) {
+    if (examinedCount > 0 && !pendingKeys.contains(missingKey)) {
+      windowSize = Math.max(Math.min(windowSize, examinedCount) / 2, MIN_WINDOW_SIZE);
+      discardWindow();
+    }
+    if (pendingKeys.size() >= MAX_PENDING_LOAD_COUNT) {
+      return;
+    }
+    if (examinedCount == 0) {
+      unappliedChanges.get().map(ChangeReader::copy).forEach(unexaminedChanges::add);
+    }
+    while (!unexaminedChanges.isEmpty()
+        && examinedCount < windowSize
+        && pendingKeys.size() < MAX_PENDING_LOAD_COUNT) {
+      if (unexaminedChanges.getFirst().hasNext()) {
+        examineChange(unexaminedChanges.getFirst().next());
+      } else {
+        unexaminedChanges.removeFirst();
+      }
+    }
+  }
+
+  private void examineChange(Change change) {
+    if (change.getKind() == Change.Kind.COPY_END) {
+      return;
+    }
+    examinedCount++;
+    Key key = change.getKey();
+    if (store.find(key) == RecordStore.NOT_CACHED && pendingKeys.add(key)) {
+      store.load(key, () -> pendingKeys.remove(key));
+    }
+  }
+
+  private void discardWindow() {
+    examinedCount = 0;
+    unexaminedChanges.clear();
+  }
+}

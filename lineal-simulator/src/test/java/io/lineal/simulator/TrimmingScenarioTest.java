@@ -1,0 +1,43 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** H1: the writes of one test are several times the limit of the log. */
+class TrimmingScenarioTest extends ScriptedScenario {
+  private static final int WRITE_COUNT = 3000;
+
+  TrimmingScenarioTest() {
+    super(
+        /* importsByValue= */ true,
+        /* retentionBytes= */ 8000,
+        /* maxLogBytes= */ 64_000,
+        FaultRates.NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "HUNG"})
+  void standbyThatCannotCheckpointDoesNotFillTheLog(DiskDevice.Fault fault) {
+    liveness.checkConvergence();
+    Node standby = cluster.getNodes(0).getLast();
+    Runnable repair = standby.getDevice().startFault(fault);
+    List<Reply> replies = new ArrayList<>();
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      submitUpdate(0, KEY, replies::add);
+      environment.loop.runFor(20 * MILLISECOND);
+    }
+    waitUntil(() -> replies.size() == WRITE_COUNT);
+
+    assertThat(replies).map(Reply::status).containsOnly(Status.OK);
+    assertThat(standby.getStatus().healthy()).isFalse();
+    repair.run();
+    liveness.checkConvergence();
+    liveness.checkReplicasHealthy();
+  }
+}
