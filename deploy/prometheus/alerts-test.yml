@@ -17,6 +17,20 @@ tests:
             exp_annotations:
               summary: Site eu has 1 partitions with fewer current standbys than configured.
 
+  - name: an impaired replica fires after one minute
+    interval: 1m
+    input_series:
+      - {series: 'lineal_healthy{site="eu", node="a", partition="0"}', values: 1 0 0 0}
+      - {series: 'lineal_healthy{site="eu", node="a", partition="1"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 1m30s, alertname: LinealReplicaImpaired}
+      - eval_time: 2m
+        alertname: LinealReplicaImpaired
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, node: a}
+            exp_annotations:
+              summary: 1 replicas on a make no progress; its /v1/status names the cause.
+
   - name: a partition that reports nothing has no leader
     interval: 1m
     input_series:

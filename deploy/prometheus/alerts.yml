@@ -14,7 +14,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Storage node {{ $labels.node }} has not caught up."
+          summary: "Storage node {{ $labels.node }} has not caught up, or is impaired."
+
+      - alert: LinealReplicaImpaired
+        expr: count by (site, node) (lineal_healthy == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.node }} make no progress; its /v1/status names the cause."
 
       - alert: LinealPartitionWithoutLeader
         # Counting partitions also detects those whose replicas are all down and report nothing.

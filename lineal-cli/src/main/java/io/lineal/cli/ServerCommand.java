@@ -90,7 +90,7 @@ final class ServerCommand implements Callable<Integer> {
       ShardPinner.start(shardCpus, config.settings().storageThreads());
     }
     StorageNode node = StorageNode.start(config, name);
-    closeAtExit(() -> node.drainAndClose(drainDelay));
+    ServerLifecycle.closeAtExit(() -> node.drainAndClose(drainDelay), drainDelay);
     node.awaitTermination();
   }
 
@@ -105,12 +105,8 @@ final class ServerCommand implements Callable<Integer> {
                   site.queueNodes().indexOf(self),
                   self.dataDirectory(),
                   security.loadTls(config, self)));
-      closeAtExit(node::close);
+      ServerLifecycle.closeAtExit(node::close, Duration.ZERO);
       node.awaitTermination();
     }
-  }
-
-  private static void closeAtExit(Runnable closeAction) {
-    Runtime.getRuntime().addShutdownHook(new Thread(closeAction, "shutdown"));
   }
 }

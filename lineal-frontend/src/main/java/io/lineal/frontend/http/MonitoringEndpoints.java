@@ -47,7 +47,8 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
 
   private CompletableFuture<Response> checkReadiness(ApiRequest request) {
     if (!node.view().isReady()) {
-      throw new Problem(SERVICE_UNAVAILABLE, "not_ready", "the node has not caught up");
+      throw new Problem(
+          SERVICE_UNAVAILABLE, "not_ready", "the node has not caught up, or is impaired");
     }
     return completedFuture(describeHealth("ready"));
   }

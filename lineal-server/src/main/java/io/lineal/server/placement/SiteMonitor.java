@@ -11,6 +11,7 @@ import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -27,6 +28,7 @@ public final class SiteMonitor {
   private final PushPacer pushPacer;
   private final Announcements announcements;
   private final Map<Integer, Long> leaderAnnouncementNanos = new ConcurrentHashMap<>();
+  private final Set<Integer> stalledShards = ConcurrentHashMap.newKeySet();
   private Placement placement;
   private long clusterId;
   private volatile SiteView view;
@@ -84,6 +86,24 @@ public final class SiteMonitor {
     }
   }
 
+  /** H1: the replicas of a stalled shard are announced as unhealthy, whatever they last said. */
+  public void setShardStalled(int shardIndex, boolean stalled) {
+    if (stalled) {
+      stalledShards.add(shardIndex);
+    } else {
+      stalledShards.remove(shardIndex);
+    }
+  }
+
+  /**
+   * Returns true if the thread of this node's replica of {@code partition} is blocked. May be
+   * called on any thread.
+   */
+  public boolean isShardStalled(int partition) {
+    return stalledShards.contains(
+        view.placement().getShard(self, partition, config.settings().storageThreads()));
+  }
+
   public void removeLocalState(int partition) {
     localStates.remove(partition);
     requestAnnouncement();
@@ -133,7 +153,10 @@ public final class SiteMonitor {
     if (site.version() == 0 || site.findNode(self.name()).isEmpty()) {
       return;
     }
-    List<ReplicaState> states = List.copyOf(localStates.values());
+    List<ReplicaState> states =
+        localStates.values().stream()
+            .map(state -> isShardStalled(state.partition()) ? state.markUnhealthy() : state)
+            .toList();
     localStatesChanged |= announcements.put(self.id(), states);
     refreshViewIf(localStatesChanged);
     PeerFrame frame = new NodeMessage.Announcement(states).toFrame();

@@ -43,7 +43,15 @@ public final class ReplicaManager {
       List<Integer> partitions = directory.listPartitions();
       started = true;
       partitions.forEach(this::addReplica);
+      IntStream.range(0, environment.shards().size()).forEach(this::watchShard);
     }
+  }
+
+  private void watchShard(int shardIndex) {
+    new ShardWatchdog(
+            environment.shards().get(shardIndex),
+            stalled -> environment.monitor().setShardStalled(shardIndex, stalled))
+        .start(environment.controlShard());
   }
 
   /** Starts a replica of {@code partition}, unless the node has one. Does not block. */

@@ -221,6 +221,10 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. */
   CompletableFuture<ReplicaReport> collectReport() {
+    if (environment.monitor().isShardStalled(partition)) {
+      return CompletableFuture.completedFuture(
+          ReplicaReport.createStopped(partition, "its thread has been blocked for over 2 s"));
+    }
     return CompletableFuture.supplyAsync(
         () ->
             scheduler.isStopped()
@@ -246,10 +250,11 @@ public final class ReplicaRunner {
   private void publishState() {
     ReplicaStatus status = replica.getStatus();
     LOG.info(
-        "Partition {}: leader={}, readable={}, epoch={}, position={}",
+        "Partition {}: leader={}, readable={}, healthy={}, epoch={}, position={}",
         partition,
         status.leader(),
         status.readable(),
+        status.healthy(),
         status.epoch(),
         status.position());
     environment.publishClusterId(replica.getClusterId());
