@@ -7,8 +7,7 @@
     </encoder>
   </appender>
   <logger name="io.lineal" level="${LINEAL_LOG_LEVEL:-${lineal.log.level:-WARN}}"/>
-  <!-- Both log at length about a peer that is down; Lineal reports such failures itself. -->
-  <logger name="org.apache.bookkeeper" level="${LINEAL_LIBRARY_LOG_LEVEL:-OFF}"/>
+  <!-- ZooKeeper logs at length about a peer that is down; Lineal reports such failures itself. -->
   <logger name="org.apache.zookeeper" level="${LINEAL_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${LINEAL_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="stderr"/>

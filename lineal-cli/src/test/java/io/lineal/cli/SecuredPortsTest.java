@@ -19,18 +19,20 @@ import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
+import io.lineal.queue.ledger.Message;
+import io.lineal.queue.ledger.MessageCodec;
 import io.lineal.security.CertificateAuthority;
 import io.lineal.security.Credential;
 import io.lineal.server.net.NodeIdentity;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,12 +40,9 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
-import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.OperationType;
-import org.apache.bookkeeper.proto.ProtocolVersion;
-import org.apache.bookkeeper.proto.Request;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -65,8 +64,6 @@ final class SecuredPortsTest {
     ELECTION,
     REPAIR
   }
-
-  private static final int ERROR_CODE_OFFSET = 4;
 
   private final SecuredCluster secured = new SecuredCluster(1, 2, 3);
   private final QueueNodeConfig queueNode = secured.getSite().queueNodes().getFirst();
@@ -95,9 +92,9 @@ final class SecuredPortsTest {
   }
 
   @Test
-  void bookieRefusesAClientThatSkipsStartTls() throws IOException {
+  void bookieRefusesAClientThatSkipsTls() throws IOException {
     try (Socket socket = connectPlain(queueNode.bookiePort())) {
-      assertThat(readLedgerEntry(socket)).isEqualTo(BookieProtocol.EUA);
+      assertThat(isHelloAnswered(socket)).isFalse();
     }
   }
 
@@ -257,37 +254,19 @@ final class SecuredPortsTest {
   }
 
   private boolean isServedByBookie(SSLContext context) throws IOException {
-    Request upgrade = new Request();
-    upgrade
-        .setHeader()
-        .setVersion(ProtocolVersion.VERSION_THREE)
-        .setOperation(OperationType.START_TLS)
-        .setTxnId(1);
-    upgrade.setStartTLSRequest();
-    try (Socket socket = connectPlain(queueNode.bookiePort())) {
-      var _ = callBookie(socket, upgrade.toByteArray());
-      return readLedgerEntry(startTls(context, socket)) != BookieProtocol.EUA;
+    try (Socket socket = startTls(context, connectPlain(queueNode.bookiePort()))) {
+      return isHelloAnswered(socket);
     }
   }
 
-  /** Returns the error code of a read in BookKeeper's protocol version 2. */
-  private static int readLedgerEntry(Socket socket) throws IOException {
-    byte[] request =
-        ByteBuffer.allocate(20)
-            .put((byte) 2)
-            .put(BookieProtocol.READENTRY)
-            .putShort((short) 0)
-            .putLong(1)
-            .putLong(0)
-            .array();
-    return ByteBuffer.wrap(callBookie(socket, request)).getInt(ERROR_CODE_OFFSET);
-  }
-
-  private static byte[] callBookie(Socket socket, byte[] request) throws IOException {
-    DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-    output.writeInt(request.length);
-    output.write(request);
-    DataInputStream input = new DataInputStream(socket.getInputStream());
-    return input.readNBytes(input.readInt());
+  /** A queue node names itself in its answer to any hello, and then closes the connection. */
+  private boolean isHelloAnswered(Socket socket) throws IOException {
+    ByteBuf hello =
+        MessageCodec.encode(
+            new Message.Hello("", "", new UUID(0, 0), ""), ByteBufAllocator.DEFAULT);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+    hello.release();
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII)
+        .contains(":" + queueNode.bookiePort());
   }
 }

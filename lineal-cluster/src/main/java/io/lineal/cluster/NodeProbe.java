@@ -37,7 +37,11 @@ final class NodeProbe {
       boolean ready,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> formats,
       List<Integer> preferredPartitions,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<QueueLink> queueNodes,
       List<Replica> replicas) {}
+
+  /** A queue node as the reporting storage node sees it. */
+  record QueueLink(String node, boolean connected) {}
 
   record Replica(
       int partition,

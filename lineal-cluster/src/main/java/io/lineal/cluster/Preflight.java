@@ -41,6 +41,11 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
       }
     }
     reports.forEach(report -> FormatVersions.checkCompatible(report.node(), report.formats()));
+    for (StorageReport report : reports) {
+      report.queueNodes().stream()
+          .filter(link -> !link.connected())
+          .forEach(link -> problems.add(report.node() + " is not connected to " + link.node()));
+    }
     IntStream.range(0, config.partitionCount())
         .forEach(partition -> findProblem(partition, reports).ifPresent(problems::add));
     return problems;

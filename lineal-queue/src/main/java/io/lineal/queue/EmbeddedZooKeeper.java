@@ -7,13 +7,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.bookkeeper.proto.checksum.DigestManager;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -76,7 +74,7 @@ final class EmbeddedZooKeeper implements Closeable {
   private final QueueNodeSettings settings;
   private final Path directory;
   private volatile Run run;
-  private volatile byte @Nullable [] masterKey;
+  private volatile @Nullable SiteRecord site;
 
   /** Must precede any use of ZooKeeper's server classes. */
   static void setProperties(@Nullable NodeTls tls) {
@@ -203,19 +201,15 @@ final class EmbeddedZooKeeper implements Closeable {
     return run.peer().getPeerState() == QuorumPeer.ServerState.LEADING;
   }
 
-  /** Returns the key that clients of this incarnation present, or null if there is none yet. */
-  byte @Nullable [] findMasterKey() {
+  /** Returns the site's record, or null if no storage node has stored one yet. */
+  @Nullable SiteRecord findSite() {
     try {
-      SiteRecord site =
-          masterKey == null ? QueueMetadata.findSite(run.database().getDataTree()) : null;
-      if (site != null) {
-        masterKey = DigestManager.generateMasterKey(site.getLedgerPassword());
+      if (site == null) {
+        site = QueueMetadata.findSite(run.database().getDataTree());
       }
-      return masterKey;
+      return site;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
     }
   }
 

@@ -1,8 +1,6 @@
 package io.lineal.queue;
 
 import io.lineal.core.spi.PartitionLog;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,7 +9,9 @@ import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
-/** A stored entry is {@code format:1 length:4 body}. The body is LZ4 if that is shorter. */
+/**
+ * The body of a stored entry is {@code format:1 length:4 data}. The data is LZ4 if that is shorter.
+ */
 final class EntryCodec {
   private static final byte FORMAT_PLAIN = 1;
   private static final byte FORMAT_LZ4 = 2;
@@ -23,7 +23,7 @@ final class EntryCodec {
 
   private EntryCodec() {}
 
-  static ByteBuf encode(byte[] entry) {
+  static ByteBuffer encode(byte[] entry) {
     byte[] stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(entry.length)];
     int bodyLength = COMPRESSOR.compress(entry, 0, entry.length, stored, HEADER_BYTES);
     byte format = FORMAT_LZ4;
@@ -33,7 +33,7 @@ final class EntryCodec {
       System.arraycopy(entry, 0, stored, HEADER_BYTES, bodyLength);
     }
     ByteBuffer.wrap(stored).put(format).putInt(entry.length);
-    return Unpooled.wrappedBuffer(stored, 0, HEADER_BYTES + bodyLength);
+    return ByteBuffer.wrap(stored, 0, HEADER_BYTES + bodyLength);
   }
 
   static byte[] decode(byte[] stored) throws IOException {

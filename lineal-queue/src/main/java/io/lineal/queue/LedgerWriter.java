@@ -2,59 +2,49 @@ package io.lineal.queue;
 
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.queue.ledger.QuorumWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
-import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One epoch of a partition log. Appends involve only bookies. Confined to the owner thread. */
+/**
+ * One epoch of a partition log: maps positions to the entries of its ledger, and trims. Appends do
+ * not involve ZooKeeper. Confined to the owner thread.
+ */
 final class LedgerWriter implements PartitionLog.Writer {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerWriter.class);
-  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(2);
-
-  /** {@code committedPosition} is the value that the writer had when it sent the entry. */
-  private record PendingAppend(long sendNanos, long committedPosition) {}
+  private static final Duration TRIM_RETRY_DELAY = Duration.ofSeconds(2);
 
   private final PartitionLedgers ledgers;
   private final OwnerThread owner;
-  private final WriteAdvHandle ledger;
   private final long recoveredPosition;
-  private final long maxEntryCount;
-  private final Queue<PendingAppend> pendingAppends = new ArrayDeque<>();
   private LedgerChain chain;
-  private PartitionLog.@Nullable Listener listener;
+
+  /** Confined to the loop of the client, which need not be the owner thread. */
+  private @Nullable QuorumWriter quorumWriter;
+
   private long committedPosition;
-  private boolean timeoutScheduled;
   private boolean failed;
   private boolean closed;
 
-  /**
-   * Recovery reads forward from the committed position that the last stored entry carries, so
-   * nothing after the position that the last committed entry carries may be trimmed.
-   */
+  /** A recovery may have to read the entries from this position. */
   private long maxTrimPosition;
 
   private long requestedTrimPosition;
   private boolean trimming;
 
-  LedgerWriter(
-      PartitionLedgers ledgers,
-      PartitionLedgers.Epoch epoch,
-      long maxEntryCount,
-      OwnerThread owner) {
+  /** Creates the writer of the last ledger of {@code chain}. */
+  LedgerWriter(PartitionLedgers ledgers, LedgerChain chain, OwnerThread owner) {
     this.ledgers = ledgers;
-    this.maxEntryCount = maxEntryCount;
+    this.chain = chain;
     this.owner = owner;
-    ledger = epoch.ledger();
-    chain = epoch.chain();
     recoveredPosition = chain.ledgers().getLast().startPosition() - 1;
     committedPosition = recoveredPosition;
     maxTrimPosition = recoveredPosition + 1;
@@ -77,13 +67,28 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   @Override
   public boolean needsNewEpoch() {
-    return committedPosition - recoveredPosition >= maxEntryCount
-        || ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
+    return ledgers.getAssignedEnsemble().supersedes(chain.ensemble());
   }
 
   @Override
-  public void setListener(PartitionLog.Listener newListener) {
-    listener = newListener;
+  public void setListener(PartitionLog.Listener listener) {
+    long ledgerId = ledgers.getLastLedgerId(chain);
+    List<String> ensemble = chain.ensemble().bookieIds();
+    QuorumWriter.Listener relay =
+        new QuorumWriter.Listener() {
+          @Override
+          public void onCommitted(long entryId, long recoveryEntryId) {
+            owner.execute(() -> reportCommit(listener, entryId, recoveryEntryId));
+          }
+
+          @Override
+          public void onFailed(IOException cause) {
+            owner.execute(() -> reportFailure(listener, cause));
+          }
+        };
+    ledgers
+        .getClient()
+        .dispatch(client -> quorumWriter = client.createWriter(ledgerId, ensemble, relay));
   }
 
   @Override
@@ -95,56 +100,22 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    long position = committedPosition + pendingAppends.size() + 1;
-    pendingAppends.add(new PendingAppend(System.nanoTime(), committedPosition));
-    // Not whenCompleteAsync, whose future would swallow an exception of the listener.
-    var _ =
-        ledger
-            .writeAsync(position - recoveredPosition - 1, EntryCodec.encode(entry))
-            .whenComplete((_, error) -> owner.execute(() -> onAppended(position, error)));
-    if (!timeoutScheduled) {
-      checkTimeout();
+    ByteBuffer body = EntryCodec.encode(entry);
+    ledgers.getClient().dispatch(_ -> Objects.requireNonNull(quorumWriter).append(body));
+  }
+
+  private void reportCommit(PartitionLog.Listener listener, long entryId, long recoveryEntryId) {
+    if (!closed) {
+      committedPosition = recoveredPosition + 1 + entryId;
+      maxTrimPosition = recoveredPosition + 1 + recoveryEntryId;
+      listener.onCommitted(committedPosition);
     }
   }
 
-  /** BookKeeper reports success only once all earlier entries have succeeded. */
-  private void onAppended(long position, @Nullable Throwable error) {
-    if (error != null) {
-      reportFailure(
-          new IOException("the append at position " + position + " failed: " + error, error));
-    } else if (!failed && !closed && position > committedPosition) {
-      for (; committedPosition < position; committedPosition++) {
-        maxTrimPosition = pendingAppends.remove().committedPosition() + 1;
-      }
-      Objects.requireNonNull(listener).onCommitted(position);
-    }
-  }
-
-  private void checkTimeout() {
-    PendingAppend oldest = pendingAppends.peek();
-    timeoutScheduled = oldest != null;
-    if (oldest == null) {
-      return;
-    }
-    long remainingNanos = APPEND_TIMEOUT.toNanos() - (System.nanoTime() - oldest.sendNanos());
-    if (remainingNanos > 0) {
-      owner.schedule(remainingNanos, this::checkTimeout);
-    } else {
-      reportFailure(
-          new IOException(
-              "no majority of queue nodes stored position "
-                  + (committedPosition + 1)
-                  + " in "
-                  + APPEND_TIMEOUT.toMillis()
-                  + " ms"));
-    }
-  }
-
-  private void reportFailure(Exception cause) {
-    if (!failed && !closed) {
+  private void reportFailure(PartitionLog.Listener listener, IOException cause) {
+    if (!closed) {
       failed = true;
-      pendingAppends.clear();
-      Objects.requireNonNull(listener).onFailed(cause);
+      listener.onFailed(cause);
     }
   }
 
@@ -207,7 +178,7 @@ final class LedgerWriter implements PartitionLog.Writer {
 
   private void onTrimFailed(Exception cause) {
     LOG.warn("Retrying: {}", cause.getMessage());
-    owner.schedule(APPEND_TIMEOUT.toNanos(), this::resumeTrimming);
+    owner.schedule(TRIM_RETRY_DELAY.toNanos(), this::resumeTrimming);
   }
 
   private void resumeTrimming() {
@@ -218,6 +189,13 @@ final class LedgerWriter implements PartitionLog.Writer {
   @Override
   public void close() {
     closed = true;
-    pendingAppends.clear();
+    ledgers
+        .getClient()
+        .dispatch(
+            _ -> {
+              if (quorumWriter != null) {
+                quorumWriter.close();
+              }
+            });
   }
 }

@@ -1,49 +1,52 @@
 package io.lineal.queue;
 
+import com.google.common.primitives.Ints;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.queue.MetadataStore.Value;
+import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerIds;
+import io.lineal.queue.ledger.StoredEntry;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.bookkeeper.client.api.WriteAdvHandle;
 
-/** The blocking operations on one partition log: open, read and trim. */
+/** The ledgers of one partition log, and their chain. Opening, reading and trimming block. */
 final class PartitionLedgers {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** A new epoch: the chain that ends with its ledger, and that ledger. */
-  record Epoch(LedgerChain chain, WriteAdvHandle ledger) {}
+  /** Leaves 27 bits of a tail for the epoch. At 2,000 entries/s, 36 bits last a year. */
+  private static final int TAIL_ENTRY_BITS = 36;
 
   private record StoredChain(LedgerChain chain, int version) {}
 
   private final MetadataStore metadata;
-  private final LedgerClient ledgers;
+  private final LoopClient client;
   private final Supplier<QueueMembership> membership;
   private final int partition;
   private final String path;
-  private final byte[] password;
 
   PartitionLedgers(
       MetadataStore metadata,
-      LedgerClient ledgers,
+      LoopClient client,
       Supplier<QueueMembership> membership,
       SiteRecord site,
       int partition) {
     this.membership = membership;
     this.metadata = metadata;
-    this.ledgers = ledgers;
+    this.client = client;
     this.partition = partition;
     path = site.getLogsPath() + "/" + partition;
-    password = site.getLedgerPassword();
   }
 
   /** F1: recovers the last ledger, then claims the next epoch with one compare-and-set. */
-  Epoch openNextEpoch(long firstNeededPosition)
+  LedgerChain openNextEpoch(long firstNeededPosition)
       throws IOException, LogTrimmedException, QueueMismatchException {
     Deadline deadline = new Deadline("opening the log of partition " + partition, TIMEOUT);
     long token = RANDOM.nextLong();
@@ -63,34 +66,70 @@ final class PartitionLedgers {
         chain = stored.chain();
       }
     }
-    long ledgerId = LedgerIds.of(partition, chain.getEpoch());
-    return new Epoch(chain, ledgers.createLedger(ledgerId, chain.ensemble(), password, deadline));
+    return chain;
+  }
+
+  LoopClient getClient() {
+    return client;
+  }
+
+  long getLastLedgerId(LedgerChain chain) {
+    return LedgerIds.of(partition, chain.getEpoch());
   }
 
   Ensemble getAssignedEnsemble() {
     return membership.get().getEnsemble(partition);
   }
 
+  boolean isMajorityReachable() {
+    List<String> ensemble = getAssignedEnsemble().bookieIds();
+    Set<String> reachableIds = client.getReachableNodeIds();
+    return ensemble.stream().filter(reachableIds::contains).count()
+        >= Quorums.getMajority(ensemble.size());
+  }
+
+  /** Returns a number that grows when any writer stores an entry. Does not block. */
+  CompletableFuture<Long> probeTail() {
+    return client
+        .submit(ledgers -> ledgers.probeTail(partition, getAssignedEnsemble().bookieIds()))
+        .thenApply(
+            last -> (LedgerIds.getEpoch(last.ledgerId()) << TAIL_ENTRY_BITS) + last.entryId() + 1);
+  }
+
   private long recoverLastLedger(LedgerChain chain, Deadline deadline) throws IOException {
-    long epoch = chain.getEpoch();
-    return epoch == 0
-        ? 0
-        : ledgers.recoverLedger(
-            LedgerIds.of(partition, epoch), chain.ensemble(), password, deadline);
+    if (chain.getEpoch() == 0) {
+      return 0;
+    }
+    List<String> ensemble = chain.ensemble().bookieIds();
+    return deadline.await(
+        client.submit(ledgers -> ledgers.recoverLedger(getLastLedgerId(chain), ensemble)));
   }
 
   /** Reads at least one entry, and none past {@code toPosition} or the end of its ledger. */
   List<byte[]> readEntries(LedgerChain chain, long fromPosition, long toPosition, int maxBytes)
       throws IOException {
     Deadline deadline = new Deadline("reading the log of partition " + partition, TIMEOUT);
-    long maxCount = Math.min(toPosition, chain.getLedgerEnd(fromPosition)) - fromPosition + 1;
-    return ledgers.readEntries(
-        chain.getAddress(partition, fromPosition),
-        chain.ensemble(),
-        maxCount,
-        maxBytes,
-        password,
-        deadline);
+    EntryAddress first = chain.getAddress(partition, fromPosition);
+    int maxCount =
+        Ints.saturatedCast(
+            Math.min(toPosition, chain.getLedgerEnd(fromPosition)) - fromPosition + 1);
+    // Entries compress to about half, and those past maxBytes would be transferred for nothing.
+    List<StoredEntry> storedEntries =
+        deadline.await(
+            client.submit(
+                ledgers ->
+                    ledgers.readEntries(
+                        first, chain.ensemble().bookieIds(), maxCount, maxBytes / 2)));
+    List<byte[]> entries = new ArrayList<>();
+    long totalBytes = 0;
+    for (StoredEntry stored : storedEntries) {
+      entries.add(EntryCodec.decode(stored.copyBody()));
+      totalBytes += entries.getLast().length;
+      if (totalBytes >= maxBytes) {
+        break;
+      }
+    }
+    return entries;
   }
 
   /** Returns the trimmed chain, or nothing if {@code epoch} is no longer the last. */

@@ -4,14 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.net.HostResolver;
 import io.lineal.queue.MetadataStore.Value;
+import io.lineal.queue.ledger.LedgerClient;
+import io.lineal.queue.ledger.QuorumWriter;
+import io.lineal.queue.net.Channels;
 import io.lineal.security.NodeTls;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,8 +34,14 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   /** The first of the logs that hold no data, above the 16,384 possible partitions. */
   private static final int WARM_UP_PARTITION = 1 << 20;
 
+  /** A log that was opened in one incarnation of the queue must never reach the next. */
+  private record ClientKey(SiteRecord site, EventLoop loop) {}
+
   private final MetadataStore metadata;
-  private final LedgerClient ledgers;
+  private final HostResolver resolver;
+  private final @Nullable NodeTls tls;
+  private final EventLoop ownLoop = Channels.createLoop("queue-client");
+  private final Map<ClientKey, LoopClient> clients = new ConcurrentHashMap<>();
   private final List<QueueNodeAddress> configuredNodes;
   private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
@@ -35,7 +50,13 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
    */
   public QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
-    ledgers = new LedgerClient(tls);
+    this(nodes, tls, HostResolver.SYSTEM);
+  }
+
+  QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls, HostResolver resolver)
+      throws IOException {
+    this.tls = tls;
+    this.resolver = resolver;
     metadata = new MetadataStore(nodes, tls);
     configuredNodes = List.copyOf(nodes);
     membership =
@@ -128,48 +149,85 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    */
   private PartitionLedgers createWarmUpLog(SiteRecord joinedSite) {
     int partition = WARM_UP_PARTITION + Math.floorMod(listNodes().hashCode(), WARM_UP_PARTITION);
-    return new PartitionLedgers(metadata, ledgers, membership::getCached, joinedSite, partition);
+    return createLedgers(joinedSite, partition, ownLoop);
   }
 
-  /** Loads the classes and opens the connections that the first failover would otherwise await. */
+  /** Loads the classes that the first failover would otherwise await. */
   private static void warmUp(PartitionLedgers log) throws QueueMismatchException {
     try {
       log.openNextEpoch(Long.MAX_VALUE);
-      PartitionLedgers.Epoch epoch = log.openNextEpoch(Long.MAX_VALUE);
-      Deadline deadline = new Deadline("the warm-up append", JOIN_TIMEOUT);
-      deadline.await(epoch.ledger().writeAsync(0, EntryCodec.encode(new byte[0])));
-      long position = epoch.chain().ledgers().getLast().startPosition();
-      log.readEntries(epoch.chain(), position, position, 1);
-      log.trim(epoch.chain().getEpoch(), position);
+      LedgerChain chain = log.openNextEpoch(Long.MAX_VALUE);
+      new Deadline("the warm-up append", JOIN_TIMEOUT)
+          .await(
+              log.getClient()
+                  .submit(client -> appendOnce(client, log.getLastLedgerId(chain), chain)));
+      long position = chain.ledgers().getLast().startPosition();
+      log.readEntries(chain, position, position, 1);
+      log.trim(chain.getEpoch(), position);
     } catch (IOException | LogTrimmedException e) {
       // Storage nodes that start together fence each other here.
       LOG.debug("The warm-up ended early", e);
     }
   }
 
-  @Override
-  public PartitionLog getLog(int partition, Executor ownerThread) {
-    OwnerThread owner = new OwnerThread(ownerThread);
-    return (firstNeededPosition, onOpened, onFailure) ->
-        owner.runBlocking(
-            () -> openWriter(partition, firstNeededPosition, owner), onOpened, onFailure);
+  private static CompletableFuture<Long> appendOnce(
+      LedgerClient client, long ledgerId, LedgerChain chain) {
+    CompletableFuture<Long> committed = new CompletableFuture<>();
+    QuorumWriter writer =
+        client.createWriter(
+            ledgerId,
+            chain.ensemble().bookieIds(),
+            new QuorumWriter.Listener() {
+              @Override
+              public void onCommitted(long entryId, long recoveryEntryId) {
+                committed.complete(entryId);
+              }
+
+              @Override
+              public void onFailed(IOException cause) {
+                committed.completeExceptionally(cause);
+              }
+            });
+    writer.append(EntryCodec.encode(new byte[0]));
+    return committed.whenComplete((_, _) -> writer.close());
   }
 
-  private PartitionLog.Writer openWriter(int partition, long firstNeededPosition, OwnerThread owner)
-      throws IOException, LogTrimmedException, QueueMismatchException {
-    SiteRecord joinedSite = site;
-    if (joinedSite == null) {
-      throw new IOException("this node has not yet verified the identity of the site's queue");
-    }
-    PartitionLedgers log =
-        new PartitionLedgers(metadata, ledgers, membership::getCached, joinedSite, partition);
-    return new LedgerWriter(
-        log, log.openNextEpoch(firstNeededPosition), LedgerClient.MAX_ENTRY_COUNT, owner);
+  @Override
+  public PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop) {
+    Supplier<@Nullable PartitionLedgers> ledgersIfJoined =
+        () -> {
+          SiteRecord joinedSite = site;
+          return joinedSite == null ? null : createLedgers(joinedSite, partition, loop);
+        };
+    // This connects the loop at once, so that a standby is ready for a failover.
+    var _ = ledgersIfJoined.get();
+    return new QueueLog(ledgersIfJoined, new OwnerThread(ownerThread));
+  }
+
+  /** Returns a log whose sockets are on this client's own thread. */
+  PartitionLog getLog(int partition, Executor ownerThread) {
+    return getLog(partition, ownerThread, ownLoop);
+  }
+
+  private PartitionLedgers createLedgers(SiteRecord joinedSite, int partition, EventLoop loop) {
+    LoopClient client =
+        clients.computeIfAbsent(
+            new ClientKey(joinedSite, loop),
+            _ -> new LoopClient(loop, joinedSite, membership::getCached, resolver, tls));
+    return new PartitionLedgers(metadata, client, membership::getCached, joinedSite, partition);
+  }
+
+  /** Returns true if every loop that has a log has a verified, live connection to {@code node}. */
+  public boolean isConnected(QueueNodeAddress node) {
+    return site != null
+        && clients.values().stream()
+            .allMatch(client -> client.getReachableNodeIds().contains(node.getBookieId()));
   }
 
   @Override
   public void close() {
     metadata.close();
-    ledgers.close();
+    clients.values().forEach(client -> client.dispatch(LedgerClient::close));
+    Channels.stopLoop(ownLoop);
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.queue;
 
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.queue.ledger.MessageCodec;
 import java.util.Map;
 
 /** The formats that queue nodes store and send. */
@@ -14,6 +15,7 @@ public final class QueueFormats {
         "queue_ledger_chain", LedgerChain.VERSION,
         "queue_membership", QueueMembership.FORMAT.version(),
         "queue_site_record", SiteRecord.VERSION,
+        "queue_ledger_protocol", MessageCodec.VERSION,
         "queue_repair_protocol", RepairServer.VERSION);
   }
 }

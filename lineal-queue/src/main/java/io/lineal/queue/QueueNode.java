@@ -3,6 +3,8 @@ package io.lineal.queue;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.net.LedgerServer;
 import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -95,8 +97,7 @@ public final class QueueNode implements AutoCloseable {
         resources.register(
             new EmbeddedZooKeeper(
                 settings, directory.getZooKeeperDirectory(), catchUp.getMembership()));
-    JournalBookie bookie = new JournalBookie(store, zooKeeper::findMasterKey);
-    resources.register(new EmbeddedBookie(settings.getAddress(), settings.tls(), bookie));
+    resources.register(startLedgerServer(store, zooKeeper));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 
@@ -109,6 +110,21 @@ public final class QueueNode implements AutoCloseable {
       }
       Thread.sleep(MAINTENANCE_INTERVAL);
     }
+  }
+
+  private LedgerServer startLedgerServer(LedgerStore store, EmbeddedZooKeeper zooKeeper)
+      throws IOException {
+    QueueNodeAddress address = settings.getAddress();
+    Supplier<@Nullable Hello> identity =
+        () -> {
+          SiteRecord site = zooKeeper.findSite();
+          return site == null ? null : site.createHello(address.getBookieId());
+        };
+    return new LedgerServer(
+        new InetSocketAddress(address.host(), address.bookiePort()),
+        store,
+        identity,
+        settings.tls());
   }
 
   private LedgerStore openStore(DataDirectory directory) throws IOException {

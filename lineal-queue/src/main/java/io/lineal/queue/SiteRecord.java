@@ -1,9 +1,9 @@
 package io.lineal.queue;
 
+import io.lineal.queue.ledger.Message.Hello;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
 /** The site-wide facts in ZooKeeper, written once by the first storage node that joins. */
@@ -13,15 +13,16 @@ record SiteRecord(ClusterIdentity identity, UUID incarnation) {
   static final int VERSION = 1;
 
   /**
-   * Returns the parent of the ledger chains. Like the ledger password it names the incarnation, so
+   * Returns the parent of the ledger chains. Like {@link #createHello} it names the incarnation, so
    * a client that outlives a queue can use neither the metadata nor the bookies of the next (F8).
    */
   String getLogsPath() {
     return "/logs-" + incarnation;
   }
 
-  byte[] getLedgerPassword() {
-    return incarnation.toString().getBytes(StandardCharsets.UTF_8);
+  /** Returns what the queue node {@code bookieId} must prove on its bookie port. */
+  Hello createHello(String bookieId) {
+    return new Hello(identity.clusterName(), identity.localSiteName(), incarnation, bookieId);
   }
 
   byte[] encode() throws IOException {

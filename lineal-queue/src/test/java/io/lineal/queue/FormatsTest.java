@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerIds;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ final class FormatsTest {
       throws IOException {
     byte[] entry = Arrays.copyOf(prefix, prefix.length + zeroCount);
 
-    byte[] stored = ByteBufUtil.getBytes(EntryCodec.encode(entry));
+    byte[] stored = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(EntryCodec.encode(entry)));
 
     assertThat(EntryCodec.decode(stored)).isEqualTo(entry);
     assertThat(stored.length).isLessThanOrEqualTo(prefix.length + 60);

@@ -1,11 +1,12 @@
 package io.lineal.queue;
 
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.queue.net.Channels;
+import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,8 @@ final class QueueBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     List<ProcessSite> sites = new ArrayList<>();
-    try (ScheduledExecutorService owner = Executors.newSingleThreadScheduledExecutor()) {
+    EventLoop owner = Channels.createLoop("shard");
+    try {
       for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
         sites.add(new ProcessSite(Path.of(arguments[0], "site-" + index), 3));
         sites.getLast().startAll();
@@ -37,7 +39,7 @@ final class QueueBenchmark {
         QueueClient client = site.joinClient();
         for (int partition = 0; partition < LOGS_PER_SITE; partition++) {
           client
-              .getLog(partition, owner)
+              .getLog(partition, owner, owner)
               .open(
                   Long.MAX_VALUE,
                   writer -> new Load(writer, Long.parseLong(arguments[3])).start(owner),
@@ -48,32 +50,39 @@ final class QueueBenchmark {
         printInterval(sites);
       }
     } finally {
+      Channels.stopLoop(owner);
       sites.forEach(ProcessSite::close);
     }
   }
 
   private static void printInterval(List<ProcessSite> sites) throws InterruptedException {
     double initialCpuSeconds = getCpuSeconds(sites);
+    double initialClientSeconds = getCpuSeconds(ProcessHandle.current());
     Thread.sleep(Duration.ofSeconds(REPORT_SECONDS));
     Histogram latency = LATENCY_MICROS.getIntervalHistogram();
     System.out.printf(
-        "%d appends/s, ms: p50 %.1f p99 %.1f p99.9 %.1f max %.1f, node cores %.2f%n",
+        "%d appends/s, ms: p50 %.1f p99 %.1f p99.9 %.1f max %.1f, node cores %.2f, client cores %.2f%n",
         latency.getTotalCount() / REPORT_SECONDS,
         latency.getValueAtPercentile(50) / 1e3,
         latency.getValueAtPercentile(99) / 1e3,
         latency.getValueAtPercentile(99.9) / 1e3,
         latency.getMaxValue() / 1e3,
-        (getCpuSeconds(sites) - initialCpuSeconds) / REPORT_SECONDS);
+        (getCpuSeconds(sites) - initialCpuSeconds) / REPORT_SECONDS,
+        (getCpuSeconds(ProcessHandle.current()) - initialClientSeconds) / REPORT_SECONDS);
   }
 
   private static double getCpuSeconds(List<ProcessSite> sites) {
-    long millis = 0;
+    double seconds = 0;
     for (ProcessSite site : sites) {
       for (int index = 0; index < site.getAddresses().size(); index++) {
-        millis += site.getProcess(index).info().totalCpuDuration().orElseThrow().toMillis();
+        seconds += getCpuSeconds(site.getProcess(index));
       }
     }
-    return millis / 1e3;
+    return seconds;
+  }
+
+  private static double getCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
   }
 
   private static final class Load implements PartitionLog.Listener {

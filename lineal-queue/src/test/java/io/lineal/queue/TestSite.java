@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import static org.awaitility.Awaitility.await;
 
+import io.lineal.net.HostResolver;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -159,13 +160,21 @@ class TestSite implements AutoCloseable {
   }
 
   QueueClient createClient() throws IOException {
-    clients.add(new QueueClient(addresses, null));
+    return createClient(HostResolver.SYSTEM);
+  }
+
+  private QueueClient createClient(HostResolver resolver) throws IOException {
+    clients.add(new QueueClient(addresses, null, resolver));
     return clients.getLast();
   }
 
   /** Retries as a storage node does, because cold JVMs can miss the timeout of one attempt. */
   QueueClient joinClient() throws IOException {
-    QueueClient client = createClient();
+    return joinClient(HostResolver.SYSTEM);
+  }
+
+  QueueClient joinClient(HostResolver resolver) throws IOException {
+    QueueClient client = createClient(resolver);
     await()
         .atMost(TaskQueue.TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)

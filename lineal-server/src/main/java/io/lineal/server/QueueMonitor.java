@@ -26,13 +26,15 @@ final class QueueMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
   private static final double NANOS_PER_SECOND = 1e9;
 
+  private record Poll(QueueNodeAddress address, Optional<QueueNodeHealth> health) {}
+
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("queue-monitor").daemon().factory());
   private final SiteConfig site;
   private final QueueClient queue;
   private final @Nullable NodeTls tls;
-  private volatile List<QueueNodeStatus> statuses = List.of();
+  private volatile List<Poll> polls = List.of();
 
   QueueMonitor(SiteConfig site, QueueClient queue, @Nullable NodeTls tls) {
     this.queue = queue;
@@ -42,9 +44,9 @@ final class QueueMonitor implements AutoCloseable {
         poller.scheduleWithFixedDelay(this::pollNodes, 0, POLL_INTERVAL.toMillis(), MILLISECONDS);
   }
 
-  /** Returns the result of the last poll; before the first has ended, an empty list. */
+  /** Returns the last poll, with the current connections; before the first poll, an empty list. */
   List<QueueNodeStatus> getStatuses() {
-    return statuses;
+    return polls.stream().map(this::createStatus).toList();
   }
 
   @Override
@@ -53,8 +55,10 @@ final class QueueMonitor implements AutoCloseable {
   }
 
   private void pollNodes() {
-    statuses =
-        queue.listNodes().stream().map(address -> fetchStatus(getName(address), address)).toList();
+    polls =
+        queue.listNodes().stream()
+            .map(address -> new Poll(address, QueueNode.fetchHealth(address, tls)))
+            .toList();
   }
 
   /** A node that was added after this process read its configuration is named by its address. */
@@ -66,15 +70,18 @@ final class QueueMonitor implements AutoCloseable {
         .orElse(address.getBookieId());
   }
 
-  private QueueNodeStatus fetchStatus(String name, QueueNodeAddress address) {
-    Optional<QueueNodeHealth> health = QueueNode.fetchHealth(address, tls);
+  private QueueNodeStatus createStatus(Poll poll) {
+    String name = getName(poll.address());
+    boolean connected = queue.isConnected(poll.address());
+    Optional<QueueNodeHealth> health = poll.health();
     if (health.isEmpty()) {
-      return new QueueNodeStatus(name, false, null);
+      return new QueueNodeStatus(name, false, connected, null);
     }
     JournalStatistics journal = health.get().journal();
     return new QueueNodeStatus(
         name,
         health.get().ready(),
+        connected,
         new QueueNodeStatus.Journal(
             journal.sizeBytes(),
             journal.diskFreeBytes(),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.queue.LogProvider;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ScratchLog implements PartitionLog {
   record Provider(UUID incarnation) implements LogProvider {
     @Override
-    public PartitionLog getLog(int partition, Executor ownerThread) {
+    public PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop) {
       return new ScratchLog(ownerThread);
     }
 

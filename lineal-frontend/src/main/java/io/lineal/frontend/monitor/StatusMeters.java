@@ -27,6 +27,7 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
   private void addQueueNode(QueueNodeStatus queueNode) {
     Tags tags = Tags.of("queue_node", queueNode.node());
     addFlag("queue.ready", "1 if the queue node is in a quorum", tags, queueNode.ready());
+    addFlag("queue.connected", "1 if appends reach the queue node", tags, queueNode.connected());
     QueueNodeStatus.Journal journal = queueNode.journal();
     if (journal != null) {
       addGauge("queue.journal.bytes", "Size of the journal files", tags, journal.sizeBytes());

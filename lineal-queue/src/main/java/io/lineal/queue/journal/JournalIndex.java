@@ -55,6 +55,15 @@ final class JournalIndex {
     return ledger == null ? -1 : ledger.getLastEntryId();
   }
 
+  synchronized EntryAddress getLastEntry(int partition) {
+    long ledgerId = LedgerIds.of(partition, 0);
+    Map.Entry<Long, LedgerIndex> last =
+        ledgers.subMap(ledgerId, true, LedgerIds.of(partition + 1, 0), false).lastEntry();
+    return last == null
+        ? new EntryAddress(ledgerId, -1)
+        : new EntryAddress(last.getKey(), last.getValue().getLastEntryId());
+  }
+
   synchronized long getLiveBytes(Segment segment) {
     return liveBytesBySegment.getOrDefault(segment.getNumber(), 0L);
   }

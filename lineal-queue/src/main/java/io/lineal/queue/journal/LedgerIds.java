@@ -10,6 +10,10 @@ public final class LedgerIds {
     return ((long) partition << EPOCH_BITS) | epoch;
   }
 
+  public static long getEpoch(long ledgerId) {
+    return ledgerId & ((1L << EPOCH_BITS) - 1);
+  }
+
   public static int getPartition(long ledgerId) {
     return (int) (ledgerId >>> EPOCH_BITS);
   }

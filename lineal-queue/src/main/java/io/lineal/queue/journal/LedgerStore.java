@@ -19,10 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One queue node's entries and fences. Thread-safe. Only durable entries are readable. */
-public final class LedgerStore implements Closeable {
+public final class LedgerStore implements EntryStore, Closeable {
   public static final int FORMAT_VERSION = SegmentFormat.VERSION;
 
-  /** The largest log entry, with space for the headers of the client and of BookKeeper. */
+  /** The largest log entry, with space for its headers. */
   public static final int MAX_PAYLOAD_BYTES = PartitionLog.MAX_ENTRY_BYTES + 4096;
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
@@ -128,12 +128,8 @@ public final class LedgerStore implements Closeable {
     }
   }
 
-  /**
-   * Queues a writer's entry for {@link #writeQueued}. {@code payload} must not change until the
-   * result completes.
-   *
-   * @return null if the ledger is fenced
-   */
+  /** The entry waits for a call of {@link #writeQueued}. */
+  @Override
   public @Nullable CompletableFuture<@Nullable Void> addUnlessFenced(
       EntryAddress address, ByteBuffer payload) throws IOException {
     synchronized (fencedLedgerIdByPartition) {
@@ -143,7 +139,7 @@ public final class LedgerStore implements Closeable {
     }
   }
 
-  /** Stores an entry that recovery or repair read from another node, whatever the fence. */
+  @Override
   public CompletableFuture<@Nullable Void> addCopy(EntryAddress address, ByteBuffer payload)
       throws IOException {
     return writer.submit(createRecord(address, payload));
@@ -159,17 +155,19 @@ public final class LedgerStore implements Closeable {
     return new JournalRecord(address.ledgerId(), address.entryId(), payload);
   }
 
-  /**
-   * Fences a ledger and its predecessors for good. Returns once the fence is durable and every
-   * entry that was accepted before it is readable.
-   */
-  public void fence(long ledgerId) throws IOException, InterruptedException {
+  @Override
+  public CompletableFuture<@Nullable Void> submitFence(long ledgerId) throws IOException {
     if (index.isFenced(ledgerId)) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
     raiseFence(ledgerId);
+    return writer.submit(JournalRecord.createFence(ledgerId));
+  }
+
+  /** Waits for {@link #submitFence}. */
+  public void fence(long ledgerId) throws IOException, InterruptedException {
     try {
-      writer.submit(JournalRecord.createFence(ledgerId)).get();
+      submitFence(ledgerId).get();
     } catch (ExecutionException e) {
       throw new IOException("cannot store the fence of ledger " + ledgerId, e);
     }
@@ -181,10 +179,7 @@ public final class LedgerStore implements Closeable {
     }
   }
 
-  /**
-   * Returns an entry, or null if this node never stored it. Recovery counts null as a vote to end
-   * the ledger, so a trimmed or corrupt entry is an exception instead (F5).
-   */
+  @Override
   public @Nullable ByteBuffer read(EntryAddress address) throws IOException {
     while (true) {
       long location = index.getLocation(address);
@@ -215,9 +210,14 @@ public final class LedgerStore implements Closeable {
     }
   }
 
-  /** Returns the highest entry ID that is stored for {@code ledgerId}, or -1. */
+  @Override
   public long getLastEntryId(long ledgerId) {
     return index.getLastEntryId(ledgerId);
+  }
+
+  @Override
+  public EntryAddress getLastEntry(int partition) {
+    return index.getLastEntry(partition);
   }
 
   /** Discards the partition's entries before {@code trimPoint}. */

@@ -68,7 +68,7 @@ public final class ReplicaRunner {
     this.shard = environment.shards().get(shardIndex);
     this.scheduler = new ReplicaScheduler(shard, this::terminateReplica);
     this.transport = environment.createTransport(partition, shardIndex);
-    this.log = new CloseableLog(environment.queue().getLog(partition, scheduler));
+    this.log = new CloseableLog(environment.queue().getLog(partition, scheduler, shard));
     this.store = environment.openStore(partition, scheduler, this::terminateReplica);
     try {
       this.replica = CompletableFuture.supplyAsync(this::createReplica, shard).join();

@@ -1,0 +1,183 @@
+package io.lineal.queue.ledger;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.ledger.Message.Read;
+import io.lineal.queue.ledger.Message.Reply;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * One thread's links to the queue nodes of a site, and the operations in progress on them. An
+ * ensemble is a list of node IDs. Confined to the thread of its {@link Network}, except for {@link
+ * #getReachableNodeIds}.
+ */
+public final class LedgerClient {
+  private final Network network;
+  private final Function<String, Hello> createHello;
+  private final Supplier<Collection<String>> memberIds;
+  private final Map<String, NodeLink> links = new LinkedHashMap<>();
+  private final Map<Long, Operation> operations = new LinkedHashMap<>();
+  private final NodeLink.Listener linkListener = new LinkListener();
+  private volatile Set<String> reachableNodeIds = Set.of();
+  private long lastOperationId;
+  private boolean closed;
+
+  /**
+   * Creates a client that does nothing until {@link #start}.
+   *
+   * @param createHello gives the identity that the node with a given ID must prove
+   * @param memberIds gives the nodes to stay connected to, so that a failover needs no handshake
+   */
+  public LedgerClient(
+      Network network,
+      Function<String, Hello> createHello,
+      Supplier<Collection<String>> memberIds) {
+    this.network = network;
+    this.createHello = createHello;
+    this.memberIds = memberIds;
+  }
+
+  public void start() {
+    runTick();
+  }
+
+  /** Returns the nodes that have proved their identity and have answered in the last 600 ms. */
+  public Set<String> getReachableNodeIds() {
+    return reachableNodeIds;
+  }
+
+  /** The caller must be the only writer that {@code ledgerId} ever has. */
+  public QuorumWriter createWriter(
+      long ledgerId, List<String> ensemble, QuorumWriter.Listener listener) {
+    return register(new QuorumWriter(createContext(ensemble), ledgerId, listener));
+  }
+
+  /** Fences a ledger and stores its last entries on a majority. Returns its entry count. */
+  public CompletableFuture<Long> recoverLedger(long ledgerId, List<String> ensemble) {
+    LedgerRecovery recovery = register(new LedgerRecovery(createContext(ensemble), ledgerId));
+    recovery.startRound();
+    return recovery.result;
+  }
+
+  /** Reads at least one entry. The caller knows that {@code maxCount} entries are committed. */
+  public CompletableFuture<List<StoredEntry>> readEntries(
+      EntryAddress first, List<String> ensemble, int maxCount, int maxBytes) {
+    Operation.Context context = createContext(ensemble);
+    Read request = new Read(context.id(), first, maxCount, maxBytes, false);
+    LedgerRead read = register(new LedgerRead(context, request, network));
+    read.askNextMember();
+    return read.result;
+  }
+
+  /** Returns the last entry of a log among the answers of a majority. It fences nothing. */
+  public CompletableFuture<EntryAddress> probeTail(int partition, List<String> ensemble) {
+    TailProbe probe = register(new TailProbe(createContext(ensemble), partition));
+    probe.start();
+    return probe.result;
+  }
+
+  /** Fails the operations in progress. */
+  public void close() {
+    closed = true;
+    forEachOperation(operation -> operation.reportFailure("the queue client is closed"));
+    links.values().forEach(link -> link.close("the queue client is closed"));
+  }
+
+  private Operation.Context createContext(List<String> ensemble) {
+    if (Set.copyOf(ensemble).size() != ensemble.size()) {
+      throw new IllegalArgumentException("the ensemble " + ensemble + " names a node twice");
+    }
+    long id = ++lastOperationId;
+    return new Operation.Context(
+        id, ensemble.stream().map(this::getLink).toList(), () -> operations.remove(id));
+  }
+
+  private <T extends Operation> T register(T operation) {
+    operations.put(operation.context.id(), operation);
+    return operation;
+  }
+
+  private NodeLink getLink(String nodeId) {
+    NodeLink link = links.get(nodeId);
+    if (link == null) {
+      link = new NodeLink(createHello.apply(nodeId), network, linkListener);
+      links.put(nodeId, link);
+      if (!closed) {
+        link.connect();
+      }
+    }
+    return link;
+  }
+
+  private void runTick() {
+    if (closed) {
+      return;
+    }
+    network.schedule(Ticks.INTERVAL, this::runTick);
+    updateLinks();
+    List.copyOf(links.values()).forEach(NodeLink::handleTick);
+    forEachOperation(Operation::handleTick);
+    publishReachableNodes();
+  }
+
+  /** A ledger can still be on a node that has left the membership. */
+  private void updateLinks() {
+    Set<NodeLink> unused = new HashSet<>(links.values());
+    memberIds.get().forEach(nodeId -> unused.remove(getLink(nodeId)));
+    operations.values().forEach(operation -> operation.context.links().forEach(unused::remove));
+    for (NodeLink link : unused) {
+      links.remove(link.getNodeId());
+      link.close("the node is no longer a member");
+    }
+  }
+
+  /** {@code action} may start and finish operations. */
+  private void forEachOperation(Consumer<Operation> action) {
+    for (Operation operation : List.copyOf(operations.values())) {
+      if (operations.containsKey(operation.context.id())) {
+        action.accept(operation);
+      }
+    }
+  }
+
+  private void publishReachableNodes() {
+    reachableNodeIds =
+        links.values().stream()
+            .filter(NodeLink::isReachable)
+            .map(NodeLink::getNodeId)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private final class LinkListener implements NodeLink.Listener {
+    @Override
+    public void handleLinkChange(NodeLink link) {
+      publishReachableNodes();
+      forEachOperation(
+          operation -> {
+            int member = operation.context.links().indexOf(link);
+            if (member >= 0) {
+              operation.handleLinkChange(member);
+            }
+          });
+    }
+
+    @Override
+    public void handleReply(NodeLink link, Reply reply) {
+      Operation operation = operations.get(reply.operationId());
+      int member = operation == null ? -1 : operation.context.links().indexOf(link);
+      if (operation != null && member >= 0) {
+        operation.handleReply(member, reply);
+      }
+    }
+  }
+}

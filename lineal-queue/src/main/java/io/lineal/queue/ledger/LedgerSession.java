@@ -1,0 +1,177 @@
+package io.lineal.queue.ledger;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.EntryStore;
+import io.lineal.queue.ledger.Message.Add;
+import io.lineal.queue.ledger.Message.AddResult;
+import io.lineal.queue.ledger.Message.AddStatus;
+import io.lineal.queue.ledger.Message.Entries;
+import io.lineal.queue.ledger.Message.Failure;
+import io.lineal.queue.ledger.Message.Fence;
+import io.lineal.queue.ledger.Message.Fenced;
+import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.ledger.Message.Ping;
+import io.lineal.queue.ledger.Message.Read;
+import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.Message.Tail;
+import io.lineal.queue.ledger.Message.TailRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A queue node's side of one connection: checks the handshake, then answers from the store. */
+public final class LedgerSession {
+  static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_READ_ENTRY_COUNT = 4096;
+
+  private interface StoreQuery {
+    Reply run() throws IOException;
+  }
+
+  private final Hello identity;
+  private final EntryStore store;
+  private final Executor readExecutor;
+  private final Executor recoveryExecutor;
+  private final Consumer<Message> output;
+  private boolean verified;
+
+  /**
+   * Creates a session that has not seen its hello. Reads of the store block, so they run on the
+   * executors. Recoveries have their own, because a failover must not wait for bulk reads.
+   *
+   * @param output sends a message; it is called on any thread
+   */
+  public LedgerSession(
+      Hello identity,
+      EntryStore store,
+      Executor readExecutor,
+      Executor recoveryExecutor,
+      Consumer<Message> output) {
+    this.identity = identity;
+    this.store = store;
+    this.readExecutor = readExecutor;
+    this.recoveryExecutor = recoveryExecutor;
+    this.output = output;
+  }
+
+  /**
+   * Handles a request. The caller has the store write the entries that this has queued.
+   *
+   * @throws IOException if the caller must close the connection
+   */
+  public void handleMessage(Message message) throws IOException {
+    switch (message) {
+      case Hello hello -> verifyHello(hello);
+      case Ping ping when verified -> output.accept(ping);
+      case Add add when verified -> addEntry(add);
+      case TailRequest request when verified ->
+          output.accept(new Tail(request.operationId(), store.getLastEntry(request.partition())));
+      case Fence fence when verified ->
+          replyAfter(
+              store.submitFence(fence.ledgerId()),
+              recoveryExecutor,
+              fence.operationId(),
+              Failure.NO_ENTRY,
+              () -> new Fenced(fence.operationId(), readCommittedEntryId(fence.ledgerId())));
+      case Read read when verified ->
+          replyAfter(
+              read.isRecovery()
+                  ? store.submitFence(read.first().ledgerId())
+                  : completedFuture(null),
+              read.isRecovery() ? recoveryExecutor : readExecutor,
+              read.operationId(),
+              read.first().entryId(),
+              () -> new Entries(read.operationId(), read.first().entryId(), readEntries(read)));
+      default ->
+          throw new IOException("unexpected message of type " + message.getClass().getSimpleName());
+    }
+  }
+
+  /** A client that expects another node gets the answer too, so that it can log what it found. */
+  private void verifyHello(Hello expected) throws IOException {
+    output.accept(identity);
+    verified = expected.equals(identity);
+    if (!verified) {
+      throw new IOException("the client expects " + expected + ", but this is " + identity);
+    }
+  }
+
+  private void addEntry(Add add) throws IOException {
+    EntryAddress address = add.entry().getAddress();
+    CompletableFuture<@Nullable Void> durable =
+        add.isRecovery()
+            ? store.addCopy(address, add.entry().getBytes())
+            : store.addUnlessFenced(address, add.entry().getBytes());
+    Consumer<AddStatus> reply =
+        status -> output.accept(new AddResult(add.operationId(), address.entryId(), status));
+    if (durable == null) {
+      reply.accept(AddStatus.FENCED);
+    } else {
+      var _ =
+          durable.whenComplete(
+              (_, error) -> reply.accept(error == null ? AddStatus.DURABLE : AddStatus.FAILED));
+    }
+  }
+
+  private void replyAfter(
+      CompletableFuture<@Nullable Void> fence,
+      Executor executor,
+      long operationId,
+      long entryId,
+      StoreQuery query) {
+    Runnable sendReply =
+        () -> {
+          try {
+            fence.join();
+            output.accept(query.run());
+          } catch (IOException | CompletionException e) {
+            output.accept(new Failure(operationId, entryId, String.valueOf(e.getMessage())));
+          }
+        };
+    var _ = fence.whenComplete((_, _) -> executor.execute(sendReply));
+  }
+
+  private long readCommittedEntryId(long ledgerId) throws IOException {
+    long lastEntryId = store.getLastEntryId(ledgerId);
+    StoredEntry lastEntry =
+        lastEntryId < 0 ? null : readEntry(new EntryAddress(ledgerId, lastEntryId));
+    return lastEntry == null ? -1 : lastEntry.getCommittedEntryId();
+  }
+
+  private List<StoredEntry> readEntries(Read read) throws IOException {
+    int maxCount = Math.clamp(read.maxCount(), 1, MAX_READ_ENTRY_COUNT);
+    long remainingBytes = Math.clamp(read.maxBytes(), 1, MAX_READ_BYTES);
+    List<StoredEntry> entries = new ArrayList<>();
+    while (entries.size() < maxCount && remainingBytes > 0) {
+      long entryId = read.first().entryId() + entries.size();
+      StoredEntry entry;
+      try {
+        entry = readEntry(new EntryAddress(read.first().ledgerId(), entryId));
+      } catch (IOException e) {
+        if (entries.isEmpty()) {
+          throw e;
+        }
+        break;
+      }
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      remainingBytes -= entry.getSizeBytes();
+    }
+    return entries;
+  }
+
+  private @Nullable StoredEntry readEntry(EntryAddress address) throws IOException {
+    ByteBuffer bytes = store.read(address);
+    return bytes == null ? null : StoredEntry.parse(bytes);
+  }
+}

@@ -1,0 +1,71 @@
+package io.lineal.queue.ledger;
+
+import io.lineal.queue.journal.EntryAddress;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What a connection to a queue node carries. A reply names its operation and its entry, so the
+ * protocol tolerates replies that are late, repeated or out of order.
+ */
+public sealed interface Message {
+  /**
+   * The first message in each direction. The client names the queue node that it expects, and the
+   * node names itself. Both sides close the connection unless the two are equal.
+   */
+  record Hello(String clusterName, String siteName, UUID incarnation, String nodeId)
+      implements Message {
+    @Override
+    public String toString() {
+      return "queue node %s of site %s in cluster %s (incarnation %s)"
+          .formatted(nodeId, siteName, clusterName, incarnation);
+    }
+  }
+
+  /** The node returns it, on the thread that syncs its journal. */
+  record Ping() implements Message {}
+
+  /** Stores an entry. A fence stops it unless {@code isRecovery}. The reply is an AddResult. */
+  record Add(long operationId, StoredEntry entry, boolean isRecovery) implements Message {}
+
+  /** Fences a ledger and its predecessors. The reply is a Fenced or a Failure. */
+  record Fence(long operationId, long ledgerId) implements Message {}
+
+  /**
+   * Reads consecutive entries until one of the limits is reached. The reply is an Entries or a
+   * Failure.
+   *
+   * @param isRecovery true to fence the ledger first, so that an absent entry stays absent
+   */
+  record Read(long operationId, EntryAddress first, int maxCount, int maxBytes, boolean isRecovery)
+      implements Message {}
+
+  /** Asks for the node's last entry of a log. The reply is a Tail. */
+  record TailRequest(long operationId, int partition) implements Message {}
+
+  /** A node's answer to a request of the operation {@code operationId}. */
+  sealed interface Reply extends Message {
+    long operationId();
+  }
+
+  enum AddStatus {
+    DURABLE,
+    FENCED,
+    FAILED
+  }
+
+  record AddResult(long operationId, long entryId, AddStatus status) implements Reply {}
+
+  /** The fence is durable. The node's last entry carries {@code committedEntryId}. */
+  record Fenced(long operationId, long committedEntryId) implements Reply {}
+
+  /** An empty {@code entries} means that the node has never stored {@code firstEntryId}. */
+  record Entries(long operationId, long firstEntryId, List<StoredEntry> entries) implements Reply {}
+
+  record Tail(long operationId, EntryAddress lastEntry) implements Reply {}
+
+  /** The node could not read {@code entryId}, or could not fence if that is {@link #NO_ENTRY}. */
+  record Failure(long operationId, long entryId, String cause) implements Reply {
+    static final long NO_ENTRY = -1;
+  }
+}

@@ -1,0 +1,208 @@
+package io.lineal.queue.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.LedgerStore;
+import io.lineal.queue.ledger.Message.Add;
+import io.lineal.queue.ledger.Message.AddResult;
+import io.lineal.queue.ledger.Message.AddStatus;
+import io.lineal.queue.ledger.Message.Entries;
+import io.lineal.queue.ledger.Message.Failure;
+import io.lineal.queue.ledger.Message.Fence;
+import io.lineal.queue.ledger.Message.Fenced;
+import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.ledger.Message.Ping;
+import io.lineal.queue.ledger.Message.Read;
+import io.lineal.queue.ledger.Message.Tail;
+import io.lineal.queue.ledger.Message.TailRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** A frame is {@code length:4 type:1 fields}, big-endian. Only a hello carries the version. */
+public final class MessageCodec {
+  public static final int VERSION = 1;
+
+  /** The largest reply to a read: just under the read's limit, and then the largest entry. */
+  public static final int MAX_FRAME_BYTES =
+      LedgerSession.MAX_READ_BYTES + LedgerStore.MAX_PAYLOAD_BYTES + (64 << 10);
+
+  private static final int SMALL_FRAME_BYTES = 64;
+  private static final byte HELLO = 1;
+  private static final byte PING = 2;
+  private static final byte ADD = 3;
+  private static final byte FENCE = 4;
+  private static final byte READ = 5;
+  private static final byte ADD_RESULT = 6;
+  private static final byte FENCED = 7;
+  private static final byte ENTRIES = 8;
+  private static final byte FAILURE = 9;
+  private static final byte TAIL_REQUEST = 10;
+  private static final byte TAIL = 11;
+
+  private MessageCodec() {}
+
+  /** Returns a frame, with its length. */
+  public static ByteBuf encode(Message message, ByteBufAllocator allocator) {
+    ByteBuf frame = allocator.ioBuffer(SMALL_FRAME_BYTES + getEntryBytes(message)).writeInt(0);
+    writeMessage(frame, message);
+    return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
+  }
+
+  private static int getEntryBytes(Message message) {
+    return switch (message) {
+      case Add add -> add.entry().getSizeBytes();
+      case Entries reply ->
+          reply.entries().stream().mapToInt(entry -> Integer.BYTES + entry.getSizeBytes()).sum();
+      default -> 0;
+    };
+  }
+
+  private static void writeMessage(ByteBuf out, Message message) {
+    switch (message) {
+      case Hello hello -> {
+        out.writeByte(HELLO).writeByte(VERSION);
+        writeText(out, hello.clusterName());
+        writeText(out, hello.siteName());
+        out.writeLong(hello.incarnation().getMostSignificantBits());
+        out.writeLong(hello.incarnation().getLeastSignificantBits());
+        writeText(out, hello.nodeId());
+      }
+      case Ping _ -> out.writeByte(PING);
+      case Add add -> {
+        out.writeByte(ADD).writeLong(add.operationId());
+        writeEntry(out, add.entry());
+        out.writeBoolean(add.isRecovery());
+      }
+      case Fence fence ->
+          out.writeByte(FENCE).writeLong(fence.operationId()).writeLong(fence.ledgerId());
+      case Read read -> {
+        out.writeByte(READ).writeLong(read.operationId());
+        out.writeLong(read.first().ledgerId()).writeLong(read.first().entryId());
+        out.writeInt(read.maxCount()).writeInt(read.maxBytes()).writeBoolean(read.isRecovery());
+      }
+      case AddResult result -> {
+        out.writeByte(ADD_RESULT).writeLong(result.operationId()).writeLong(result.entryId());
+        out.writeByte(getCode(result.status()));
+      }
+      case Fenced reply ->
+          out.writeByte(FENCED).writeLong(reply.operationId()).writeLong(reply.committedEntryId());
+      case Entries reply -> {
+        out.writeByte(ENTRIES).writeLong(reply.operationId()).writeLong(reply.firstEntryId());
+        out.writeInt(reply.entries().size());
+        reply.entries().forEach(entry -> writeEntry(out, entry));
+      }
+      case TailRequest request ->
+          out.writeByte(TAIL_REQUEST)
+              .writeLong(request.operationId())
+              .writeInt(request.partition());
+      case Tail tail -> {
+        out.writeByte(TAIL).writeLong(tail.operationId());
+        out.writeLong(tail.lastEntry().ledgerId()).writeLong(tail.lastEntry().entryId());
+      }
+      case Failure failure -> {
+        out.writeByte(FAILURE).writeLong(failure.operationId()).writeLong(failure.entryId());
+        writeText(out, failure.cause());
+      }
+    }
+  }
+
+  /** Decodes a frame without its length. The result does not refer to {@code frame}. */
+  public static Message decode(ByteBuf frame) throws IOException {
+    try {
+      Message message = readMessage(frame);
+      if (frame.isReadable()) {
+        throw new IOException("a frame has " + frame.readableBytes() + " bytes after its fields");
+      }
+      return message;
+    } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new IOException("a frame ends inside a field", e);
+    }
+  }
+
+  private static Message readMessage(ByteBuf in) throws IOException {
+    byte type = in.readByte();
+    return switch (type) {
+      case HELLO -> readHello(in);
+      case PING -> new Ping();
+      case ADD -> new Add(in.readLong(), readEntry(in), in.readBoolean());
+      case FENCE -> new Fence(in.readLong(), in.readLong());
+      case READ ->
+          new Read(
+              in.readLong(),
+              new EntryAddress(in.readLong(), in.readLong()),
+              in.readInt(),
+              in.readInt(),
+              in.readBoolean());
+      case ADD_RESULT -> new AddResult(in.readLong(), in.readLong(), getStatus(in.readByte()));
+      case FENCED -> new Fenced(in.readLong(), in.readLong());
+      case ENTRIES -> new Entries(in.readLong(), in.readLong(), readEntries(in));
+      case FAILURE -> new Failure(in.readLong(), in.readLong(), readText(in));
+      case TAIL_REQUEST -> new TailRequest(in.readLong(), in.readInt());
+      case TAIL -> new Tail(in.readLong(), new EntryAddress(in.readLong(), in.readLong()));
+      default -> throw new IOException("a frame has the unknown type " + type);
+    };
+  }
+
+  private static Hello readHello(ByteBuf in) throws IOException {
+    byte version = in.readByte();
+    if (version != VERSION) {
+      throw new IOException("protocol version " + version + " is not the supported " + VERSION);
+    }
+    return new Hello(
+        readText(in), readText(in), new UUID(in.readLong(), in.readLong()), readText(in));
+  }
+
+  private static int getCode(AddStatus status) {
+    return switch (status) {
+      case DURABLE -> 0;
+      case FENCED -> 1;
+      case FAILED -> 2;
+    };
+  }
+
+  private static AddStatus getStatus(byte code) throws IOException {
+    return switch (code) {
+      case 0 -> AddStatus.DURABLE;
+      case 1 -> AddStatus.FENCED;
+      case 2 -> AddStatus.FAILED;
+      default -> throw new IOException("an add result has the unknown status " + code);
+    };
+  }
+
+  private static List<StoredEntry> readEntries(ByteBuf in) throws IOException {
+    List<StoredEntry> entries = new ArrayList<>();
+    for (int remaining = in.readInt(); remaining > 0; remaining--) {
+      entries.add(readEntry(in));
+    }
+    return entries;
+  }
+
+  private static void writeEntry(ByteBuf out, StoredEntry entry) {
+    out.writeInt(entry.getSizeBytes()).writeBytes(entry.getBytes());
+  }
+
+  private static StoredEntry readEntry(ByteBuf in) throws IOException {
+    return StoredEntry.parse(ByteBuffer.wrap(readBytes(in)));
+  }
+
+  private static void writeText(ByteBuf out, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    out.writeInt(bytes.length).writeBytes(bytes);
+  }
+
+  private static String readText(ByteBuf in) {
+    return new String(readBytes(in), UTF_8);
+  }
+
+  /** The slice checks the length before any memory is allocated for it. */
+  private static byte[] readBytes(ByteBuf in) {
+    return ByteBufUtil.getBytes(in.readSlice(in.readInt()));
+  }
+}

@@ -1,0 +1,37 @@
+package io.lineal.queue.ledger;
+
+import java.time.Duration;
+
+/**
+ * The connections and timers of one {@link LedgerClient}. Every event is delivered on the client's
+ * thread, and never from inside a call by the client.
+ */
+public interface Network {
+  /** Connects to an address at which {@code nodeId} may listen. Another node may answer there. */
+  Connection connect(String nodeId, Listener listener);
+
+  void schedule(Duration delay, Runnable task);
+
+  interface Connection {
+    /** Called only after {@link Listener#handleOpened}. */
+    void send(Message message);
+
+    /** Reports that the address of this connection has led to the expected node. */
+    void confirmIdentity();
+
+    /** No event follows. */
+    void close(String cause);
+  }
+
+  /** The events of one connection. An attempt to connect ends with one of the first two. */
+  interface Listener {
+    void handleOpened();
+
+    void handleClosed();
+
+    /** Bytes have arrived, which may be only a part of a message. */
+    void handleInput();
+
+    void handleMessage(Message message);
+  }
+}

@@ -1,0 +1,184 @@
+package io.lineal.queue.net;
+
+import io.lineal.queue.journal.LedgerStore;
+import io.lineal.queue.ledger.LedgerSession;
+import io.lineal.queue.ledger.Message;
+import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.security.NodeTls;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves a queue node's {@link LedgerStore} to storage nodes, on the bookie port. */
+public final class LedgerServer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerServer.class);
+
+  /** Clients ping several times a second, so only a paused or vanished one is silent this long. */
+  private static final int SILENCE_TIMEOUT_SECONDS = 10;
+
+  private static final int MAX_READ_BYTES = 512 << 10;
+  private static final WriteBufferWaterMark READ_PAUSE_BYTES =
+      new WriteBufferWaterMark(1 << 20, 2 << 20);
+
+  /** Above what the two read queues of a connection can leave unsent. */
+  private static final long MAX_UNSENT_BYTES = 3L * MessageCodec.MAX_FRAME_BYTES;
+
+  private final EventLoop loop = Channels.createLoop("ledger-io");
+  private final ExecutorService readPool = createPool("ledger-read-");
+  private final ExecutorService recoveryPool = createPool("ledger-recovery-");
+  private final LedgerStore store;
+  private final Supplier<@Nullable Hello> identity;
+  private final @Nullable NodeTls tls;
+  private boolean syncScheduled;
+
+  /**
+   * Listens on {@code address}.
+   *
+   * @param identity gives null while the queue has no incarnation, and then no client is served
+   * @param tls null for plaintext
+   */
+  public LedgerServer(
+      InetSocketAddress address,
+      LedgerStore store,
+      Supplier<@Nullable Hello> identity,
+      @Nullable NodeTls tls)
+      throws IOException {
+    this.store = store;
+    this.identity = identity;
+    this.tls = tls;
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(Channels.SERVER_CLASS)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    addHandlers(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen on %s:%s: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause()),
+          bound.cause());
+    }
+  }
+
+  private static ExecutorService createPool(String namePrefix) {
+    return Executors.newFixedThreadPool(
+        2, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+  }
+
+  private void addHandlers(Channel channel) {
+    Hello ownIdentity = identity.get();
+    if (ownIdentity == null) {
+      var _ = channel.close();
+      return;
+    }
+    Channels.configureChannel(channel, MAX_READ_BYTES);
+    channel.config().setWriteBufferWaterMark(READ_PAUSE_BYTES);
+    if (tls != null) {
+      SslHandler handler = tls.createServerHandler();
+      handler.engine().setNeedClientAuth(true);
+      channel.pipeline().addLast(handler);
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new FlushConsolidationHandler(
+                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+                /* consolidateWhenNoReadInProgress= */ true),
+            new ReadTimeoutHandler(SILENCE_TIMEOUT_SECONDS),
+            new MessageDecoder(() -> {}),
+            new SessionHandler(channel, ownIdentity));
+  }
+
+  /**
+   * The loop runs its tasks after it has read every ready socket, so one sync covers them all. A
+   * journal thread would cost two more wake-ups per entry (journal/cpu-placement.md).
+   */
+  private void scheduleSync() {
+    if (!syncScheduled) {
+      syncScheduled = true;
+      loop.execute(
+          () -> {
+            syncScheduled = false;
+            store.writeQueued();
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    Channels.stopLoop(loop);
+    readPool.shutdown();
+    recoveryPool.shutdown();
+  }
+
+  private final class SessionHandler extends SimpleChannelInboundHandler<Message> {
+    private final Channel channel;
+    private final ReadQueue reads;
+    private final ReadQueue recoveryReads;
+    private final LedgerSession session;
+
+    SessionHandler(Channel channel, Hello ownIdentity) {
+      this.channel = channel;
+      reads = new ReadQueue(channel, readPool);
+      recoveryReads = new ReadQueue(channel, recoveryPool);
+      session = new LedgerSession(ownIdentity, store, reads, recoveryReads, this::sendMessage);
+    }
+
+    private void sendMessage(Message message) {
+      if (channel.isActive() && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
+        var _ =
+            channel.writeAndFlush(
+                MessageCodec.encode(message, channel.alloc()), channel.voidPromise());
+      } else {
+        var _ = channel.close();
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Message message) throws IOException {
+      session.handleMessage(message);
+      if (message instanceof Message.Add) {
+        scheduleSync();
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      recoveryReads.startNextRead();
+      reads.startNextRead();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      // A client retries twice a second, and logs the cause once.
+      LOG.debug("Closing the connection with {}", channel.remoteAddress(), cause);
+      var _ = context.close();
+    }
+  }
+}
