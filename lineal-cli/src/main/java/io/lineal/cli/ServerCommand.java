@@ -66,7 +66,7 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
-    Ports.checkAvailable(node.name(), node.getAddresses());
+    Ports.checkAvailable(node.name(), node.getListenAddresses());
     FileTrees.createDataDirectory(node.dataDirectory());
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
@@ -101,8 +101,10 @@ final class ServerCommand implements Callable<Integer> {
       QueueNode node =
           QueueNode.start(
               new QueueNodeSettings(
+                  QueueAddresses.describeSite(config, self.site()),
                   QueueAddresses.listForSite(site),
                   site.queueNodes().indexOf(self),
+                  self.listenHost(),
                   self.dataDirectory(),
                   security.loadTls(config, self)));
       ServerLifecycle.closeAtExit(node::close, Duration.ZERO);

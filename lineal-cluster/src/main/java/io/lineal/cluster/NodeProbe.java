@@ -103,6 +103,7 @@ final class NodeProbe {
     try {
       return QueueNode.isReady(
           QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)),
+          QueueAddresses.describeSite(config, node.site()),
           loadTls(config, identity));
     } catch (IOException invalidCertificate) {
       return false;

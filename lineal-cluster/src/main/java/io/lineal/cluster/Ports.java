@@ -92,7 +92,7 @@ public final class Ports {
 
   private static void bindAndClose(Address address) throws IOException {
     try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(address.toSocketAddress());
+      socket.bind(address.resolveListenAddress());
     }
   }
 }

@@ -1,6 +1,8 @@
 package io.lineal.config;
 
 import io.lineal.net.HostPort;
+import io.lineal.net.LocalAddresses;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,6 +47,11 @@ public record Address(String host, int port) {
     } catch (SocketException e) {
       throw new UncheckedIOException("cannot list the network interfaces", e);
     }
+  }
+
+  /** Returns the first address of the host that belongs to this machine. Blocks. */
+  public InetSocketAddress resolveListenAddress() throws IOException {
+    return LocalAddresses.resolveListenAddress(toHostPort());
   }
 
   /** Resolves the host. The result is unresolved if the lookup fails. */

@@ -123,6 +123,7 @@ final class ConfigReader {
         "id",
         "name",
         "host",
+        "listen_host",
         "native_port",
         "http_port",
         "resp_port",
@@ -142,7 +143,8 @@ final class ConfigReader {
                 .findValue(
                     "resp_port_count", createCountParser(StorageNodeConfig.MAX_RESP_PORT_COUNT))
                 .orElse(StorageNodeConfig.DEFAULT_RESP_PORT_COUNT),
-            section.getValue("data_directory", text -> resolveDirectory(file, text)));
+            section.getValue("data_directory", text -> resolveDirectory(file, text)),
+            readListenHost(section));
     return section.createValidated(() -> validator.addNode(node));
   }
 
@@ -150,6 +152,7 @@ final class ConfigReader {
     section.checkKeys(
         "name",
         "host",
+        "listen_host",
         "bookie_port",
         "zookeeper_port",
         "quorum_port",
@@ -166,7 +169,8 @@ final class ConfigReader {
             readPort(section, "quorum_port"),
             readPort(section, "election_port"),
             readPort(section, "repair_port"),
-            section.getValue("data_directory", text -> resolveDirectory(file, text)));
+            section.getValue("data_directory", text -> resolveDirectory(file, text)),
+            readListenHost(section));
     return section.createValidated(() -> validator.addNode(node));
   }
 
@@ -176,6 +180,12 @@ final class ConfigReader {
           "expected an absolute path or one relative to this file, but found '%s'".formatted(text));
     }
     return file.toAbsolutePath().resolveSibling(text).normalize();
+  }
+
+  private static String readListenHost(TomlSection section) {
+    return section
+        .findValue("listen_host", Checks::checkHost)
+        .orElseGet(() -> section.getValue("host", Checks::checkHost));
   }
 
   private static int readPort(TomlSection section, String key) {

@@ -59,6 +59,9 @@ final class ConfigWriter {
     text.append("\n[[sites.").append(table).append("]]\n");
     appendString("name", node.name());
     appendString("host", node.host());
+    if (!node.listenHost().equals(node.host())) {
+      appendString("listen_host", node.listenHost());
+    }
     appendPath("data_directory", node.dataDirectory());
   }
 

@@ -11,10 +11,23 @@ public sealed interface NodeConfig permits StorageNodeConfig, QueueNodeConfig {
   /** Returns the index of the node's site. */
   int site();
 
+  /** Returns the host at which other nodes and clients reach the node. */
   String host();
+
+  /** Returns the host that the node binds its ports to. */
+  String listenHost();
 
   Path dataDirectory();
 
-  /** Returns every address on which the node listens. */
+  /** Returns every address at which the node is reached. */
   List<Address> getAddresses();
+
+  /** Returns the address that the node binds for {@code advertised}, one of its own. */
+  default Address getListenAddress(Address advertised) {
+    return new Address(listenHost(), advertised.port());
+  }
+
+  default List<Address> getListenAddresses() {
+    return getAddresses().stream().map(this::getListenAddress).toList();
+  }
 }

@@ -13,11 +13,36 @@ public record QueueNodeConfig(
     int quorumPort,
     int electionPort,
     int repairPort,
-    Path dataDirectory)
+    Path dataDirectory,
+    String listenHost)
     implements NodeConfig {
 
   public QueueNodeConfig {
     Checks.checkName(name);
+  }
+
+  /** Creates a node that listens on {@code host}. */
+  public QueueNodeConfig(
+      int site,
+      String name,
+      String host,
+      int bookiePort,
+      int zookeeperPort,
+      int quorumPort,
+      int electionPort,
+      int repairPort,
+      Path dataDirectory) {
+    this(
+        site,
+        name,
+        host,
+        bookiePort,
+        zookeeperPort,
+        quorumPort,
+        electionPort,
+        repairPort,
+        dataDirectory,
+        host);
   }
 
   public Address getBookieAddress() {

@@ -20,7 +20,8 @@ public record StorageNodeConfig(
     int httpPort,
     int respPort,
     int respPortCount,
-    Path dataDirectory)
+    Path dataDirectory,
+    String listenHost)
     implements NodeConfig {
 
   public static final int MAX_ID = 999_999;
@@ -56,6 +57,20 @@ public record StorageNodeConfig(
         respPort,
         DEFAULT_RESP_PORT_COUNT,
         dataDirectory);
+  }
+
+  /** Creates a node that listens on {@code host}. */
+  public StorageNodeConfig(
+      int id,
+      int site,
+      String name,
+      String host,
+      int nativePort,
+      int httpPort,
+      int respPort,
+      int respPortCount,
+      Path dataDirectory) {
+    this(id, site, name, host, nativePort, httpPort, respPort, respPortCount, dataDirectory, host);
   }
 
   public Address getNativeAddress() {

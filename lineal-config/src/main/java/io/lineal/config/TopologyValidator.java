@@ -52,14 +52,19 @@ final class TopologyValidator {
     claimResource("data_directory %s on %s".formatted(node.dataDirectory(), node.host()), owner);
     for (Address address : node.getAddresses()) {
       claimResource("address " + address, owner);
-      if (!anyHostAllowed && !address.isLoopback()) {
-        throw new ConfigException(
-            ("host %s of %s is not a loopback address; set security_directory or,"
-                    + " on a trusted network, set insecure = true or pass --insecure")
-                .formatted(node.host(), owner));
-      }
+      checkExposure(address, owner);
+      checkExposure(node.getListenAddress(address), owner);
     }
     return node;
+  }
+
+  private void checkExposure(Address address, String owner) {
+    if (!anyHostAllowed && !address.isLoopback()) {
+      throw new ConfigException(
+          ("host %s of %s is not a loopback address; set security_directory or,"
+                  + " on a trusted network, set insecure = true or pass --insecure")
+              .formatted(address.host(), owner));
+    }
   }
 
   private void claimResource(String resource, String owner) {

@@ -51,13 +51,13 @@ public final class Frontend implements AutoCloseable {
     Frontend frontend = new Frontend(http, redis, httpProtocol);
     try {
       http.bind(
-          self.getHttpAddress().toSocketAddress(),
+          self.getListenAddress(self.getHttpAddress()).resolveListenAddress(),
           loops.http(),
           loops.serverChannelClass(),
           httpProtocol);
       for (int index = 0; index < self.respPortCount(); index++) {
         redis.bind(
-            self.getRespAddresses().get(index).toSocketAddress(),
+            self.getListenAddress(self.getRespAddresses().get(index)).resolveListenAddress(),
             loops.redis().get(index),
             loops.serverChannelClass(),
             new RedisProtocol(node, index, redisRecords, redis::getConnectionCount));

@@ -5,20 +5,27 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the successive connection attempts to one target. Each attempt resolves the name again and
  * takes the next of its addresses, so one that is dead, silent or another node's hides no other.
  */
 public final class Dialer {
+  /** TCP's own timeout would let one dead address hide a name's others for minutes. */
+  private static final int ALTERNATIVE_TIMEOUT_MILLIS = 1000;
+
+  private record Attempt(InetAddress address, boolean hasAlternatives) {}
+
   private final HostResolver resolver;
   private final HostPort target;
   private final AtomicInteger nextIndex = new AtomicInteger();
-  private volatile int lastIndex;
+  private volatile @Nullable Attempt lastAttempt;
 
   public Dialer(HostResolver resolver, HostPort target) {
     this.resolver = resolver;
@@ -31,21 +38,25 @@ public final class Dialer {
 
   /** Returns the address for a new attempt. */
   public CompletableFuture<InetSocketAddress> resolveNextAddress() {
-    int index = nextIndex.getAndIncrement();
-    lastIndex = index;
-    return resolver
-        .resolveHost(target.host())
-        .thenApply(
-            addresses ->
-                new InetSocketAddress(
-                    addresses.get(Math.floorMod(index, addresses.size())), target.port()));
+    return startAttempt().thenApply(this::toSocketAddress);
   }
 
   /**
    * Makes the next attempt use the last one's address. Call it once the peer's identity is known.
    */
   public void confirmAddress() {
-    nextIndex.set(lastIndex);
+    Attempt attempt = lastAttempt;
+    if (attempt != null) {
+      resolver.confirmAddress(target.host(), attempt.address());
+      nextIndex.set(0);
+    }
+  }
+
+  /** Returns true if the last attempt used the target's only address, or its confirmed one. */
+  public boolean isAddressCertain() {
+    Attempt attempt = lastAttempt;
+    return attempt != null
+        && (!attempt.hasAlternatives() || resolver.isConfirmed(target.host(), attempt.address()));
   }
 
   /**
@@ -64,16 +75,37 @@ public final class Dialer {
     channel.closeFuture().addListener(unused -> connected.tryFailure(new ClosedChannelException()));
     registered.addListener(
         unused ->
-            resolveNextAddress()
+            startAttempt()
                 .whenCompleteAsync(
-                    (address, failure) -> {
+                    (attempt, failure) -> {
                       if (failure != null) {
                         connected.tryFailure(failure.getCause());
                       } else if (!connected.isDone()) {
-                        channel.connect(address, connected);
+                        if (attempt.hasAlternatives()) {
+                          channel.config().setConnectTimeoutMillis(ALTERNATIVE_TIMEOUT_MILLIS);
+                        }
+                        channel.connect(toSocketAddress(attempt), connected);
                       }
                     },
                     channel.eventLoop()));
     return connected;
+  }
+
+  private CompletableFuture<Attempt> startAttempt() {
+    int index = nextIndex.getAndIncrement();
+    return resolver
+        .resolveHost(target.host())
+        .thenApply(
+            addresses -> {
+              Attempt attempt =
+                  new Attempt(
+                      addresses.get(Math.floorMod(index, addresses.size())), addresses.size() > 1);
+              lastAttempt = attempt;
+              return attempt;
+            });
+  }
+
+  private InetSocketAddress toSocketAddress(Attempt attempt) {
+    return new InetSocketAddress(attempt.address(), target.port());
   }
 }

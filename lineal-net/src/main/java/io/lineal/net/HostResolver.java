@@ -6,6 +6,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,7 @@ public final class HostResolver {
 
   private final Lookup lookup;
   private final Map<String, List<InetAddress>> lastAddresses = new ConcurrentHashMap<>();
+  private final Map<String, InetAddress> confirmedAddresses = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<List<InetAddress>>> pendingLookups =
       new ConcurrentHashMap<>();
 
@@ -44,8 +46,9 @@ public final class HostResolver {
   }
 
   /**
-   * Returns all addresses of {@code host}, or fails with {@link UnknownHostException} as the cause.
-   * Each has {@code host} as its name, so {@link InetAddress#getHostName} makes no reverse lookup.
+   * Returns all addresses of {@code host}, the confirmed one first, or fails with {@link
+   * UnknownHostException} as the cause. Each has {@code host} as its name, so {@link
+   * InetAddress#getHostName} makes no reverse lookup.
    */
   public CompletableFuture<List<InetAddress>> resolveHost(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
@@ -57,15 +60,30 @@ public final class HostResolver {
     List<InetAddress> known = lastAddresses.get(host);
     CompletableFuture<List<InetAddress>> fresh =
         pendingLookups.computeIfAbsent(host, this::startLookup);
-    return known == null
-        ? fresh.copy()
-        : fresh
-            .exceptionally(failure -> known)
-            .completeOnTimeout(known, REFRESH_TIMEOUT_MILLIS, MILLISECONDS);
+    CompletableFuture<List<InetAddress>> result =
+        known == null
+            ? fresh
+            : fresh
+                .exceptionally(failure -> known)
+                .completeOnTimeout(known, REFRESH_TIMEOUT_MILLIS, MILLISECONDS);
+    return result.thenApply(
+        addresses ->
+            addresses.stream()
+                .sorted(Comparator.comparing(address -> !isConfirmed(host, address)))
+                .toList());
+  }
+
+  /** Records that the expected peer has answered at {@code address} of {@code host}. */
+  public void confirmAddress(String host, InetAddress address) {
+    confirmedAddresses.put(host, address);
+  }
+
+  boolean isConfirmed(String host, InetAddress address) {
+    return address.equals(confirmedAddresses.get(host));
   }
 
   /** Returns {@code address} with {@code name} as the result of {@link InetAddress#getHostName}. */
-  public static InetAddress attachName(InetAddress address, String name) {
+  private static InetAddress attachName(InetAddress address, String name) {
     try {
       return InetAddress.getByAddress(name, address.getAddress());
     } catch (UnknownHostException e) {

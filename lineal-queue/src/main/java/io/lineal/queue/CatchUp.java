@@ -5,7 +5,9 @@ import io.lineal.queue.journal.LedgerStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,30 +25,39 @@ final class CatchUp {
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final int ROUNDS_PER_WARNING = 50;
 
-  private record Peer(QueueNodeAddress address, NodeStatus status, History history) {}
+  private record Peer(
+      QueueNodeAddress address, SiteIdentity site, NodeStatus status, History history) {}
 
   private final QueueNodeSettings settings;
   private final DataDirectory directory;
+  private final IdentityFile identity;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
   private final History ownHistory;
   private final String bookieId;
+  private final List<String> mismatches = new ArrayList<>();
   private volatile QueueMembership membership;
 
   /** Verifies the node's ZooKeeper files, so it precedes any answer to a peer. */
   CatchUp(
       QueueNodeSettings settings,
       DataDirectory directory,
+      IdentityFile identity,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles)
       throws IOException {
     this.settings = settings;
     this.directory = directory;
+    this.identity = identity;
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     initialProgress = store.getProgress();
     ownHistory = loadOwnHistory();
+    SiteIdentity storedSite = ownHistory.metadata().findCommittedSite();
+    if (storedSite != null) {
+      identity.saveSite(storedSite);
+    }
     bookieId = settings.getAddress().getBookieId();
     membership = selectMembership(ownHistory);
   }
@@ -77,23 +88,52 @@ final class CatchUp {
 
   void run() throws IOException, InterruptedException {
     for (int round = 1; ; round++) {
-      List<Peer> peers = queryPeers();
+      List<Peer> answers = queryPeers();
+      SiteIdentity site = selectSite(answers);
+      List<Peer> peers = answers.stream().filter(peer -> peer.site().matches(site)).toList();
       List<History> histories = new ArrayList<>(List.of(ownHistory));
       peers.forEach(peer -> histories.add(peer.history()));
       History latest = Collections.max(histories, History.ORDER);
       membership = selectMembership(latest);
-      Map<String, DiskState> states = copyFromPeers(peers, latest.metadata());
-      if (mayServe(latest.metadata(), states)) {
-        long acceptedEpoch = histories.stream().mapToLong(History::acceptedEpoch).max().orElse(0);
-        zooKeeperFiles.install(latest, acceptedEpoch);
-        directory.markCurrent();
-        return;
+      Map<String, DiskState> states = getDiskStates(peers);
+      // Q4: an empty node joins an incarnation only on the word of enough peers to serve with.
+      if (!site.equals(getSite()) && mayServe(latest.metadata(), states)) {
+        identity.saveSite(site);
+      }
+      if (site.equals(getSite())) {
+        states = getDiskStates(copyFromPeers(peers, latest.metadata()));
+        if (mayServe(latest.metadata(), states)) {
+          long acceptedEpoch = histories.stream().mapToLong(History::acceptedEpoch).max().orElse(0);
+          zooKeeperFiles.install(latest, acceptedEpoch);
+          directory.markCurrent();
+          return;
+        }
       }
       if (round % ROUNDS_PER_WARNING == 0) {
         logCause(states);
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);
     }
+  }
+
+  private SiteIdentity getSite() {
+    return identity.getIdentity().site();
+  }
+
+  /** Returns the incarnation that most of {@code peers} have. None differs from a known own one. */
+  private SiteIdentity selectSite(List<Peer> peers) {
+    List<SiteIdentity> sites =
+        peers.stream().map(Peer::site).filter(site -> site.incarnation() != null).toList();
+    return sites.stream()
+        .max(Comparator.comparingInt(site -> Collections.frequency(sites, site)))
+        .orElseGet(this::getSite);
+  }
+
+  /** Returns the states by bookie ID. */
+  private static Map<String, DiskState> getDiskStates(List<Peer> peers) {
+    Map<String, DiskState> states = new TreeMap<>();
+    peers.forEach(peer -> states.put(peer.address().getBookieId(), peer.status().diskState()));
+    return states;
   }
 
   /** The rule must hold in each quorum that this node belongs to: the voters and its ensembles. */
@@ -120,6 +160,7 @@ final class CatchUp {
   }
 
   private void logCause(Map<String, DiskState> peerStates) {
+    mismatches.forEach(mismatch -> LOG.warn("Ignoring a queue node: {}", mismatch));
     if (membership.findMember(bookieId).isEmpty()) {
       LOG.warn("Not serving: {} is not a member of the site. Run 'lineal node add'.", bookieId);
       return;
@@ -134,52 +175,59 @@ final class CatchUp {
                 + " restore their data directories.");
   }
 
-  private List<Peer> queryPeers() throws IOException {
+  /** An empty node also asks its configured peers: its membership may be another incarnation's. */
+  private List<Peer> queryPeers() {
+    Set<QueueNodeAddress> addresses = new LinkedHashSet<>(membership.listAddresses());
+    if (getSite().incarnation() == null) {
+      addresses.addAll(settings.nodes());
+    }
+    mismatches.clear();
     List<Peer> peers = new ArrayList<>();
-    for (QueueNodeAddress address : membership.listAddresses()) {
+    for (QueueNodeAddress address : addresses) {
       try {
         if (!address.getBookieId().equals(bookieId)) {
           peers.add(queryPeer(address));
         }
+      } catch (QueueNodeIdentity.MismatchException e) {
+        mismatches.add(String.valueOf(e.getMessage()));
       } catch (IOException e) {
         LOG.debug("Cannot query queue node {}", address.getBookieId(), e);
-      } catch (QueueMismatchException e) {
-        throw new IOException(e.getMessage(), e);
       }
     }
     return peers;
   }
 
-  private Peer queryPeer(QueueNodeAddress address) throws IOException, QueueMismatchException {
-    RepairClient peer = new RepairClient(address, settings.tls());
+  private Peer queryPeer(QueueNodeAddress address) throws IOException {
+    SiteIdentity reportedSite = new RepairClient(address, getSite(), settings.tls()).fetchSite();
+    RepairClient peer = new RepairClient(address, reportedSite, settings.tls());
     NodeStatus status = peer.fetchStatus();
+    History history = zooKeeperFiles.loadHistory(peer.fetchZooKeeperImage());
+    // A peer learns of a new incarnation from its ZooKeeper, shortly before it reports it.
+    SiteIdentity site =
+        Objects.requireNonNullElse(history.metadata().findCommittedSite(), reportedSite);
+    if (!site.matches(getSite())) {
+      throw new QueueNodeIdentity.MismatchException(
+          peer + " holds " + site + "; expected " + getSite());
+    }
     if (directory.getState() == DiskState.ORIGINAL
         && status.observedProgress().getOrDefault(bookieId, 0L) > initialProgress) {
       LOG.warn("The disk was rolled back: queue node {} has seen later writes here", peer);
       directory.markCopied();
-    }
-    History history = zooKeeperFiles.loadHistory(peer.fetchZooKeeperImage());
-    SiteRecord ownSite = ownHistory.metadata().site();
-    SiteRecord peerSite = history.metadata().site();
-    if (ownSite != null && peerSite != null && !ownSite.equals(peerSite)) {
-      throw new QueueMismatchException(
-          "%s holds %s, but queue node %s holds %s"
-              .formatted(settings.dataDirectory(), ownSite, peer, peerSite));
     }
     boolean isNewSite = membership.version() == 0 && status.membership().version() == 0;
     if (isNewSite && !status.membership().equals(membership)) {
       LOG.warn("Ignoring queue node {}, which has another list of queue nodes", peer);
       throw new IOException("the lists of queue nodes differ");
     }
-    return new Peer(address, status, history);
+    return new Peer(address, site, status, history);
   }
 
-  /** Returns, by bookie ID, the states of the peers whose part of this node's logs it now has. */
-  private Map<String, DiskState> copyFromPeers(List<Peer> peers, QueueMetadata metadata)
+  /** Returns the peers whose part of this node's logs it now has. */
+  private List<Peer> copyFromPeers(List<Peer> peers, QueueMetadata metadata)
       throws InterruptedException {
-    Map<String, DiskState> states = new TreeMap<>();
+    List<Peer> copied = new ArrayList<>();
     for (Peer peer : peers) {
-      RepairClient client = new RepairClient(peer.address(), settings.tls());
+      RepairClient client = new RepairClient(peer.address(), getSite(), settings.tls());
       try {
         long copiedCount =
             client.copyMissing(
@@ -190,11 +238,11 @@ final class CatchUp {
         if (copiedCount > 0) {
           LOG.info("Copied {} entries from queue node {}", copiedCount, client);
         }
-        states.put(peer.address().getBookieId(), peer.status().diskState());
+        copied.add(peer);
       } catch (IOException e) {
         LOG.debug("Cannot catch up from queue node {}", client, e);
       }
     }
-    return states;
+    return copied;
   }
 }

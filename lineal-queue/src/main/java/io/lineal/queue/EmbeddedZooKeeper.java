@@ -5,11 +5,13 @@ import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedZooKeeper implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final int TICK_MILLIS = 100;
 
   /** A leader that is silent for this many ticks is replaced. */
@@ -72,7 +75,9 @@ final class EmbeddedZooKeeper implements Closeable {
   private record Run(QuorumPeer peer, ZKDatabase database, QueueMembership membership) {}
 
   private final QueueNodeSettings settings;
+  private final Supplier<QueueNodeIdentity> identity;
   private final Path directory;
+  private long electionStartNanos = System.nanoTime();
   private volatile Run run;
   private volatile @Nullable SiteRecord site;
 
@@ -82,11 +87,19 @@ final class EmbeddedZooKeeper implements Closeable {
       ZooKeeperTls.configureServer(tls);
     }
     PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    System.setProperty(
+        "zookeeper.authProvider." + ZooKeeperClientCheck.SCHEME,
+        ZooKeeperClientCheck.class.getName());
   }
 
-  EmbeddedZooKeeper(QueueNodeSettings settings, Path directory, QueueMembership membership)
+  EmbeddedZooKeeper(
+      QueueNodeSettings settings,
+      Supplier<QueueNodeIdentity> identity,
+      Path directory,
+      QueueMembership membership)
       throws IOException {
     this.settings = settings;
+    this.identity = identity;
     this.directory = directory;
     run = startPeer(membership);
   }
@@ -98,7 +111,7 @@ final class EmbeddedZooKeeper implements Closeable {
   /** Q3: restarts the peer if {@code membership} has other voters. */
   void setMembership(QueueMembership membership) throws IOException, InterruptedException {
     Run previous = run;
-    if (createServers(membership).keySet().equals(createServers(previous.membership()).keySet())) {
+    if (listServerIds(membership).equals(listServerIds(previous.membership()))) {
       run = new Run(previous.peer(), previous.database(), membership);
       return;
     }
@@ -119,17 +132,18 @@ final class EmbeddedZooKeeper implements Closeable {
     ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
     try {
       connections.configure(
-          new InetSocketAddress(address.host(), address.zooKeeperPort()),
+          settings.getListenAddress(address.zooKeeperPort()),
           UNLIMITED_CONNECTIONS,
           DEFAULT_BACKLOG,
           secure);
     } catch (IOException e) {
       throw new IOException(
-          "cannot listen on " + address.host() + ":" + address.zooKeeperPort() + ": " + e, e);
+          "cannot listen on " + settings.listenHost() + ":" + address.zooKeeperPort() + ": " + e,
+          e);
     }
     FileTxnSnapLog files = new SyncedSnapLog(directory.toFile());
-    ZKDatabase database = new ZKDatabase(files);
-    QuorumPeer peer = new QuorumPeer();
+    ZKDatabase database = new ZooKeeperClientCheck.Database(files, identity);
+    QuorumPeer peer = new ZooKeeperPeer(identity);
     peer.setMyid(getServerId(self));
     peer.setLearnerType(getLearnerType(self));
     peer.setTxnFactory(files);
@@ -158,19 +172,27 @@ final class EmbeddedZooKeeper implements Closeable {
   }
 
   /** Returns the voters and this node. Voters accept observers that they do not list. */
-  private Map<Long, QuorumServer> createServers(QueueMembership membership) throws IOException {
+  private Set<Long> listServerIds(QueueMembership membership) throws IOException {
     return Stream.concat(membership.listVoters().stream(), Stream.of(findSelf(membership)))
-        .distinct()
-        .collect(Collectors.toMap(EmbeddedZooKeeper::getServerId, EmbeddedZooKeeper::createServer));
+        .map(EmbeddedZooKeeper::getServerId)
+        .collect(Collectors.toSet());
   }
 
-  private static QuorumServer createServer(QueueMember member) {
-    QueueNodeAddress node = member.address();
-    return new QuorumServer(
-        getServerId(member),
-        new InetSocketAddress(node.host(), node.quorumPort()),
-        new InetSocketAddress(node.host(), node.electionPort()),
-        getLearnerType(member));
+  private Map<Long, QuorumServer> createServers(QueueMembership membership) throws IOException {
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    for (QueueMember voter : membership.listVoters()) {
+      long id = getServerId(voter);
+      servers.put(id, new ZooKeeperPeer.RemoteServer(id, voter.address(), getLearnerType(voter)));
+    }
+    QueueMember self = findSelf(membership);
+    servers.put(
+        getServerId(self),
+        new QuorumServer(
+            getServerId(self),
+            ZooKeeperPeer.removeName(settings.getListenAddress(self.address().quorumPort())),
+            ZooKeeperPeer.removeName(settings.getListenAddress(self.address().electionPort())),
+            getLearnerType(self)));
+    return servers;
   }
 
   private static long getServerId(QueueMember member) {
@@ -195,6 +217,21 @@ final class EmbeddedZooKeeper implements Closeable {
   private static boolean isServing(Run run) {
     ZooKeeperServer server = run.peer().getActiveServer();
     return server != null && server.isRunning();
+  }
+
+  /**
+   * Closes the election's connections if it has had no result for a while. ZooKeeper gives them no
+   * timeout, so one that a cut or a vanished host has left silent would stay in use.
+   */
+  void resetStalledElection() {
+    long nowNanos = System.nanoTime();
+    QuorumPeer peer = run.peer();
+    if (peer.getPeerState() != QuorumPeer.ServerState.LOOKING) {
+      electionStartNanos = nowNanos;
+    } else if (nowNanos - electionStartNanos > ELECTION_TIMEOUT.toNanos()) {
+      electionStartNanos = nowNanos;
+      peer.getQuorumCnxManager().softHalt();
+    }
   }
 
   boolean isLeading() {

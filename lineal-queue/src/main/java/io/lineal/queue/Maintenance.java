@@ -19,6 +19,7 @@ final class Maintenance implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
 
   private final QueueNodeAddress self;
+  private final IdentityFile identity;
   private final LedgerStore store;
   private final EmbeddedZooKeeper zooKeeper;
   private final PeerRepair repair;
@@ -29,28 +30,32 @@ final class Maintenance implements Closeable {
 
   Maintenance(
       QueueNodeSettings settings,
+      IdentityFile identity,
       LedgerStore store,
       EmbeddedZooKeeper zooKeeper,
       PeerRepair repair,
       Supplier<NodeStatus> ownStatus) {
     this.self = settings.getAddress();
+    this.identity = identity;
     this.store = store;
     this.zooKeeper = zooKeeper;
     this.repair = repair;
     this.ownStatus = ownStatus;
-    metadataStore = new MetadataStore(List.of(self), settings.tls());
+    metadataStore = new MetadataStore(List.of(self), identity.getIdentity().site(), settings.tls());
     storedMembership =
         new SharedValue<>(
             metadataStore, QueueMembership.PATH, QueueMembership.FORMAT, zooKeeper.getMembership());
   }
 
   void runRound() throws IOException, InterruptedException {
+    zooKeeper.resetStalledElection();
     Map<QueueNodeAddress, NodeStatus> statuses =
         repair.repairFromPeers(zooKeeper.getMembership(), isHeld);
     statuses.put(self, ownStatus.get());
     // Read after the inventories, so that no entry which they lack is trimmed only there.
     QueueMetadata metadata = zooKeeper.readMetadata();
     if (metadata == null) {
+
       // The voters may have restarted before this peer received the change that made them.
       zooKeeper.setMembership(
           statuses.values().stream()
@@ -58,6 +63,11 @@ final class Maintenance implements Closeable {
               .max(Comparator.comparingLong(QueueMembership::version))
               .orElseThrow());
       return;
+    }
+    SiteIdentity site = metadata.findCommittedSite();
+    if (site != null) {
+      identity.saveSite(site);
+      metadataStore.setSite(site);
     }
     metadata.listTrimPoints().forEach(store::trim);
     isHeld = partition -> metadata.isHolder(self.getBookieId(), partition);

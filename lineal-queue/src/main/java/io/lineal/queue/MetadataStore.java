@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -28,6 +31,18 @@ final class MetadataStore implements AutoCloseable {
 
   record Value(byte[] data, int version) {}
 
+  /** Q4: a majority of the peers are not the expected nodes. */
+  static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(SiteIdentity site) {
+      super(
+          "a majority of the queue nodes are not those of "
+              + site
+              + ": the queue has lost its data, or other nodes have their addresses");
+    }
+  }
+
   private interface Request<T> {
     void send(ZooKeeper handle, Reply<T> reply);
   }
@@ -41,12 +56,28 @@ final class MetadataStore implements AutoCloseable {
   private final @Nullable NodeTls tls;
   private final Map<QueueNodeAddress, ZooKeeperSession> sessionsByNode = new HashMap<>();
   private volatile List<ZooKeeperSession> sessions = List.of();
+  private volatile SiteIdentity site;
   private volatile int preferredIndex;
+  private List<QueueNodeAddress> nodes = List.of();
   private boolean closed;
 
-  MetadataStore(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) {
+  MetadataStore(List<QueueNodeAddress> nodes, SiteIdentity site, @Nullable NodeTls tls) {
+    this.site = site;
     this.tls = tls;
     setNodes(nodes);
+  }
+
+  SiteIdentity getSite() {
+    return site;
+  }
+
+  /** Replaces every session, unless they already expect {@code expected}. */
+  synchronized void setSite(SiteIdentity expected) {
+    if (!expected.equals(site)) {
+      site = expected;
+      sessionsByNode.clear();
+      setNodes(nodes);
+    }
   }
 
   /** Replaces the peers, and keeps the sessions with those that remain. */
@@ -54,11 +85,15 @@ final class MetadataStore implements AutoCloseable {
     if (closed) {
       return;
     }
+    this.nodes = nodes;
     List<ZooKeeperSession> previous = sessions;
     sessionsByNode.keySet().retainAll(nodes);
     sessions =
         nodes.stream()
-            .map(node -> sessionsByNode.computeIfAbsent(node, _ -> new ZooKeeperSession(node, tls)))
+            .map(
+                node ->
+                    sessionsByNode.computeIfAbsent(
+                        node, _ -> new ZooKeeperSession(node, site, tls)))
             .toList();
     previous.stream()
         .filter(session -> !sessions.contains(session))
@@ -101,6 +136,20 @@ final class MetadataStore implements AutoCloseable {
   }
 
   /**
+   * Reads the {@link SiteRecord} from a peer of {@code incarnation}. Only if a majority refuse
+   * that, any incarnation may answer, so that one stale address is not taken for a lost queue.
+   */
+  Optional<Value> readSiteRecord(@Nullable UUID incarnation, Deadline deadline) throws IOException {
+    setSite(site.withIncarnation(incarnation));
+    try {
+      return read(SiteRecord.PATH, deadline);
+    } catch (RefusedException e) {
+      setSite(site.withIncarnation(null));
+      return read(SiteRecord.PATH, deadline);
+    }
+  }
+
+  /**
    * Stores {@code data} if the value has {@code expectedVersion}. False may also mean that an
    * earlier attempt of this call succeeded, so the caller reads the value to learn the outcome.
    *
@@ -140,10 +189,14 @@ final class MetadataStore implements AutoCloseable {
   private <T> Answer<T> executeRequest(Request<T> request, Deadline deadline) throws IOException {
     CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
     List<ZooKeeperSession> peers = sessions;
+    Set<ZooKeeperSession> refusals = ConcurrentHashMap.newKeySet();
     for (int index = preferredIndex % peers.size();
         !answer.isDone();
         index = (index + 1) % peers.size()) {
-      if (sendRequest(peers.get(index), index, request, answer) || index == 0) {
+      if (refusals.size() >= Quorums.getMajority(peers.size())) {
+        throw new RefusedException(site);
+      }
+      if (sendRequest(peers.get(index), index, request, answer, refusals) || index == 0) {
         deadline.await(
             answer
                 .thenApply(_ -> true)
@@ -155,7 +208,11 @@ final class MetadataStore implements AutoCloseable {
 
   /** Returns false if the peer is known to be down. */
   private <T> boolean sendRequest(
-      ZooKeeperSession session, int index, Request<T> request, CompletableFuture<Answer<T>> answer)
+      ZooKeeperSession session,
+      int index,
+      Request<T> request,
+      CompletableFuture<Answer<T>> answer,
+      Set<ZooKeeperSession> refusals)
       throws IOException {
 
     ZooKeeper handle = session.getHandle();
@@ -165,10 +222,14 @@ final class MetadataStore implements AutoCloseable {
     request.send(
         handle,
         (code, result) -> {
-          if (code == Code.CONNECTIONLOSS || code == Code.SESSIONEXPIRED) {
+          if (code == Code.AUTHFAILED) {
+            refusals.add(session);
+            session.markFailed(handle);
+          } else if (code == Code.CONNECTIONLOSS || code == Code.SESSIONEXPIRED) {
             session.markFailed(handle);
           } else if (answer.complete(new Answer<>(code, result))) {
             preferredIndex = index;
+            session.confirmAddress();
           }
         });
     return true;

@@ -3,7 +3,9 @@ package io.lineal.queue;
 import io.lineal.queue.journal.LedgerStore;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +17,14 @@ final class PeerRepair {
   private static final Logger LOG = LoggerFactory.getLogger(PeerRepair.class);
 
   private final QueueNodeSettings settings;
+  private final IdentityFile identity;
   private final LedgerStore store;
+  private final Set<QueueNodeAddress> mismatchedPeers = new HashSet<>();
   private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
   private Map<QueueNodeAddress, NodeStatus> previousStatuses = Map.of();
 
-  PeerRepair(QueueNodeSettings settings, LedgerStore store) {
+  PeerRepair(QueueNodeSettings settings, IdentityFile identity, LedgerStore store) {
+    this.identity = identity;
     this.settings = settings;
     this.store = store;
   }
@@ -38,14 +43,20 @@ final class PeerRepair {
     Map<QueueNodeAddress, NodeStatus> statuses = new HashMap<>();
     for (QueueNodeAddress address : membership.listAddresses()) {
       if (!address.equals(settings.getAddress())) {
-        RepairClient peer = new RepairClient(address, settings.tls());
+        RepairClient peer =
+            new RepairClient(address, identity.getIdentity().site(), settings.tls());
         try {
           NodeStatus status = peer.fetchStatus();
+          mismatchedPeers.remove(address);
           if (status.diskState() == DiskState.CURRENT) {
             statuses.put(address, status);
             observedProgress.put(address.getBookieId(), status.progress());
             status.inventory().trimPoints().forEach(store::trim);
             copyMissing(peer, previousStatuses.get(address), isHeld);
+          }
+        } catch (QueueNodeIdentity.MismatchException e) {
+          if (mismatchedPeers.add(address)) {
+            LOG.warn("Ignoring a queue node: {}", e.getMessage());
           }
         } catch (IOException e) {
           LOG.debug("Cannot repair from queue node {}", peer, e);

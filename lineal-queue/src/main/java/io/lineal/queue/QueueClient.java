@@ -49,15 +49,20 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   /**
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
    */
-  public QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls) throws IOException {
-    this(nodes, tls, HostResolver.SYSTEM);
+  public QueueClient(SiteIdentity siteIdentity, List<QueueNodeAddress> nodes, @Nullable NodeTls tls)
+      throws IOException {
+    this(siteIdentity, nodes, tls, HostResolver.SYSTEM);
   }
 
-  QueueClient(List<QueueNodeAddress> nodes, @Nullable NodeTls tls, HostResolver resolver)
+  QueueClient(
+      SiteIdentity siteIdentity,
+      List<QueueNodeAddress> nodes,
+      @Nullable NodeTls tls,
+      HostResolver resolver)
       throws IOException {
     this.tls = tls;
     this.resolver = resolver;
-    metadata = new MetadataStore(nodes, tls);
+    metadata = new MetadataStore(nodes, siteIdentity, tls);
     configuredNodes = List.copyOf(nodes);
     membership =
         createSharedValue(
@@ -75,7 +80,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   public UUID joinCluster(ClusterIdentity identity, @Nullable UUID rememberedIncarnation)
       throws IOException, QueueMismatchException {
     Deadline deadline = new Deadline("reading the site's identity", JOIN_TIMEOUT);
-    Optional<Value> value = metadata.read(SiteRecord.PATH, deadline);
+    Optional<Value> value = metadata.readSiteRecord(rememberedIncarnation, deadline);
     while (value.isEmpty()) {
       if (rememberedIncarnation != null) {
         throw QueueMismatchException.forLostQueue(
@@ -94,6 +99,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       throw QueueMismatchException.forLostQueue(
           "its incarnation is " + stored.incarnation() + ", not " + rememberedIncarnation);
     }
+    metadata.setSite(SiteIdentity.of(stored));
     metadata.compareAndSet(stored.getLogsPath(), MetadataStore.ABSENT, new byte[0], deadline);
     QueueMembership members =
         membership.createIfAbsent(
@@ -128,6 +134,11 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   /** Returns the members as they were last read. Does not block. */
   public List<QueueNodeAddress> listNodes() {
     return membership.getCached().listAddresses();
+  }
+
+  /** Returns the site, with its incarnation once this client has joined it. */
+  public SiteIdentity getSiteIdentity() {
+    return metadata.getSite();
   }
 
   /** See {@link SharedValue#update}. */

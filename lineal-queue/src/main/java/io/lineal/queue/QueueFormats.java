@@ -10,12 +10,21 @@ public final class QueueFormats {
 
   public static Map<String, Integer> getVersions() {
     return Map.of(
-        "queue_segment", LedgerStore.FORMAT_VERSION,
-        "queue_entry", EntryCodec.HIGHEST_FORMAT,
-        "queue_ledger_chain", LedgerChain.VERSION,
-        "queue_membership", QueueMembership.FORMAT.version(),
-        "queue_site_record", SiteRecord.VERSION,
-        "queue_ledger_protocol", MessageCodec.VERSION,
-        "queue_repair_protocol", RepairServer.VERSION);
+        "queue_segment",
+        LedgerStore.FORMAT_VERSION,
+        "queue_entry",
+        EntryCodec.HIGHEST_FORMAT,
+        "queue_ledger_chain",
+        LedgerChain.VERSION,
+        "queue_identity",
+        QueueNodeIdentity.VERSION,
+        "queue_membership",
+        QueueMembership.FORMAT.version(),
+        "queue_site_record",
+        SiteRecord.VERSION,
+        "queue_ledger_protocol",
+        MessageCodec.VERSION,
+        "queue_repair_protocol",
+        RepairServer.VERSION);
   }
 }

@@ -50,6 +50,14 @@ record QueueMetadata(
     return node == null ? null : SiteRecord.decode(node.getData());
   }
 
+  /**
+   * Returns the site once its record is certain to be committed, or null. A peer's files may end in
+   * a proposal that lost, but the membership is stored only after the record.
+   */
+  @Nullable SiteIdentity findCommittedSite() {
+    return site == null || membership == null ? null : SiteIdentity.of(site);
+  }
+
   private static List<String> listChildren(DataTree tree, String path) {
     try {
       return tree.getChildren(path, null, null);

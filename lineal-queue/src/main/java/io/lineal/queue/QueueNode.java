@@ -37,9 +37,13 @@ public final class QueueNode implements AutoCloseable {
   private QueueNode(QueueNodeSettings settings) throws IOException {
     this.settings = settings;
     try {
-      ServerSocket listener = bindRepairPort(settings.getAddress());
+      ServerSocket listener = bindRepairPort();
+      IdentityFile identity =
+          new IdentityFile(
+              settings.dataDirectory(),
+              new QueueNodeIdentity(settings.site(), settings.getAddress().getBookieId()));
       DataDirectory directory = resources.register(new DataDirectory(settings.dataDirectory()));
-      mainThread = createThread("queue-node", () -> runNode(listener, directory));
+      mainThread = createThread("queue-node", () -> runNode(listener, directory, identity));
     } catch (IOException e) {
       resources.close();
       throw e;
@@ -55,40 +59,42 @@ public final class QueueNode implements AutoCloseable {
   }
 
   /** Returns whether the node at {@code address} has caught up and is part of a quorum. */
-  public static boolean isReady(QueueNodeAddress address, @Nullable NodeTls tls) {
-    return fetchHealth(address, tls).filter(QueueNodeHealth::ready).isPresent();
+  public static boolean isReady(
+      QueueNodeAddress address, SiteIdentity site, @Nullable NodeTls tls) {
+    return fetchHealth(address, site, tls).filter(QueueNodeHealth::ready).isPresent();
   }
 
   /** Returns the report of the node at {@code address}, or nothing if it does not answer. */
   public static Optional<QueueNodeHealth> fetchHealth(
-      QueueNodeAddress address, @Nullable NodeTls tls) {
+      QueueNodeAddress address, SiteIdentity site, @Nullable NodeTls tls) {
     try {
-      return Optional.of(new RepairClient(address, tls).fetchHealth());
+      return Optional.of(new RepairClient(address, site, tls).fetchHealth());
     } catch (IOException unreachable) {
       return Optional.empty();
     }
   }
 
-  private ServerSocket bindRepairPort(QueueNodeAddress address) throws IOException {
+  private ServerSocket bindRepairPort() throws IOException {
+    InetSocketAddress address = settings.getListenAddress(settings.getAddress().repairPort());
     ServerSocket listener = resources.register(new ServerSocket());
     try {
-      listener.bind(new InetSocketAddress(address.host(), address.repairPort()));
+      listener.bind(address);
     } catch (IOException e) {
       throw new IOException(
-          "cannot listen on " + address.host() + ":" + address.repairPort() + ": " + e, e);
+          "cannot listen on " + settings.listenHost() + ":" + address.getPort() + ": " + e, e);
     }
     return listener;
   }
 
-  private void runNode(ServerSocket listener, DataDirectory directory)
+  private void runNode(ServerSocket listener, DataDirectory directory, IdentityFile identity)
       throws IOException, InterruptedException {
     LedgerStore store = resources.register(openStore(directory));
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
-    CatchUp catchUp = new CatchUp(settings, directory, store, zooKeeperFiles);
-    PeerRepair repair = new PeerRepair(settings, store);
+    CatchUp catchUp = new CatchUp(settings, directory, identity, store, zooKeeperFiles);
+    PeerRepair repair = new PeerRepair(settings, identity, store);
     Supplier<NodeStatus> status = () -> getStatus(directory, store, repair, catchUp);
     RepairServer repairServer =
-        new RepairServer(store, zooKeeperFiles, status, this::isServing, settings.tls());
+        new RepairServer(identity, store, zooKeeperFiles, status, this::isServing, settings.tls());
     resources.register(listener);
     createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
     catchUp.run();
@@ -96,13 +102,16 @@ public final class QueueNode implements AutoCloseable {
     EmbeddedZooKeeper zooKeeper =
         resources.register(
             new EmbeddedZooKeeper(
-                settings, directory.getZooKeeperDirectory(), catchUp.getMembership()));
+                settings,
+                identity::getIdentity,
+                directory.getZooKeeperDirectory(),
+                catchUp.getMembership()));
     resources.register(startLedgerServer(store, zooKeeper));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 
     Maintenance maintenance =
-        resources.register(new Maintenance(settings, store, zooKeeper, repair, status));
+        resources.register(new Maintenance(settings, identity, store, zooKeeper, repair, status));
     for (long round = 0; !termination.isDone(); round++) {
       maintenance.runRound();
       if (round % ROUNDS_PER_PURGE == 0) {
@@ -121,10 +130,7 @@ public final class QueueNode implements AutoCloseable {
           return site == null ? null : site.createHello(address.getBookieId());
         };
     return new LedgerServer(
-        new InetSocketAddress(address.host(), address.bookiePort()),
-        store,
-        identity,
-        settings.tls());
+        settings.getListenAddress(address.bookiePort()), store, identity, settings.tls());
   }
 
   private LedgerStore openStore(DataDirectory directory) throws IOException {

@@ -1,6 +1,10 @@
 package io.lineal.queue;
 
+import io.lineal.net.HostPort;
+import io.lineal.net.LocalAddresses;
 import io.lineal.security.NodeTls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the site's queue nodes, in the same order on every node of a new site. Afterwards
  *     the stored {@link QueueMembership} replaces them.
  * @param nodeIndex this node's index in {@code nodes}
+ * @param listenHost the host that the ports are bound to
  * @param tls the mutual TLS of every port, or null for plaintext
  */
 public record QueueNodeSettings(
-    List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory, @Nullable NodeTls tls) {
+    SiteIdentity site,
+    List<QueueNodeAddress> nodes,
+    int nodeIndex,
+    String listenHost,
+    Path dataDirectory,
+    @Nullable NodeTls tls) {
   public QueueNodeSettings {
     nodes = List.copyOf(nodes);
     if (nodes.size() == 2) {
@@ -26,9 +36,15 @@ public record QueueNodeSettings(
     }
   }
 
-  /** Creates the settings of a node without TLS. */
-  public QueueNodeSettings(List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
-    this(nodes, nodeIndex, dataDirectory, null);
+  /** Creates the settings of a node without TLS that listens on its advertised host. */
+  public QueueNodeSettings(
+      SiteIdentity site, List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
+    this(site, nodes, nodeIndex, nodes.get(nodeIndex).host(), dataDirectory, null);
+  }
+
+  /** Returns the address to bind for one of this node's ports. Blocks for a name lookup. */
+  public InetSocketAddress getListenAddress(int port) throws IOException {
+    return LocalAddresses.resolveListenAddress(new HostPort(listenHost, port));
   }
 
   /** Returns this node's address. */

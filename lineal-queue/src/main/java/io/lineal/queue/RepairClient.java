@@ -1,5 +1,9 @@
 package io.lineal.queue;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.net.HostPort;
+import io.lineal.net.HostResolver;
 import io.lineal.queue.Encoding.Decoder;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory;
@@ -7,9 +11,11 @@ import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.security.NodeTls;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -24,12 +30,23 @@ final class RepairClient {
   /** Copies are stored in steps of this size, so that a live append waits behind little. */
   private static final int COPY_STEP_BYTES = 2 << 20;
 
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+
   private final QueueNodeAddress node;
+  private final QueueNodeIdentity expected;
   private final @Nullable NodeTls tls;
 
-  RepairClient(QueueNodeAddress node, @Nullable NodeTls tls) {
+  RepairClient(QueueNodeAddress node, SiteIdentity site, @Nullable NodeTls tls) {
     this.tls = tls;
     this.node = node;
+    this.expected = new QueueNodeIdentity(site, node.getBookieId());
+  }
+
+  /** Returns the node's site, with the incarnation if the node knows it. */
+  SiteIdentity fetchSite() throws IOException {
+    try (Response response = openResponse(createRequest(RepairServer.HEALTH_REQUEST))) {
+      return response.identity().site();
+    }
   }
 
   QueueNodeHealth fetchHealth() throws IOException {
@@ -93,19 +110,52 @@ final class RepairClient {
   }
 
   private <T> T sendRequest(byte[] request, Decoder<T> decoder) throws IOException {
-    try (Socket socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(node.host(), node.repairPort()), RepairServer.TIMEOUT_MILLIS);
-      socket.setSoTimeout(RepairServer.TIMEOUT_MILLIS);
-      Socket stream = tls == null ? socket : tls.wrapClientSocket(socket, node.host());
-      stream.getOutputStream().write(request);
-      return decoder.read(
-          new DataInputStream(new BufferedInputStream(stream.getInputStream(), 64 << 10)));
+    try (Response response = openResponse(request)) {
+      return decoder.read(response.body());
     }
+  }
+
+  /** Q4: tries each address of the node's name, until the expected node answers. */
+  private Response openResponse(byte[] request) throws IOException {
+    IOException failure = null;
+    for (InetAddress address :
+        new Deadline("the lookup of " + node.host(), LOOKUP_TIMEOUT)
+            .await(HostResolver.SYSTEM.resolveHost(node.host()))) {
+      Socket socket = new Socket();
+      try {
+        Response response = sendTo(socket, address, request);
+        HostResolver.SYSTEM.confirmAddress(node.host(), address);
+        return response;
+      } catch (IOException e) {
+        socket.close();
+        failure = failure instanceof QueueNodeIdentity.MismatchException ? failure : e;
+      }
+    }
+    throw requireNonNull(failure);
+  }
+
+  private Response sendTo(Socket socket, InetAddress address, byte[] request) throws IOException {
+    socket.connect(new InetSocketAddress(address, node.repairPort()), RepairServer.TIMEOUT_MILLIS);
+    socket.setSoTimeout(RepairServer.TIMEOUT_MILLIS);
+    Socket stream = tls == null ? socket : tls.wrapClientSocket(socket, node.host());
+    stream.getOutputStream().write(request);
+    DataInput input =
+        new DataInputStream(new BufferedInputStream(stream.getInputStream(), 64 << 10));
+    QueueNodeIdentity actual = QueueNodeIdentity.read(input);
+    expected.checkMatch(actual, "address " + address.getHostAddress());
+    return new Response(socket, actual, input);
   }
 
   @Override
   public String toString() {
-    return node.host() + ":" + node.repairPort();
+    return new HostPort(node.host(), node.repairPort()).toString();
+  }
+
+  private record Response(Socket socket, QueueNodeIdentity identity, DataInput body)
+      implements Closeable {
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
   }
 }

@@ -21,10 +21,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lets the other queue nodes read this node's state, also before it has caught up. A connection
- * carries one request, {@code version:1 type:1 arguments}, and its response. Nothing is modified.
+ * carries one request, {@code version:1 type:1 arguments}, and its response, which starts with the
+ * {@link QueueNodeIdentity} of this node (Q4). Nothing is modified.
  */
 final class RepairServer {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int HEALTH_REQUEST = 1;
   static final int STATUS_REQUEST = 2;
   static final int ZOOKEEPER_IMAGE_REQUEST = 3;
@@ -34,6 +35,7 @@ final class RepairServer {
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
   private static final int MAX_CONNECTION_COUNT = 32;
 
+  private final IdentityFile identity;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final Supplier<NodeStatus> status;
@@ -42,11 +44,13 @@ final class RepairServer {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
   RepairServer(
+      IdentityFile identity,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles,
       Supplier<NodeStatus> status,
       BooleanSupplier ready,
       @Nullable NodeTls tls) {
+    this.identity = identity;
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     this.status = status;
@@ -72,6 +76,7 @@ final class RepairServer {
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
       Encoding.checkVersion(input.readByte(), VERSION);
       int type = input.readByte();
+      output.write(identity.getIdentity().encode());
       switch (type) {
         case HEALTH_REQUEST ->
             new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);

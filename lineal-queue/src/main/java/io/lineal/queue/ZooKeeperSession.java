@@ -1,11 +1,17 @@
 package io.lineal.queue;
 
+import io.lineal.net.Dialer;
+import io.lineal.net.HostPort;
+import io.lineal.net.HostResolver;
 import io.lineal.security.NodeTls;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +24,16 @@ final class ZooKeeperSession implements AutoCloseable {
 
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final String connectString;
+  private final Dialer dialer;
+  private final QueueNodeIdentity expected;
   private final @Nullable NodeTls tls;
   private @Nullable Connection connection;
   private boolean closed;
 
-  ZooKeeperSession(QueueNodeAddress node, @Nullable NodeTls tls) {
+  ZooKeeperSession(QueueNodeAddress node, SiteIdentity site, @Nullable NodeTls tls) {
     this.tls = tls;
-    connectString = node.host() + ":" + node.zooKeeperPort();
+    dialer = new Dialer(HostResolver.SYSTEM, new HostPort(node.host(), node.zooKeeperPort()));
+    expected = new QueueNodeIdentity(site, node.getBookieId());
   }
 
   /** Returns a handle that queues requests while it connects, or null if the peer just failed. */
@@ -41,9 +49,14 @@ final class ZooKeeperSession implements AutoCloseable {
       connection = null;
     }
     if (connection == null) {
-      connection = new Connection(connectString, tls);
+      connection = new Connection(dialer, expected, tls);
     }
     return connection.handle;
+  }
+
+  /** Records that the peer has answered a request, so that its address is tried first. */
+  void confirmAddress() {
+    dialer.confirmAddress();
   }
 
   /** A handle that has never connected reports its failure only to its requests. */
@@ -66,13 +79,22 @@ final class ZooKeeperSession implements AutoCloseable {
     final ZooKeeper handle;
     volatile boolean failed;
 
-    Connection(String connectString, @Nullable NodeTls tls) throws IOException {
+    Connection(Dialer dialer, QueueNodeIdentity expected, @Nullable NodeTls tls)
+        throws IOException {
       ZKClientConfig config = new ZKClientConfig();
       config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
       if (tls != null) {
         ZooKeeperTls.configureClient(config, tls);
       }
-      handle = new ZooKeeper(connectString, TIMEOUT_MILLIS, this::onEvent, config);
+      handle =
+          new ZooKeeper(
+              dialer.getTarget().toString(),
+              TIMEOUT_MILLIS,
+              this::onEvent,
+              /* canBeReadOnly= */ false,
+              new DialerHostProvider(dialer),
+              config);
+      handle.addAuthInfo(ZooKeeperClientCheck.SCHEME, expected.encode());
     }
 
     private void onEvent(WatchedEvent event) {
@@ -91,6 +113,34 @@ final class ZooKeeperSession implements AutoCloseable {
               Thread.currentThread().interrupt();
             }
           });
+    }
+  }
+
+  /** Resolves the peer's name on the handle's own thread. */
+  private record DialerHostProvider(Dialer dialer) implements HostProvider {
+    @Override
+    public int size() {
+      return 1;
+    }
+
+    @Override
+    public InetSocketAddress next(long spinDelayMillis) {
+      HostPort target = dialer.getTarget();
+      // ZooKeeper pauses after a failed connection, but not after an exception from this method.
+      return dialer
+          .resolveNextAddress()
+          .exceptionally(_ -> InetSocketAddress.createUnresolved(target.host(), target.port()))
+          .join();
+    }
+
+    /** The peer's identity is not known yet, so this confirms no address. */
+    @Override
+    public void onConnected() {}
+
+    @Override
+    public boolean updateServerList(
+        Collection<InetSocketAddress> addresses, InetSocketAddress current) {
+      return false;
     }
   }
 }

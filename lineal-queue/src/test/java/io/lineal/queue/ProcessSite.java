@@ -44,7 +44,7 @@ final class ProcessSite extends TestSite {
       nodes.add(new QueueNodeAddress(HOST, ports[0], ports[1], ports[2], ports[3], ports[4]));
     }
     QueueNodeSettings settings =
-        new QueueNodeSettings(nodes, Integer.parseInt(arguments[1]), Path.of(arguments[0]));
+        new QueueNodeSettings(SITE, nodes, Integer.parseInt(arguments[1]), Path.of(arguments[0]));
     var _ = ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(0));
     QueueNode.start(settings).awaitTermination();
   }

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 /** The queue nodes of one site, embedded in the test's process, and their clients. */
 class TestSite implements AutoCloseable {
   static final ClusterIdentity IDENTITY = new ClusterIdentity("test", List.of("a", "b"), "a", 4);
+  static final SiteIdentity SITE = new SiteIdentity("test", "a");
   static final String HOST = "127.0.0.1";
   static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
 
@@ -82,7 +83,8 @@ class TestSite implements AutoCloseable {
   }
 
   void startNode(int index) throws IOException {
-    nodes.put(index, QueueNode.start(new QueueNodeSettings(addresses, index, getDirectory(index))));
+    nodes.put(
+        index, QueueNode.start(new QueueNodeSettings(SITE, addresses, index, getDirectory(index))));
   }
 
   void stopNode(int index) {
@@ -109,7 +111,7 @@ class TestSite implements AutoCloseable {
   }
 
   boolean isReady(int index) {
-    return QueueNode.isReady(addresses.get(index), null);
+    return QueueNode.isReady(addresses.get(index), SITE, null);
   }
 
   void awaitReady(int... indexes) {
@@ -131,7 +133,7 @@ class TestSite implements AutoCloseable {
           .ignoreException(IOException.class)
           .until(
               () -> {
-                try (MetadataStore metadata = new MetadataStore(List.of(address), null)) {
+                try (MetadataStore metadata = new MetadataStore(List.of(address), SITE, null)) {
                   return metadata
                       .read(SiteRecord.PATH, new Deadline("a read", Duration.ofSeconds(3)))
                       .isPresent();
@@ -141,7 +143,7 @@ class TestSite implements AutoCloseable {
   }
 
   NodeStatus fetchStatus(int index) throws IOException {
-    return new RepairClient(addresses.get(index), null).fetchStatus();
+    return new RepairClient(addresses.get(index), SITE, null).fetchStatus();
   }
 
   /** Waits until every node stores the same entries. */
@@ -164,7 +166,7 @@ class TestSite implements AutoCloseable {
   }
 
   private QueueClient createClient(HostResolver resolver) throws IOException {
-    clients.add(new QueueClient(addresses, null, resolver));
+    clients.add(new QueueClient(SITE, addresses, null, resolver));
     return clients.getLast();
   }
 

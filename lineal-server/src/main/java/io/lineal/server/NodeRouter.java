@@ -101,7 +101,7 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     control = nodeControl;
     Listener listener =
         Listener.bind(
-            environment.self().getNativeAddress(),
+            environment.self().getListenAddress(environment.self().getNativeAddress()),
             getTls(),
             controlShard,
             NodeLimits.forThisProcess().getNativeConnectionCount(),

@@ -1,8 +1,10 @@
 package io.lineal.server;
 
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.queue.QueueNodeAddress;
+import io.lineal.queue.SiteIdentity;
 import java.util.List;
 
 /** Translates the configuration for the queue module. */
@@ -21,5 +23,9 @@ public final class QueueAddresses {
         node.quorumPort(),
         node.electionPort(),
         node.repairPort());
+  }
+
+  public static SiteIdentity describeSite(ClusterConfig config, int site) {
+    return new SiteIdentity(config.name(), config.sites().get(site).name());
   }
 }

@@ -57,7 +57,9 @@ final class QueueMonitor implements AutoCloseable {
   private void pollNodes() {
     polls =
         queue.listNodes().stream()
-            .map(address -> new Poll(address, QueueNode.fetchHealth(address, tls)))
+            .map(
+                address ->
+                    new Poll(address, QueueNode.fetchHealth(address, queue.getSiteIdentity(), tls)))
             .toList();
   }
 

@@ -19,7 +19,6 @@ import io.lineal.server.replica.DataDirectory;
 import io.lineal.server.replica.ReplicaManager;
 import io.lineal.store.StoreEngine;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,12 +61,15 @@ final class ScratchCluster implements AutoCloseable {
   static ScratchCluster start(
       ClusterConfig realConfig, StorageNodeConfig realNode, @Nullable NodeSecurity security)
       throws IOException {
-    ScratchCluster cluster = new ScratchCluster(security);
+    // A translated host may forward no scratch port, and the certificate names no other host.
+    boolean isTranslated = !realNode.listenHost().equals(realNode.host());
+    String host = isTranslated ? "127.0.0.1" : realNode.host();
+    ScratchCluster cluster = new ScratchCluster(isTranslated ? null : security);
     try {
       Path directory = realNode.dataDirectory().resolve(NAME);
       deleteDirectory(directory);
       cluster.resources.add(() -> deleteDirectory(directory));
-      cluster.startNodes(createConfig(realConfig, realNode.host(), directory));
+      cluster.startNodes(createConfig(realConfig, host, directory));
       return cluster;
     } catch (IOException | RuntimeException e) {
       cluster.close();
@@ -189,9 +191,9 @@ final class ScratchCluster implements AutoCloseable {
     return new SiteConfig(site, name, List.of(storageNode), List.of(queueNode), Map.of());
   }
 
-  @SuppressWarnings("AddressSelection") // A node listens on exactly one address.
   private static int findFreePort(String host) throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
+    try (ServerSocket socket =
+        new ServerSocket(0, 1, new Address(host, 1).resolveListenAddress().getAddress())) {
       return socket.getLocalPort();
     }
   }

@@ -118,7 +118,10 @@ public final class StorageNode implements AutoCloseable {
             new StoreEngine(directory.getStoreDirectory(), config.settings().cacheBytes()));
     QueueClient queue =
         resources.add(
-            new QueueClient(QueueAddresses.listForSite(config.sites().get(self.site())), tls));
+            new QueueClient(
+                QueueAddresses.describeSite(config, self.site()),
+                QueueAddresses.listForSite(config.sites().get(self.site())),
+                tls));
     QueueMonitor queueMonitor =
         resources.add(new QueueMonitor(config.sites().get(self.site()), queue, tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));

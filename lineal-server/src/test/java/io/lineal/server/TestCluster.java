@@ -66,6 +66,7 @@ final class TestCluster implements AutoCloseable {
         site,
         QueueNode.start(
             new QueueNodeSettings(
+                QueueAddresses.describeSite(config, site),
                 QueueAddresses.listForSite(siteConfig),
                 0,
                 siteConfig.queueNodes().getFirst().dataDirectory())));

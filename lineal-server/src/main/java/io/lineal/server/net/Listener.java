@@ -51,7 +51,7 @@ public final class Listener implements AutoCloseable {
             .channel(Sockets.getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(new Initializer(tls, shard, maxConnectionCount, acceptor))
-            .bind(address.toSocketAddress())
+            .bind(address.resolveListenAddress())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(

@@ -147,7 +147,7 @@ public final class NodeCommands {
     return new MembershipReport.QueueMember(
         member.address().getBookieId(),
         member.isDraining(),
-        QueueNode.isReady(member.address(), tls),
+        QueueNode.isReady(member.address(), queue.getSiteIdentity(), tls),
         member.voter(),
         logs.countLogs(member));
   }

@@ -1,0 +1,68 @@
+package io.lineal.queue;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
+import io.lineal.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Q4: records whose data a queue node's directory holds. It is written once the site's incarnation
+ * is known, and before any of that incarnation's entries is copied here.
+ */
+final class IdentityFile {
+  private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+
+  private final Path directory;
+  private final Path file;
+  private volatile QueueNodeIdentity identity;
+
+  /** Refuses a {@code directory} of another cluster, site or node than {@code configured}. */
+  IdentityFile(Path directory, QueueNodeIdentity configured) throws IOException {
+    this.directory = directory;
+    file = directory.resolve("identity");
+    identity = configured;
+    if (Files.exists(file)) {
+      loadIdentity();
+    }
+  }
+
+  private void loadIdentity() throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+    if (Arrays.equals(bytes, appendChecksum(body))) {
+      QueueNodeIdentity stored = QueueNodeIdentity.read(ByteStreams.newDataInput(body));
+      identity.checkMatch(stored, "data directory " + directory);
+      identity = stored;
+    } else {
+      LOG.warn("{} is damaged; it will be written again from the ZooKeeper files", file);
+    }
+  }
+
+  /** Thread-safe. */
+  QueueNodeIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Records that the directory holds data of {@code site}, or refuses another site's. */
+  void saveSite(SiteIdentity site) throws IOException {
+    QueueNodeIdentity found = new QueueNodeIdentity(site, identity.bookieId());
+    if (!identity.site().matches(site)) {
+      throw new QueueNodeIdentity.MismatchException(
+          "data directory " + directory + " belongs to " + site + "; expected " + identity.site());
+    }
+    if (identity.site().incarnation() == null) {
+      DurableFiles.write(file, appendChecksum(found.encode()));
+      identity = found;
+    }
+  }
+
+  private static byte[] appendChecksum(byte[] body) {
+    return Bytes.concat(body, Hashing.crc32c().hashBytes(body).asBytes());
+  }
+}
