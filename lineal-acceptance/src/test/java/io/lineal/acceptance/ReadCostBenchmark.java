@@ -68,6 +68,7 @@ final class ReadCostBenchmark {
               .withSiteCount(1)
               .withStorageNodeCount(1)
               .withQueueNodeCount(1)
+              .withSetting("reads.default_level", "monotonic")
               .withSetting("storage.threads", Integer.toString(SHARD_COUNT)));
 
   @AutoClose private final ExecutorService threads = Executors.newFixedThreadPool(CONNECTION_COUNT);

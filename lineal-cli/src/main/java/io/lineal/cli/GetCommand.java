@@ -20,9 +20,9 @@ final class GetCommand extends KeyCommand {
   @Option(
       names = "--consistency",
       paramLabel = "LEVEL",
-      defaultValue = "monotonic",
-      description = "any, monotonic or latest. Default: ${DEFAULT-VALUE}.")
-  private ReadLevel level;
+      description =
+          "any, monotonic or latest. Default: latest or the operator's default, unless --session lists the key.")
+  private @Nullable ReadLevel level;
 
   @Option(
       names = "--min-version",

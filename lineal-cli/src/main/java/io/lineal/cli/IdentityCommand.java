@@ -1,6 +1,9 @@
 package io.lineal.cli;
 
 import io.lineal.cluster.Json;
+import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.security.Identity;
 import io.lineal.security.Right;
 import io.lineal.security.SecurityAdmin;
@@ -29,6 +32,9 @@ final class IdentityCommand {
       List<String> rights,
       List<String> excludedFields,
       boolean readsLatest,
+      @Nullable String defaultReadLevel,
+      String requiredReadLevel,
+      @Nullable Integer defaultSites,
       @Nullable String expires) {}
 
   static final class Grant {
@@ -46,8 +52,26 @@ final class IdentityCommand {
         description = "The fields that the identity can neither read nor change.")
     private List<String> excludedFields = new ArrayList<>();
 
-    @Option(names = "--reads-latest", description = "Makes LATEST the default of its Redis reads.")
+    @Option(names = "--reads-latest", description = "Requires latest of its Redis reads only.")
     private boolean readsLatest;
+
+    @Option(
+        names = "--default-read-level",
+        paramLabel = "LEVEL",
+        description = "The level of its reads that name none. Default: the cluster's.")
+    private @Nullable ReadLevel defaultReadLevel;
+
+    @Option(
+        names = "--required-read-level",
+        paramLabel = "LEVEL",
+        description = "Raises its reads to monotonic or latest, whatever level they name.")
+    private ReadLevel requiredReadLevel = ReadLevel.ANY;
+
+    @Option(
+        names = "--default-sites",
+        paramLabel = "COUNT",
+        description = "The site count of its writes that name none. Default: the cluster's.")
+    private @Nullable String defaultSites;
 
     @Option(
         names = "--valid-for",
@@ -61,6 +85,12 @@ final class IdentityCommand {
           rights.stream().map(Right::parse).collect(Collectors.toSet()),
           excludedFields,
           readsLatest,
+          new ConsistencyRules(
+              defaultReadLevel,
+              requiredReadLevel,
+              defaultSites == null
+                  ? WriteRequest.DEFAULT_SITE_COUNT
+                  : ConsistencyRules.parseSiteCount(defaultSites)),
           Tokens.computeHash(token),
           validity == null ? null : Instant.now().plus(validity));
     }
@@ -111,23 +141,43 @@ final class IdentityCommand {
     } else {
       for (Entry entry : entries) {
         out.printf(
-            "%-24s rights %s  excluded fields %s  expires %s%n",
+            "%-24s rights %s  excluded fields %s  expires %s%s%n",
             entry.name(),
             entry.rights(),
             ClientCommand.escapeText(entry.excludedFields().toString()),
-            Objects.requireNonNullElse(entry.expires(), "never"));
+            Objects.requireNonNullElse(entry.expires(), "never"),
+            formatConsistency(entry));
       }
     }
     out.flush();
   }
 
+  /** Returns the options of {@code entry} that override the cluster's settings. */
+  private static String formatConsistency(Entry entry) {
+    return (entry.defaultReadLevel() == null
+            ? ""
+            : "  default read level " + entry.defaultReadLevel())
+        + (entry.requiredReadLevel().equals("any")
+            ? ""
+            : "  required read level " + entry.requiredReadLevel())
+        + (entry.readsLatest() ? "  Redis reads latest" : "")
+        + (entry.defaultSites() == null ? "" : "  default sites " + entry.defaultSites());
+  }
+
   private static Entry describeIdentity(Identity identity) {
     Instant expiry = identity.expiry();
+    ConsistencyRules rules = identity.consistency();
+    ReadLevel defaultLevel = rules.defaultReadLevel();
     return new Entry(
         identity.name(),
         identity.listRightNames(),
         identity.excludedFields(),
         identity.readsLatest(),
+        defaultLevel == null ? null : ConsistencyRules.formatLevel(defaultLevel),
+        ConsistencyRules.formatLevel(rules.requiredReadLevel()),
+        rules.defaultSiteCount() == WriteRequest.DEFAULT_SITE_COUNT
+            ? null
+            : rules.defaultSiteCount(),
         expiry == null ? null : expiry.toString());
   }
 }

@@ -31,17 +31,17 @@ abstract class WriteCommand extends KeyCommand {
   @Option(
       names = "--sites",
       paramLabel = "COUNT",
-      defaultValue = "1",
       description =
-          "Wait until this many sites have committed the write. Default: ${DEFAULT-VALUE}.")
-  private int siteCount;
+          "Wait until this many sites have committed the write. Default: 1 or the operator's default.")
+  private @Nullable Integer siteCount;
 
   abstract Write createWrite(List<String> siteNames);
 
   @Override
   final int runInSession(LinealClient client, Session session, Key key) throws IOException {
-    Write write = addCondition(createWrite(client.getSiteNames())).withSiteCount(siteCount);
-    WriteResult result = session.write(key, write);
+    Write write = addCondition(createWrite(client.getSiteNames()));
+    WriteResult result =
+        session.write(key, siteCount == null ? write : write.withSiteCount(siteCount));
     String masterSite = client.getSiteNames().get(result.masterSite());
     printResult(
         new Report(

@@ -91,10 +91,12 @@ class ClusterCommandTest {
       assertThatThrownBy(
               () -> east.get("cut", ReadOptions.LATEST.withTimeout(Duration.ofSeconds(1))))
           .isInstanceOf(LinealException.class);
-      assertThat(east.get("cut").getString("a")).isEqualTo("1");
+      assertThat(east.get("cut", ReadOptions.MONOTONIC).getString("a")).isEqualTo("1");
       assertThat(runClusterCommand("status").output()).contains("Cut: us-east -> us-west");
       runClusterCommand("heal").assertSuccess();
-      await().atMost(TIMEOUT).until(() -> "2".equals(east.get("cut").getString("a")));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> "2".equals(east.get("cut", ReadOptions.MONOTONIC).getString("a")));
     }
   }
 

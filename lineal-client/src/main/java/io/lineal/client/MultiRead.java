@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,10 @@ final class MultiRead extends GuardedFuture<List<ReadResult>> {
   @SuppressWarnings("FutureReturnValueIgnored") // Each outcome goes to setResult.
   static CompletableFuture<List<ReadResult>> start(
       RecordOperations operations, List<Key> keys, ReadOptions options) {
+    if (keys.size() > Limits.MAX_MULTI_READ_KEYS) {
+      throw new IllegalArgumentException(
+          "key count is " + keys.size() + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
+    }
     if (options.borrowed()) {
       throw new IllegalArgumentException("a multi-read cannot borrow its records");
     }

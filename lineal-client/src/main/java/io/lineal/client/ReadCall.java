@@ -1,5 +1,7 @@
 package io.lineal.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** A read of one record. */
 final class ReadCall extends Call<VersionedRecord> {
   private final Key key;
+
+  /** Records the version that was read. It is null for an {@code ANY} read, which adds none. */
   private final @Nullable Session session;
+
   private final @Nullable SessionToken initialToken;
 
   /**
@@ -33,7 +38,7 @@ final class ReadCall extends Call<VersionedRecord> {
       @Nullable Session session) {
     super(partition, node, timeoutNanos, key.getBytes().length);
     this.key = key;
-    this.session = session;
+    this.session = options.level() == ReadLevel.ANY ? null : session;
     this.initialToken = session == null ? null : session.getToken();
     this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
     hasTwoSteps =
@@ -42,9 +47,18 @@ final class ReadCall extends Call<VersionedRecord> {
 
   @Override
   Frame startAttempt(long serverDeadlineNanos) {
+    ReadLevel level = requireNonNullElse(options.level(), ReadLevel.LATEST);
     return new ReadFrame(
-        new ReadRequest(requestId, key, serverDeadlineNanos, options.level(), options.minVersion()),
-        options.fieldNames());
+        new ReadRequest(requestId, key, serverDeadlineNanos, level, options.minVersion()),
+        options.fieldNames(),
+        getMode());
+  }
+
+  private ReadFrame.Mode getMode() {
+    if (node != ROUTED) {
+      return ReadFrame.Mode.REPLICA;
+    }
+    return options.level() == null ? ReadFrame.Mode.DEFAULT : ReadFrame.Mode.NAMED;
   }
 
   @Override

@@ -11,17 +11,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to read. Start from a constant and derive with the {@code with} methods.
  *
+ * @param level null for {@link #DEFAULT}
  * @param minVersion the lowest acceptable version, or 0
  * @param fieldNames the fields to return, or null for all
  * @param timeout null for the client's default
  * @param borrowed see {@link #withBorrowedRecord}
  */
 public record ReadOptions(
-    ReadLevel level,
+    @Nullable ReadLevel level,
     long minVersion,
     @Nullable List<byte[]> fieldNames,
     @Nullable Duration timeout,
     boolean borrowed) {
+  /**
+   * Names no level. A key that the session's token lists is read at this site, at that version or
+   * later. Any other is read at {@code LATEST}, unless the operator has set another default.
+   */
+  public static final ReadOptions DEFAULT = of(null);
+
   public static final ReadOptions ANY = of(ReadLevel.ANY);
   public static final ReadOptions MONOTONIC = of(ReadLevel.MONOTONIC);
   public static final ReadOptions LATEST = of(ReadLevel.LATEST);
@@ -36,12 +43,14 @@ public record ReadOptions(
     }
   }
 
-  public static ReadOptions of(ReadLevel level) {
+  public static ReadOptions of(@Nullable ReadLevel level) {
     return new ReadOptions(level, 0, null, null, false);
   }
 
   public ReadOptions withLevel(ReadLevel newLevel) {
-    return new ReadOptions(newLevel, minVersion, fieldNames, timeout, borrowed);
+    return newLevel == level
+        ? this
+        : new ReadOptions(newLevel, minVersion, fieldNames, timeout, borrowed);
   }
 
   public ReadOptions withMinVersion(long version) {

@@ -3,7 +3,6 @@ package io.lineal.client;
 import static io.lineal.client.IoThread.awaitResult;
 
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,16 +26,12 @@ public interface RecordOperations {
    * keys}.
    */
   default CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
-    if (keys.size() > Limits.MAX_MULTI_READ_KEYS) {
-      throw new IllegalArgumentException(
-          "key count is " + keys.size() + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
-    }
     return MultiRead.start(this, keys, options);
   }
 
-  /** Reads all fields at the {@code MONOTONIC} level. */
+  /** Reads all fields with {@link ReadOptions#DEFAULT}. */
   default VersionedRecord get(String key) {
-    return get(key, ReadOptions.MONOTONIC);
+    return get(key, ReadOptions.DEFAULT);
   }
 
   default VersionedRecord get(String key, ReadOptions options) {

@@ -1,17 +1,26 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Key;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of one user. A session never reads a version older than one that it wrote or read,
  * and its {@link #getToken token} carries that guarantee to any other process or site. Its writes
  * to one key are applied in call order.
  *
+ * <p>{@code ANY} reads are the exception, so that they stay local however many keys they read: they
+ * honour the versions that the token lists, but add none.
+ *
  * <p>A session is thread-safe, holds no resources, and is cheap enough to create for each request.
  */
 public final class Session implements RecordOperations {
   private final LinealClient client;
+
+  /** The session that records the versions, if this is a result of {@link #pinToken}. */
+  private final @Nullable Session parent;
+
   private volatile SessionToken token;
 
   Session(LinealClient client, SessionToken token) {
@@ -20,7 +29,14 @@ public final class Session implements RecordOperations {
       throw new InvalidTokenException("it was issued by another cluster");
     }
     this.client = client;
+    this.parent = null;
     this.token = token;
+  }
+
+  private Session(Session parent) {
+    this.client = parent.client;
+    this.parent = parent;
+    this.token = parent.token;
   }
 
   /** Returns a token that covers every operation that has completed. */
@@ -31,6 +47,19 @@ public final class Session implements RecordOperations {
   @Override
   public CompletableFuture<VersionedRecord> getAsync(Key key, ReadOptions options) {
     return client.getAsync(key, options, this);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
+    return MultiRead.start(pinToken(), keys, options);
+  }
+
+  /**
+   * Returns a view for reads that are concurrent. Each starts from the current token, so none is
+   * raised because another has overflowed it. This session records their versions.
+   */
+  public Session pinToken() {
+    return new Session(this);
   }
 
   @Override
@@ -45,6 +74,10 @@ public final class Session implements RecordOperations {
    * @param initialToken the result of {@link #getToken} when the operation started
    */
   public synchronized void observeVersion(Key key, long version, SessionToken initialToken) {
+    if (parent != null) {
+      parent.observeVersion(key, version, initialToken);
+      return;
+    }
     if (token.getClusterId() != client.getClusterId()) {
       // The session began before the client knew its cluster, in which it has seen nothing yet.
       token = SessionToken.createEmpty(client.getClusterId());

@@ -11,7 +11,7 @@ import java.util.Base64;
 /**
  * The highest versions that one user has written or read, for up to {@link #MAX_KEY_COUNT} keys.
  * Once a key has been evicted the token is <em>overflowed</em>, and unlisted keys are read at
- * {@code LATEST}. Tokens are immutable.
+ * {@code LATEST}, except by {@code ANY} reads. Tokens are immutable.
  *
  * <p>The text form is this encoding in unpadded base64url:
  *
@@ -104,13 +104,19 @@ public final class SessionToken {
     return index < 0 ? 0 : pairs[index + 1];
   }
 
-  /** Returns {@code options}, strengthened so that a read of {@code key} cannot go backwards. */
+  /**
+   * Returns {@code options}, strengthened so that a read of {@code key} cannot go backwards. An
+   * {@code ANY} read gets the listed version only, and keeps its level.
+   */
   public ReadOptions constrainRead(Key key, ReadOptions options) {
     long version = getVersion(key);
-    if (version == 0 && isOverflowed()) {
-      return options.withLevel(ReadLevel.LATEST);
+    if (version == 0) {
+      return isOverflowed() && options.level() != ReadLevel.ANY
+          ? options.withLevel(ReadLevel.LATEST)
+          : options;
     }
-    return version > options.minVersion() ? options.withMinVersion(version) : options;
+    ReadOptions local = options.level() == null ? options.withLevel(ReadLevel.MONOTONIC) : options;
+    return version > local.minVersion() ? local.withMinVersion(version) : local;
   }
 
   /** Returns a token that lists {@code key} at {@code version} or higher. */

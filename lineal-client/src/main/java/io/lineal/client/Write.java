@@ -43,7 +43,13 @@ public final class Write {
   }
 
   private Write(Operation operation, byte[] fields) {
-    this(operation, fields, WriteRequest.UNCONDITIONAL, 1, WriteRequest.AUTOMATIC_MASTER, null);
+    this(
+        operation,
+        fields,
+        WriteRequest.UNCONDITIONAL,
+        WriteRequest.DEFAULT_SITE_COUNT,
+        WriteRequest.AUTOMATIC_MASTER,
+        null);
   }
 
   /** Sets {@code fields}, keeps the others, and creates the record if it is absent. */
@@ -105,7 +111,10 @@ public final class Write {
     return withCondition(WriteRequest.IF_RESTORING);
   }
 
-  /** Delays the acknowledgement until {@code count} sites have committed the write. */
+  /**
+   * Delays the acknowledgement until {@code count} sites have committed the write. The default is
+   * 1, unless the operator has set another.
+   */
   public Write withSiteCount(int count) {
     Arguments.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
     return new Write(operation, fields, condition, count, masterSite, timeout);
@@ -120,6 +129,11 @@ public final class Write {
   public Write withTimeout(Duration newTimeout) {
     return new Write(
         operation, fields, condition, siteCount, masterSite, Arguments.checkTimeout(newTimeout));
+  }
+
+  /** Returns the site count, or {@link WriteRequest#DEFAULT_SITE_COUNT} if none was named. */
+  public int getSiteCount() {
+    return siteCount;
   }
 
   /** Returns the timeout, or null for the client's default. */

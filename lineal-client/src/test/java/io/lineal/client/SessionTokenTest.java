@@ -47,7 +47,7 @@ final class SessionTokenTest {
     assertThat(restored.encode()).isEqualTo(token.encode()).matches("[A-Za-z0-9_-]{1,1400}");
     highestVersions.forEach(
         (key, version) -> {
-          ReadOptions options = restored.constrainRead(key, ReadOptions.ANY);
+          ReadOptions options = restored.constrainRead(key, ReadOptions.DEFAULT);
           assertThat(options.level() == ReadLevel.LATEST || options.minVersion() == version)
               .isTrue();
         });

@@ -194,7 +194,8 @@ final class ClusterPlanner {
         roundDownToMebibytes(maxLogBytes),
         defaults.redisReadsLatest(),
         defaults.feedRetention(),
-        defaults.generation());
+        defaults.generation(),
+        defaults.consistency());
   }
 
   private SiteConfig createSite(int site, int respPortCount) {

@@ -41,6 +41,7 @@ public record ClusterConfig(
     Checks.checkRange("replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     Checks.checkRange("the number of sites", sites.size(), 1, MAX_SITE_COUNT);
     sites = List.copyOf(sites);
+    settings.consistency().checkSiteCount(Settings.DEFAULT_SITES, sites.size());
     if (settings.retentionBytes() >= settings.maxLogBytes()) {
       throw new ConfigException(
           "%s (%s) must be less than %s (%s)"

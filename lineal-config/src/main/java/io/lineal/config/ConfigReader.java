@@ -13,7 +13,16 @@ final class ConfigReader {
   static final int FORMAT_VERSION = 1;
 
   private static final List<String> SETTING_TABLES =
-      List.of("storage", "replication", "failover", "queue", "redis", "feed", "restore");
+      List.of(
+          "storage",
+          "replication",
+          "failover",
+          "queue",
+          "redis",
+          "feed",
+          "restore",
+          "reads",
+          "writes");
 
   private final Path file;
   private final TopologyValidator validator;
@@ -46,6 +55,8 @@ final class ConfigReader {
                 "redis",
                 "feed",
                 "restore",
+                "reads",
+                "writes",
                 "sites");
     var _ = root.findValue("format", ConfigReader::parseFormatVersion);
     String name = root.getValue("name", Checks::checkName);

@@ -19,7 +19,7 @@ import java.util.Objects;
  * @param rebuildDelay how long a storage node is down before other nodes rebuild its replicas
  * @param retentionBytes the uncompressed log that a site keeps for other sites
  * @param maxLogBytes the uncompressed log, per site, at which writes are refused
- * @param redisReadsLatest true if Redis reads are {@code LATEST} instead of {@code MONOTONIC}
+ * @param redisReadsLatest true if {@code LATEST} is required of all Redis reads
  * @param feedRetention how long a log entry is kept for feeds and incremental backups
  * @param generation selects the range of the cluster's versions; raised for each restore
  */
@@ -38,7 +38,8 @@ public record Settings(
     long maxLogBytes,
     boolean redisReadsLatest,
     Duration feedRetention,
-    int generation) {
+    int generation,
+    ConsistencyRules consistency) {
 
   public static final String THREADS = "storage.threads";
   public static final String BATCH_INTERVAL = "storage.batch_interval";
@@ -55,6 +56,9 @@ public record Settings(
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
   public static final String FEED_RETENTION = "feed.retention_time";
   public static final String GENERATION = "restore.generation";
+  public static final String DEFAULT_READ_LEVEL = "reads.default_level";
+  public static final String REQUIRED_READ_LEVEL = "reads.required_level";
+  public static final String DEFAULT_SITES = "writes.default_sites";
 
   static final int MAX_THREADS = 256;
   private static final Duration MAX_BATCH_INTERVAL = Duration.ofMillis(5);
@@ -84,7 +88,8 @@ public record Settings(
           6 * Units.GIB,
           false,
           Duration.ofDays(1),
-          0);
+          0,
+          ConsistencyRules.DEFAULTS);
 
   public Settings {
     Checks.checkRange(THREADS, storageThreads, 1, MAX_THREADS);
@@ -124,7 +129,11 @@ public record Settings(
         Units.parseSize(getValue(values, MAX_SIZE)),
         Units.parseBoolean(getValue(values, REDIS_READS_LATEST)),
         Units.parseDuration(getValue(values, FEED_RETENTION)),
-        Units.parseInteger(getValue(values, GENERATION)));
+        Units.parseInteger(getValue(values, GENERATION)),
+        new ConsistencyRules(
+            ConsistencyRules.parseLevel(getValue(values, DEFAULT_READ_LEVEL)),
+            ConsistencyRules.parseLevel(getValue(values, REQUIRED_READ_LEVEL)),
+            ConsistencyRules.parseSiteCount(getValue(values, DEFAULT_SITES))));
   }
 
   /** Applies the {@code KEY=VALUE} pairs of {@code --set}. */
@@ -158,6 +167,9 @@ public record Settings(
     values.put(REDIS_READS_LATEST, Boolean.toString(redisReadsLatest));
     values.put(FEED_RETENTION, Units.formatDuration(feedRetention));
     values.put(GENERATION, Integer.toString(generation));
+    values.put(DEFAULT_READ_LEVEL, ConsistencyRules.formatLevel(consistency.getDefaultLevel()));
+    values.put(REQUIRED_READ_LEVEL, ConsistencyRules.formatLevel(consistency.requiredReadLevel()));
+    values.put(DEFAULT_SITES, Integer.toString(consistency.defaultSiteCount()));
     return values;
   }
 

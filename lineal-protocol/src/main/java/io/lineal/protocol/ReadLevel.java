@@ -1,6 +1,9 @@
 package io.lineal.protocol;
 
-/** How fresh a read must be. A minimum version (R3) can be combined with any level. */
+/**
+ * How fresh a read must be, from the lowest level to the highest. A minimum version (R3) can be
+ * combined with any level.
+ */
 public enum ReadLevel {
   /** R1: a committed version, possibly stale, from any replica at the site. */
   ANY,

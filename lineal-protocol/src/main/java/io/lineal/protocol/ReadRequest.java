@@ -7,4 +7,10 @@ package io.lineal.protocol;
  */
 public record ReadRequest(
     long requestId, Key key, long deadlineNanos, ReadLevel level, long minVersion)
-    implements Request {}
+    implements Request {
+  public ReadRequest withLevel(ReadLevel newLevel) {
+    return newLevel == level
+        ? this
+        : new ReadRequest(requestId, key, deadlineNanos, newLevel, minVersion);
+  }
+}

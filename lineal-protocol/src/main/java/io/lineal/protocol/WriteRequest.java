@@ -8,7 +8,8 @@ package io.lineal.protocol;
  *     empty
  * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT}, {@link
  *     #IF_PRESENT} or {@link #IF_RESTORING}
- * @param siteCount T5: how many sites must commit the write before it is acknowledged
+ * @param siteCount T5: how many sites must commit the write before it is acknowledged, or {@link
+ *     #DEFAULT_SITE_COUNT}
  * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
  */
 public record WriteRequest(
@@ -31,6 +32,9 @@ public record WriteRequest(
 
   public static final int AUTOMATIC_MASTER = -1;
 
+  /** Stands for the default of the identity or the cluster, which the receiving node fills in. */
+  public static final int DEFAULT_SITE_COUNT = 0;
+
   public boolean isConditionMet(long version, boolean present) {
     return condition == UNCONDITIONAL
         || condition == version
@@ -43,6 +47,19 @@ public record WriteRequest(
    */
   public boolean isObsoleteAt(long version) {
     return condition >= 0 && condition < version;
+  }
+
+  public WriteRequest withSiteCount(int newSiteCount) {
+    return new WriteRequest(
+        requestId,
+        key,
+        deadlineNanos,
+        writeId,
+        operation,
+        fields,
+        condition,
+        newSiteCount,
+        masterSite);
   }
 
   /** Returns the same write as another attempt. */

@@ -3,6 +3,7 @@ package io.lineal.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -24,11 +25,12 @@ import org.slf4j.LoggerFactory;
 public final class AccessPolicy {
   /** For nodes, and for every client of a cluster without security. It logs only admin commands. */
   public static final AccessPolicy UNRESTRICTED =
-      new AccessPolicy("node", EnumSet.allOf(Right.class), List.of(), false);
+      new AccessPolicy(
+          "node", EnumSet.allOf(Right.class), List.of(), false, ConsistencyRules.INHERITED);
 
   /** For a request that has not been authenticated. */
   public static final AccessPolicy ANONYMOUS =
-      new AccessPolicy("anonymous", Set.of(), List.of(), false);
+      new AccessPolicy("anonymous", Set.of(), List.of(), false, ConsistencyRules.INHERITED);
 
   private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
 
@@ -39,14 +41,21 @@ public final class AccessPolicy {
   private final Set<Right> rights = EnumSet.noneOf(Right.class);
   private final List<byte[]> excludedNames;
   private final boolean readsLatest;
+  private final ConsistencyRules consistency;
   private final AtomicLong bulkAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong backupAuditNanos = new AtomicLong(System.nanoTime());
 
-  AccessPolicy(String name, Set<Right> rights, List<String> excludedFields, boolean readsLatest) {
+  AccessPolicy(
+      String name,
+      Set<Right> rights,
+      List<String> excludedFields,
+      boolean readsLatest,
+      ConsistencyRules consistency) {
     this.name = name;
     this.rights.addAll(rights);
     this.excludedNames = excludedFields.stream().map(field -> field.getBytes(UTF_8)).toList();
     this.readsLatest = readsLatest;
+    this.consistency = consistency;
   }
 
   public String getName() {
@@ -55,6 +64,11 @@ public final class AccessPolicy {
 
   public boolean isReadingLatest() {
     return readsLatest;
+  }
+
+  /** Returns the rules for this identity's requests, in a cluster that has {@code clusterRules}. */
+  public ConsistencyRules getConsistency(ConsistencyRules clusterRules) {
+    return this == UNRESTRICTED ? clusterRules : consistency.inheritFrom(clusterRules);
   }
 
   public boolean hasExcludedFields() {

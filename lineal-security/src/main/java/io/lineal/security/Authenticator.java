@@ -76,7 +76,8 @@ public final class Authenticator {
               identity.name(),
               identity.rights(),
               identity.excludedFields(),
-              identity.readsLatest()));
+              identity.readsLatest(),
+              identity.consistency()));
     }
     identities = current;
     policies = replacement;

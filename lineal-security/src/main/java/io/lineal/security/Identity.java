@@ -1,6 +1,7 @@
 package io.lineal.security;
 
 import io.lineal.config.Checks;
+import io.lineal.config.ConsistencyRules;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A service identity.
  *
  * @param excludedFields the fields that it can neither read nor change
- * @param readsLatest true if its Redis reads default to {@code LATEST}
+ * @param readsLatest true if {@code LATEST} is required of its Redis reads
  * @param tokenHash from {@link Tokens#computeHash}
  * @param expiry the time from which the token is refused, or null for never
  */
@@ -19,6 +20,7 @@ public record Identity(
     Set<Right> rights,
     List<String> excludedFields,
     boolean readsLatest,
+    ConsistencyRules consistency,
     String tokenHash,
     @Nullable Instant expiry) {
 

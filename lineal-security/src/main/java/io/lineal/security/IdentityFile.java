@@ -3,8 +3,11 @@ package io.lineal.security;
 import static java.util.stream.Collectors.joining;
 
 import io.lineal.config.Checks;
+import io.lineal.config.ConsistencyRules;
 import io.lineal.config.TomlSection;
 import io.lineal.config.Units;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.WriteRequest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -47,12 +50,27 @@ final class IdentityFile {
           .append(identity.readsLatest())
           .append("\ntoken_sha256 = ")
           .append(quoteText(identity.tokenHash()));
+      appendConsistency(text, identity.consistency());
       if (identity.expiry() != null) {
         text.append("\nexpires = ").append(quoteText(identity.expiry().toString()));
       }
       text.append('\n');
     }
     return text.toString();
+  }
+
+  /** Omits what is inherited, so that the identity follows changes of the cluster's settings. */
+  private static void appendConsistency(StringBuilder text, ConsistencyRules rules) {
+    ReadLevel defaultLevel = rules.defaultReadLevel();
+    if (defaultLevel != null) {
+      text.append("\ndefault_read_level = ").append(quoteLevel(defaultLevel));
+    }
+    if (rules.requiredReadLevel() != ReadLevel.ANY) {
+      text.append("\nrequired_read_level = ").append(quoteLevel(rules.requiredReadLevel()));
+    }
+    if (rules.defaultSiteCount() != WriteRequest.DEFAULT_SITE_COUNT) {
+      text.append("\ndefault_sites = ").append(rules.defaultSiteCount());
+    }
   }
 
   static Identity checkUnique(Identity identity, List<Identity> others) {
@@ -69,17 +87,43 @@ final class IdentityFile {
 
   private static Identity readIdentity(TomlSection section) {
     section.checkKeys(
-        "name", "rights", "excluded_fields", "reads_latest", "token_sha256", "expires");
+        "name",
+        "rights",
+        "excluded_fields",
+        "reads_latest",
+        "default_read_level",
+        "required_read_level",
+        "default_sites",
+        "token_sha256",
+        "expires");
     String name = section.getValue("name", Checks::checkName);
     List<Right> rights = section.findValues("rights", Right::parse).orElse(List.of());
     List<String> fields = section.findValues("excluded_fields", text -> text).orElse(List.of());
     boolean readsLatest = section.findValue("reads_latest", Units::parseBoolean).orElse(false);
+    ConsistencyRules consistency = readConsistency(section);
     String tokenHash = section.getValue("token_sha256", text -> text.toLowerCase(Locale.ROOT));
     Optional<Instant> expiry = section.findValue("expires", IdentityFile::parseInstant);
     return section.createValidated(
         () ->
             new Identity(
-                name, Set.copyOf(rights), fields, readsLatest, tokenHash, expiry.orElse(null)));
+                name,
+                Set.copyOf(rights),
+                fields,
+                readsLatest,
+                consistency,
+                tokenHash,
+                expiry.orElse(null)));
+  }
+
+  private static ConsistencyRules readConsistency(TomlSection section) {
+    return new ConsistencyRules(
+        section.findValue("default_read_level", ConsistencyRules::parseLevel).orElse(null),
+        section
+            .findValue("required_read_level", ConsistencyRules::parseLevel)
+            .orElse(ReadLevel.ANY),
+        section
+            .findValue("default_sites", ConsistencyRules::parseSiteCount)
+            .orElse(WriteRequest.DEFAULT_SITE_COUNT));
   }
 
   private static Instant parseInstant(String text) {
@@ -101,6 +145,10 @@ final class IdentityFile {
 
   private static String formatArray(List<String> elements) {
     return elements.stream().map(IdentityFile::quoteText).collect(joining(", ", "[", "]"));
+  }
+
+  private static String quoteLevel(ReadLevel level) {
+    return quoteText(ConsistencyRules.formatLevel(level));
   }
 
   private static String quoteText(String text) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
+import io.lineal.config.ConsistencyRules;
 import io.lineal.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class SecurityAdmin implements Closeable {
 
   private final SecurityDirectory directory;
   private final List<NodeConfig> nodes;
+  private final int siteCount;
   private final FileChannel auditLog;
 
   public SecurityAdmin(ClusterConfig config) throws IOException {
@@ -37,6 +39,7 @@ public final class SecurityAdmin implements Closeable {
         SecurityDirectory.find(config)
             .orElseThrow(() -> new ConfigException("the configuration has no security_directory"));
     nodes = config.getNodes();
+    siteCount = config.sites().size();
     Path auditFile = Files.createDirectories(directory.root()).resolve("audit.log");
     auditLog = FileChannel.open(auditFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     if (auditLog.tryLock() == null) {
@@ -111,6 +114,7 @@ public final class SecurityAdmin implements Closeable {
   }
 
   public void addIdentity(Identity identity) throws IOException {
+    identity.consistency().checkSiteCount("the default site count", siteCount);
     List<Identity> identities = readIdentities();
     identities.add(IdentityFile.checkUnique(identity, identities));
     writeIdentities(identities);
@@ -127,6 +131,7 @@ public final class SecurityAdmin implements Closeable {
             EnumSet.allOf(Right.class),
             List.of(),
             false,
+            ConsistencyRules.INHERITED,
             Tokens.computeHash(token),
             null));
     SecurityDirectory.writeSecret(directory.getAdminTokenFile(), token + "\n");

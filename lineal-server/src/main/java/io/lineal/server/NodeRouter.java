@@ -3,6 +3,7 @@ package io.lineal.server;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConsistencyRules;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.monitor.ReplicaLatencies;
@@ -180,6 +181,11 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
   @Override
   public Topology getTopology() {
     return monitor.getView().topology();
+  }
+
+  @Override
+  public ConsistencyRules getConsistency() {
+    return config.settings().consistency();
   }
 
   @Override

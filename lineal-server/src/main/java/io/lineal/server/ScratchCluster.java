@@ -43,11 +43,18 @@ final class ScratchCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Map<String, String> SETTINGS =
       Map.of(
-          Settings.THREADS, "1",
-          Settings.CACHE_SIZE, "8MiB",
-          Settings.HISTORY_SIZE, "2MiB",
-          Settings.APPEND_INTERVAL, "1ms",
-          Settings.SUSPICION_TIMEOUT, "100ms");
+          Settings.THREADS,
+          "1",
+          Settings.CACHE_SIZE,
+          "8MiB",
+          Settings.HISTORY_SIZE,
+          "2MiB",
+          Settings.APPEND_INTERVAL,
+          "1ms",
+          Settings.DEFAULT_SITES,
+          "1",
+          Settings.SUSPICION_TIMEOUT,
+          "100ms");
 
   private final Resources resources = new Resources();
   private final List<LinealClient> clients = new ArrayList<>();

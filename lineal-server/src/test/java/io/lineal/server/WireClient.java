@@ -46,6 +46,11 @@ final class WireClient implements AutoCloseable {
     return ByteBufUtil.getBytes(encoding);
   }
 
+  /** Returns the server's clock at the handshake. */
+  long getServerNanos() {
+    return serverNanos;
+  }
+
   /** Returns a deadline far beyond the maximum timeout, which the server limits. */
   long getDeadlineNanos() {
     return serverNanos + Duration.ofDays(1).toNanos();

@@ -19,8 +19,9 @@ record Accounts(Session session) {
   }
 
   /**
-   * Returns the account if {@code password} is current. It reads at {@code LATEST}, because a new
-   * device has no session token, and an old password must fail as soon as it has been changed.
+   * Returns the account if {@code password} is current. It names {@code LATEST}, because a token
+   * knows only this device's changes, and a password that another device has changed must fail at
+   * once.
    */
   VersionedRecord authenticateUser(String name, String password) {
     VersionedRecord account =
@@ -40,10 +41,10 @@ record Accounts(Session session) {
     updateField(account, PRIVACY, privacy);
   }
 
-  /** Reads at the local site. The session makes the read wait for the user's own changes. */
+  /** Names no level: the read is local if the cookie lists the account, and else {@code LATEST}. */
   String getPrivacy(String name) {
     String privacy =
-        session.get(createKey(name), ReadOptions.MONOTONIC.withFields(PRIVACY)).getString(PRIVACY);
+        session.get(createKey(name), ReadOptions.DEFAULT.withFields(PRIVACY)).getString(PRIVACY);
     if (privacy == null) {
       throw new HttpException(404, "no such user");
     }

@@ -5,6 +5,7 @@ import io.lineal.check.history.Request;
 import io.lineal.check.verify.AccessCheck;
 import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConsistencyRules;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.security.Identity;
 import io.lineal.security.Right;
@@ -85,6 +86,7 @@ public final class AccessProbe implements AutoCloseable {
               Set.of(Right.READ),
               List.of(AccessCheck.EXCLUDED_FIELD),
               /* readsLatest= */ false,
+              ConsistencyRules.INHERITED,
               Tokens.computeHash(token),
               /* expiry= */ null));
     }

@@ -96,7 +96,10 @@ final class OrderCheck {
     return call.isSuccessfulRead(Level.MONOTONIC);
   }
 
+  /** A session's {@code ANY} read adds no version to its token, and is never raised. */
   private static boolean isSessionResult(Call call) {
-    return call.sessionId() != 0 && call.response().outcome() == Response.Outcome.OK;
+    return call.sessionId() != 0
+        && call.response().outcome() == Response.Outcome.OK
+        && !call.isSuccessfulRead(Level.ANY);
   }
 }

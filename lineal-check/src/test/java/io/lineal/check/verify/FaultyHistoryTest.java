@@ -198,7 +198,7 @@ final class FaultyHistoryTest {
 
   @Test
   void detectsDecreasingVersionInSession() {
-    history.useSession(7).addRead(ANY, 2, 2).useSite(1).addRead(ANY, 1, 1);
+    history.useSession(7).addRead(MONOTONIC, 2, 2).useSite(1).addRead(MONOTONIC, 1, 1);
     assertViolated("P12");
   }
 

@@ -20,6 +20,11 @@ record ApiRequest(
     Session session,
     Caller caller,
     Executor eventLoop) {
+  /** Returns false if {@link #session} is a new one, because the request has no token. */
+  boolean hasToken() {
+    return !message.head().headers().get(Router.SESSION_HEADER, "").isEmpty();
+  }
+
   Key getKey() {
     return Key.wrap(keyText.getBytes(ISO_8859_1));
   }

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
+import io.lineal.client.Session;
+import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.service.Caller;
@@ -45,10 +47,16 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     ReadOptions options = request.parameters().getReadOptions();
     AtomicLong resultBytes = new AtomicLong();
     List<CompletableFuture<byte[]>> results = new ArrayList<>();
-    for (Key key : readKeys(request.message().body(), json.nameEncoding())) {
+    List<Key> keys = readKeys(request.message().body(), json.nameEncoding());
+    // A caller without a token has no session to keep, and must not be given an overflowed one.
+    Session session =
+        request.hasToken() || keys.size() <= SessionToken.MAX_KEY_COUNT
+            ? request.session().pinToken()
+            : null;
+    for (Key key : keys) {
       results.add(
           records
-              .read(request.caller(), key, options, request.session())
+              .read(request.caller(), key, options, session)
               .thenApply(record -> admitRecord(record, resultBytes))
               .thenApplyAsync(
                   record -> formatRecord(record, json, request.caller()), request.eventLoop())

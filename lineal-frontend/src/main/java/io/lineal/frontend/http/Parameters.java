@@ -80,7 +80,7 @@ record Parameters(Map<String, List<String>> values) {
 
   ReadOptions getReadOptions() {
     return new ReadOptions(
-        getChoice("consistency", ReadLevel.MONOTONIC),
+        values.containsKey("consistency") ? getChoice("consistency", ReadLevel.LATEST) : null,
         getNumber("min_version", 0, 0, Long.MAX_VALUE),
         getFieldNames(),
         getTimeout(),

@@ -102,8 +102,12 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     Write write =
         Conditions.parse(request.message().head().headers())
             .applyTo(change)
-            .withSiteCount((int) parameters.getNumber("sites", 1, 1, node.config().sites().size()))
             .withTimeout(parameters.getTimeout());
+    if (parameters.getText("sites") != null) {
+      write =
+          write.withSiteCount(
+              (int) parameters.getNumber("sites", 1, 1, node.config().sites().size()));
+    }
     return records
         .write(request.caller(), key, write, request.session())
         .thenApply(

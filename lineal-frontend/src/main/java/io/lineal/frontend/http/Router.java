@@ -27,7 +27,7 @@ final class Router {
   /** Ends the path of a route that takes a key. */
   static final String KEY = "{key}";
 
-  private static final String SESSION_HEADER = "Lineal-Session";
+  static final String SESSION_HEADER = "Lineal-Session";
   private static final String API_PREFIX = "/v1/";
 
   /** The paths that need no credential, because a load balancer's probes have none. */

@@ -170,9 +170,25 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
       started = true;
       var _ =
           execute(exchange.request, exchange.sequence, exchange.results)
-              .thenAccept(reply -> deliverReply(context, exchange, reply));
+              .whenComplete((reply, failure) -> handleOutcome(context, exchange, reply, failure));
     }
     return started;
+  }
+
+  /** Replies are in order, so a request that can get none must close its connection. */
+  private void handleOutcome(
+      ChannelHandlerContext context, Exchange exchange, R reply, @Nullable Throwable failure) {
+    if (failure != null) {
+      exceptionCaught(context, failure);
+    } else if (!context.executor().inEventLoop()) {
+      context.executor().execute(() -> handleOutcome(context, exchange, reply, null));
+    } else if (context.channel().isActive()) {
+      try {
+        deliverReply(context, exchange, reply);
+      } catch (RuntimeException | OutOfMemoryError encodingFailure) {
+        exceptionCaught(context, encodingFailure);
+      }
+    }
   }
 
   /** While memory is scarce, a connection runs one request at a time. */
@@ -181,18 +197,14 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
-    if (!context.executor().inEventLoop()) {
-      context.executor().execute(() -> deliverReply(context, exchange, reply));
-    } else if (context.channel().isActive()) {
-      Encoded encoded = encode(exchange.request, reply);
-      exchange.results.releaseAll();
-      exchange.reply = encoded.message();
-      exchange.chargedBytes += encoded.byteCount();
-      if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {
-        scheduleAdvance(context);
-      } else {
-        var _ = context.close();
-      }
+    Encoded encoded = encode(exchange.request, reply);
+    exchange.results.releaseAll();
+    exchange.reply = encoded.message();
+    exchange.chargedBytes += encoded.byteCount();
+    if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {
+      scheduleAdvance(context);
+    } else {
+      var _ = context.close();
     }
   }
 

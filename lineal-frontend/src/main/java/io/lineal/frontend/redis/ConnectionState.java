@@ -21,19 +21,23 @@ final class ConnectionState {
       };
 
   private final long id;
-  private final ReadOptions defaultReadOptions;
+  private final boolean readsLatest;
   private final @Nullable Authenticator authenticator;
   private Principal principal;
   private String name = "";
   private boolean resp3;
   private boolean readOnly;
 
-  /** Creates a state that needs {@link #authenticate}, unless {@code authenticator} is null. */
-  ConnectionState(long id, ReadOptions defaultReadOptions, @Nullable Authenticator authenticator) {
+  /**
+   * Creates a state that needs {@link #authenticate}, unless {@code authenticator} is null.
+   *
+   * @param readsLatest true if the cluster requires {@code LATEST} of all Redis reads
+   */
+  ConnectionState(long id, boolean readsLatest, @Nullable Authenticator authenticator) {
     this.authenticator = authenticator;
     this.principal = authenticator == null ? Principal.UNRESTRICTED : UNAUTHENTICATED;
     this.id = id;
-    this.defaultReadOptions = defaultReadOptions;
+    this.readsLatest = readsLatest;
   }
 
   long getId() {
@@ -88,13 +92,16 @@ final class ConnectionState {
     }
   }
 
+  /** Returns the options of the commands that name no level. */
   ReadOptions getReadOptions(AccessPolicy policy) {
-    if (name.endsWith(LATEST_NAME_SUFFIX)) {
+    if (isLatestRequired(policy) || name.endsWith(LATEST_NAME_SUFFIX)) {
       return ReadOptions.LATEST;
     }
-    if (readOnly) {
-      return ReadOptions.ANY;
-    }
-    return policy.isReadingLatest() ? ReadOptions.LATEST : defaultReadOptions;
+    return readOnly ? ReadOptions.ANY : ReadOptions.DEFAULT;
+  }
+
+  /** Returns true if the operator requires {@code LATEST} of Redis reads. For any thread. */
+  boolean isLatestRequired(AccessPolicy policy) {
+    return readsLatest || policy.isReadingLatest();
   }
 }

@@ -72,20 +72,31 @@ record ReadCommands(RecordService records) {
                     writer -> writeList(writer, record, true, true)));
   }
 
+  /** Parses {@code [ANY | MONOTONIC | LATEST] [ATLEAST version]}. */
   private static ReadOptions parseReadOptions(Call call) {
-    int optionCount = call.getWordCount() - 2;
-    if (optionCount == 0) {
-      return call.readOptions();
+    int wordCount = call.getWordCount();
+    boolean hasMinVersion = wordCount >= 4 && call.getKeyword(wordCount - 2).equals("ATLEAST");
+    int levelWordCount = wordCount - (hasMinVersion ? 4 : 2);
+    ReadOptions options = call.readOptions();
+    if (levelWordCount > 0) {
+      options = parseLevel(levelWordCount == 1 ? call.getKeyword(2) : "");
+    } else if (hasMinVersion && options.level() == null) {
+      // A connection has no token, so the version stands in for one that lists the key.
+      options = ReadOptions.MONOTONIC;
     }
-    String level = call.getKeyword(2);
-    if (optionCount == 2 && level.equals("ATLEAST")) {
-      return call.readOptions().withMinVersion(call.getInteger(3));
+    if (call.connection().isLatestRequired(call.caller().policy())) {
+      options = ReadOptions.LATEST;
     }
-    return switch (optionCount == 1 ? level : "") {
+    return hasMinVersion ? options.withMinVersion(call.getInteger(wordCount - 1)) : options;
+  }
+
+  private static ReadOptions parseLevel(String keyword) {
+    return switch (keyword) {
       case "ANY" -> ReadOptions.ANY;
       case "MONOTONIC" -> ReadOptions.MONOTONIC;
       case "LATEST" -> ReadOptions.LATEST;
-      default -> throw Call.createSyntaxError("expected ANY, MONOTONIC, LATEST or ATLEAST version");
+      default ->
+          throw Call.createSyntaxError("expected [ANY | MONOTONIC | LATEST] [ATLEAST version]");
     };
   }
 

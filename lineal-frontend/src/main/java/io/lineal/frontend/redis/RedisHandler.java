@@ -7,9 +7,9 @@ import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.CommandTable.Command;
 import io.lineal.frontend.service.Caller;
+import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
-import io.lineal.security.AccessException;
 import io.lineal.security.AccessPolicy;
 import io.lineal.security.Right;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +27,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   record Result(Reply reply, boolean resp3) {}
 
   private final CommandTable commands;
+  private final RecordService records;
   private final SlotMap slots;
   private final ConnectionState state;
   private final KeyedQueue queue;
@@ -36,11 +37,13 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   RedisHandler(
       ConnectionGuard guard,
       CommandTable commands,
+      RecordService records,
       SlotMap slots,
       ConnectionState state,
       Executor eventLoop) {
     super(guard, WINDOW_SIZE);
     this.commands = commands;
+    this.records = records;
     this.slots = slots;
     this.state = state;
     this.queue = new KeyedQueue(eventLoop);
@@ -56,7 +59,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
             case RedisRequest.Command command -> submitCommand(command.words(), sequence, results);
             case RedisRequest.Rejected rejected -> completedFuture(Reply.error(rejected.error()));
           };
-    } catch (IllegalArgumentException | AccessException exception) {
+    } catch (RuntimeException exception) {
       reply = completedFuture(Errors.toReply(exception));
     }
     boolean resp3 = state.isResp3();
@@ -114,7 +117,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   private CompletableFuture<Reply> runOrRedirect(Command command, Call call) {
-    boolean anyReplica = !command.write() && call.readOptions().level() == ReadLevel.ANY;
+    boolean anyReplica =
+        !command.write()
+            && records.selectReadLevel(call.caller(), call.readOptions()) == ReadLevel.ANY;
     Reply redirect =
         call.keys().isEmpty() || anyReplica ? null : slots.findRedirect(call.getKey().getSlot());
     return redirect == null ? command.action().run(call) : completedFuture(redirect);

@@ -1,6 +1,5 @@
 package io.lineal.frontend.redis;
 
-import io.lineal.client.ReadOptions;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.Listener;
@@ -17,14 +16,15 @@ public final class RedisProtocol implements Listener.Protocol {
   private final AtomicLong lastConnectionId = new AtomicLong();
   private final SlotMap slots;
   private final @Nullable Authenticator authenticator;
-  private final ReadOptions defaultReadOptions;
+  private final RecordService records;
+  private final boolean readsLatest;
 
   public RedisProtocol(
       NodeContext node, int portIndex, RecordService records, IntSupplier connectionCount) {
     slots = new SlotMap(node, portIndex);
     authenticator = node.security() == null ? null : node.security().authenticator();
-    defaultReadOptions =
-        node.config().settings().redisReadsLatest() ? ReadOptions.LATEST : ReadOptions.MONOTONIC;
+    this.records = records;
+    readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node.config().sites().size()).addTo(commands);
     new ConditionalCommands(records).addTo(commands);
@@ -36,9 +36,9 @@ public final class RedisProtocol implements Listener.Protocol {
   @Override
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
     ConnectionState state =
-        new ConnectionState(lastConnectionId.incrementAndGet(), defaultReadOptions, authenticator);
+        new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);
     pipeline.addLast(
         new RespDecoder(),
-        new RedisHandler(guard, commands, slots, state, pipeline.channel().eventLoop()));
+        new RedisHandler(guard, commands, records, slots, state, pipeline.channel().eventLoop()));
   }
 }

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RefusedException;
-import io.lineal.client.Session;
-import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeContext;
@@ -19,7 +17,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A read that asks this node's replica directly, which saves a round trip through a loopback socket
@@ -30,62 +27,58 @@ final class LocalRead implements Responder {
   /** A leader that cannot renew its lease must leave time for a retry at its successor. */
   private static final long MAX_LOCAL_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** The shortest timeout that the client accepts. */
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(1).toNanos();
+
   private final NodeContext node;
   private final Key key;
   private final ReadOptions options;
-  private final @Nullable Session session;
-  private final @Nullable SessionToken initialToken;
+  private final ReadLevel level;
   private final long deadlineNanos;
   private final CompletableFuture<VersionedRecord> result = new CompletableFuture<>();
 
   private LocalRead(
-      NodeContext node,
-      Key key,
-      ReadOptions options,
-      @Nullable Session session,
-      long deadlineNanos) {
+      NodeContext node, Key key, ReadOptions options, ReadLevel level, long deadlineNanos) {
     this.node = node;
     this.key = key;
-    this.session = session;
-    this.initialToken = session == null ? null : session.getToken();
     this.options = options;
+    this.level = level;
     this.deadlineNanos = deadlineNanos;
   }
 
+  /** Reads at {@code level}, which overrides that of {@code options}. */
   static CompletableFuture<VersionedRecord> start(
-      NodeContext node, Key key, ReadOptions options, @Nullable Session session, long nowNanos) {
+      NodeContext node, Key key, ReadOptions options, ReadLevel level, long nowNanos) {
     long timeoutNanos = requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT).toNanos();
-    LocalRead read = new LocalRead(node, key, options, session, nowNanos + timeoutNanos);
-    read.submitRead(
-        DeadlineClock.SYSTEM.fromMonotonicNanos(
-            nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS)));
+    LocalRead read = new LocalRead(node, key, options, level, nowNanos + timeoutNanos);
+    // A LATEST read may cross the WAN, which takes longer than the local attempt is allowed.
+    if (level == ReadLevel.LATEST) {
+      read.readThroughClient();
+    } else {
+      long localDeadlineNanos =
+          DeadlineClock.SYSTEM.fromMonotonicNanos(
+              nowNanos + Math.min(timeoutNanos, MAX_LOCAL_NANOS));
+      node.view()
+          .submitRead(
+              new ReadRequest(0, key, localDeadlineNanos, level, options.minVersion()), read);
+    }
     return read.result;
   }
 
-  private void submitRead(long localDeadlineNanos) {
-    ReadOptions local = initialToken == null ? options : initialToken.constrainRead(key, options);
-    // A LATEST read may cross the WAN, which takes longer than the local attempt is allowed.
-    if (local.level() == ReadLevel.LATEST) {
-      readThroughClient();
-    } else {
-      node.view()
-          .submitRead(
-              new ReadRequest(0, key, localDeadlineNanos, local.level(), local.minVersion()), this);
-    }
-  }
-
+  /** Runs on the replica's stack. A failure ends the read, which has no timer of its own. */
   @Override
   public void respond(long requestId, Status status, int affectedCount, byte[] bytes, int length) {
-    if (status != Status.OK) {
-      readThroughClient();
-      return;
+    try {
+      if (status == Status.OK) {
+        VersionedRecord record = new VersionedRecord(key, Arrays.copyOf(bytes, length));
+        List<byte[]> fieldNames = options.fieldNames();
+        result.complete(fieldNames == null ? record : record.selectFields(fieldNames));
+      } else {
+        readThroughClient();
+      }
+    } catch (RuntimeException failure) {
+      result.completeExceptionally(failure);
     }
-    VersionedRecord record = new VersionedRecord(key, Arrays.copyOf(bytes, length));
-    if (session != null && initialToken != null) {
-      session.observeVersion(key, record.getVersion(), initialToken);
-    }
-    List<byte[]> fieldNames = options.fieldNames();
-    result.complete(fieldNames == null ? record : record.selectFields(fieldNames));
   }
 
   private void readThroughClient() {
@@ -94,9 +87,10 @@ final class LocalRead implements Responder {
       result.completeExceptionally(new RefusedException(Status.DEADLINE_EXCEEDED));
       return;
     }
+    Duration timeout = Duration.ofNanos(Math.max(remainingNanos, MIN_TIMEOUT_NANOS));
     var _ =
         node.client()
-            .getAsync(key, options.withTimeout(Duration.ofNanos(remainingNanos)), session)
+            .getAsync(key, options.withLevel(level).withTimeout(timeout))
             .whenComplete(
                 (record, failure) -> {
                   if (failure == null) {

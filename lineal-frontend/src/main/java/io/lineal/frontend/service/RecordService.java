@@ -3,13 +3,16 @@ package io.lineal.frontend.service;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.Session;
+import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
+import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.RequestTimers;
 import io.lineal.frontend.monitor.RequestTimers.Operation;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.security.Right;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +37,45 @@ public final class RecordService {
     caller.policy().checkRight(Right.READ);
     long now = System.nanoTime();
     return timers.measureRead(
-        now, LocalRead.start(node, key, options, session, now).thenApply(caller::admitRecord));
+        now,
+        (session == null
+                ? startRead(caller, key, options, now)
+                : startSessionRead(caller, key, options, session, now))
+            .thenApply(caller::admitRecord));
+  }
+
+  /** Returns the level at which {@link #read} reads without a session. */
+  public ReadLevel selectReadLevel(Caller caller, ReadOptions options) {
+    return getConsistency(caller).selectReadLevel(options.level());
+  }
+
+  /** The node's client has no identity, so the level of the caller's is selected here. */
+  private CompletableFuture<VersionedRecord> startRead(
+      Caller caller, Key key, ReadOptions options, long nowNanos) {
+    return LocalRead.start(node, key, options, selectReadLevel(caller, options), nowNanos);
+  }
+
+  private CompletableFuture<VersionedRecord> startSessionRead(
+      Caller caller, Key key, ReadOptions options, Session session, long nowNanos) {
+    SessionToken token = session.getToken();
+    ReadOptions constrained = token.constrainRead(key, options);
+    if (options.level() == ReadLevel.MONOTONIC && constrained.level() == ReadLevel.LATEST) {
+      // R2: the client also waits until this site has the version that the master returned.
+      return session.getAsync(key, options);
+    }
+    CompletableFuture<VersionedRecord> read = startRead(caller, key, constrained, nowNanos);
+    if (options.level() == ReadLevel.ANY) {
+      return read;
+    }
+    return read.thenApply(
+        record -> {
+          session.observeVersion(key, record.getVersion(), token);
+          return record;
+        });
+  }
+
+  private ConsistencyRules getConsistency(Caller caller) {
+    return caller.policy().getConsistency(node.config().settings().consistency());
   }
 
   /**
@@ -45,7 +86,9 @@ public final class RecordService {
       Caller caller, Key key, Write write, @Nullable Session session) {
     caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
-    return timers.measure(Operation.WRITE, System.nanoTime(), writer.writeAsync(key, write));
+    int siteCount = getConsistency(caller).selectSiteCount(write.getSiteCount());
+    return timers.measure(
+        Operation.WRITE, System.nanoTime(), writer.writeAsync(key, write.withSiteCount(siteCount)));
   }
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {

@@ -227,7 +227,7 @@ components:
     Session:
       name: Lineal-Session
       in: header
-      description: The token of the user's previous response. Reads with it never go backwards.
+      description: The token of the user's previous response. Reads with it never go backwards, except at any.
       schema: {type: string}
     IfMatch:
       name: If-Match
@@ -242,7 +242,10 @@ components:
     Consistency:
       name: consistency
       in: query
-      schema: {type: string, enum: [any, monotonic, latest], default: monotonic}
+      description: >-
+        Without it a read is at latest, or at the operator's default, unless the session token lists
+        the key. It is then answered at this site, at that version or later.
+      schema: {type: string, enum: [any, monotonic, latest]}
     Fields:
       name: fields
       in: query
@@ -252,8 +255,8 @@ components:
     Sites:
       name: sites
       in: query
-      description: How many sites must commit the write before it is acknowledged.
-      schema: {type: integer, minimum: 1, default: 1}
+      description: How many sites must commit the write before it is acknowledged; 1, or the operator's default.
+      schema: {type: integer, minimum: 1}
     Timeout:
       name: timeout_ms
       in: query

@@ -5,12 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
-import io.lineal.config.Settings;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
-import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
@@ -166,27 +163,6 @@ final class RedisCommandsTest {
     assertThat(socket.call("CLUSTER SHARDS")).doesNotContain(":18012");
     node.setLeader(1, -1);
     assertThat(socket.call("HGET a x")).isEqualTo("1");
-  }
-
-  @Test
-  void selectsTheReadLevelForEachConnection() throws IOException {
-    assertThat(findReadLevel(socket, node, "PING")).isEqualTo(ReadLevel.MONOTONIC);
-    assertThat(findReadLevel(socket, node, "READONLY")).isEqualTo(ReadLevel.ANY);
-    assertThat(findReadLevel(socket, node, "CLIENT SETNAME login:latest"))
-        .isEqualTo(ReadLevel.LATEST);
-
-    Settings settings = Settings.DEFAULTS.withValue(Settings.REDIS_READS_LATEST, "true");
-    try (TestNode strictNode = new TestNode(settings, ConnectionLimits.DEFAULT);
-        TestSocket strictSocket = new TestSocket(strictNode.getConfig(0).respPort())) {
-      assertThat(findReadLevel(strictSocket, strictNode, "PING")).isEqualTo(ReadLevel.LATEST);
-    }
-  }
-
-  private static ReadLevel findReadLevel(TestSocket connection, TestNode server, String setup)
-      throws IOException {
-    assertThat(connection.call(setup)).startsWith("+");
-    assertThat(connection.call("HLEN a")).isEqualTo(":0");
-    return server.getSite().getLastReadOptions().level();
   }
 
   @Test

@@ -20,7 +20,10 @@ final class Encoding {
   }
 
   static <E extends Enum<E>> E readEnum(ByteBuf in, E[] constants, String name) {
-    int code = in.readUnsignedByte();
+    return decodeEnum(in.readUnsignedByte(), constants, name);
+  }
+
+  static <E extends Enum<E>> E decodeEnum(int code, E[] constants, String name) {
     if (code >= constants.length) {
       throw new MalformedFrameException(
           name + " is " + code + "; expected 0 to " + (constants.length - 1));

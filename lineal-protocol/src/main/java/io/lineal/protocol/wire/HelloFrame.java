@@ -14,7 +14,11 @@ import io.netty.buffer.ByteBuf;
  */
 public record HelloFrame(int shard, int node, String clusterIdentity, String token)
     implements Frame {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  /** The oldest version that a server accepts: that of the Java client 0.1.0. */
+  public static final int MIN_VERSION = 2;
+
   public static final int CLIENT = -1;
 
   /** The shard for messages between nodes that concern no partition. */
@@ -61,9 +65,9 @@ public record HelloFrame(int shard, int node, String clusterIdentity, String tok
       throw new IllegalArgumentException("the magic number is not that of the Lineal protocol");
     }
     int version = in.readUnsignedShortLE();
-    if (version != VERSION) {
+    if (version < MIN_VERSION || version > VERSION) {
       throw new IllegalArgumentException(
-          "protocol version is " + version + "; expected " + VERSION);
+          "protocol version is " + version + "; expected " + MIN_VERSION + " to " + VERSION);
     }
     return new HelloFrame(
         in.readUnsignedShortLE(), in.readIntLE(), Encoding.readString(in), Encoding.readString(in));

@@ -13,8 +13,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldNames the fields to return, in any order, or null for all fields
  */
-public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) implements Frame {
+public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, Mode mode)
+    implements Frame {
+  /** How the server selects the level. */
+  public enum Mode {
+    /** The request's level, or the required one if that is higher. */
+    NAMED,
+    /** The default level of the identity or the cluster. The request's level is ignored. */
+    DEFAULT,
+    /** The request's level, which is never raised, because the caller inspects one replica. */
+    REPLICA
+  }
+
+  /** The mode is above the level in one byte, so that {@code NAMED} is encoded as in version 2. */
+  private static final int MODE_SHIFT = 4;
+
   private static final ReadLevel[] LEVELS = ReadLevel.values();
+  private static final Mode[] MODES = Mode.values();
+
+  public ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) {
+    this(request, fieldNames, Mode.NAMED);
+  }
 
   @Override
   public FrameType getType() {
@@ -26,7 +45,7 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) 
     out.writeLongLE(request.requestId())
         .writeLongLE(request.deadlineNanos())
         .writeLongLE(request.minVersion())
-        .writeByte(Encoding.getCode(request.level()));
+        .writeByte(Encoding.getCode(mode) << MODE_SHIFT | Encoding.getCode(request.level()));
     Encoding.writeShortBytes(out, request.key().getBytes());
     if (fieldNames != null) {
       Encoding.writeList(out, fieldNames, Encoding::writeShortBytes);
@@ -45,12 +64,14 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames) 
     long requestId = in.readLongLE();
     long deadlineNanos = in.readLongLE();
     long minVersion = in.readLongLE();
-    ReadLevel level = Encoding.readEnum(in, LEVELS, "read level");
+    int codes = in.readUnsignedByte();
+    ReadLevel level = Encoding.decodeEnum(codes & ((1 << MODE_SHIFT) - 1), LEVELS, "read level");
     Key key = Key.wrap(Encoding.readShortBytes(in));
     return new ReadFrame(
         new ReadRequest(requestId, key, deadlineNanos, level, minVersion),
         in.isReadable()
             ? Encoding.readList(in, Limits.MAX_FIELD_COUNT, Encoding::readShortBytes)
-            : null);
+            : null,
+        Encoding.decodeEnum(codes >> MODE_SHIFT, MODES, "read mode"));
   }
 }

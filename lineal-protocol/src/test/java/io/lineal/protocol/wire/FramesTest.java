@@ -25,6 +25,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class FramesTest {
@@ -48,6 +49,10 @@ class FramesTest {
               List.of(new Topology.Partition(List.of(new Topology.Replica(3, 1, true, 9, false))))),
           new ReadFrame(new ReadRequest(1, KEY, -2, ReadLevel.LATEST, 3), null),
           new ReadFrame(new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3), List.of()),
+          new ReadFrame(
+              new ReadRequest(1, KEY, -2, ReadLevel.LATEST, 3), null, ReadFrame.Mode.DEFAULT),
+          new ReadFrame(
+              new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3), null, ReadFrame.Mode.REPLICA),
           new ReadFrame(
               new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3),
               List.of(new byte[] {'a'}, Bytes.EMPTY)),
@@ -124,19 +129,35 @@ class FramesTest {
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
             "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN, RESTORING");
+    assertThat(Arrays.toString(ReadFrame.Mode.values())).startsWith("[NAMED, DEFAULT, REPLICA");
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
     assertThat(Arrays.toString(Operation.values())).startsWith("[UPDATE, REPLACE, DELETE, MOVE");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))
-        .isEqualTo("15000000004c494e4c02000200ffffffff0000000000000000");
+        .isEqualTo("15000000004c494e4c03000200ffffffff0000000000000000");
+  }
+
+  @Test
+  void framesOfAVersionTwoClientAreAccepted() {
+    assertThat(decodeHex("15000000004c494e4c02000200ffffffff0000000000000000"))
+        .isEqualTo(HelloFrame.forClient(2));
+    assertThat(
+            decodeHex(
+                "1d00000007"
+                    + "0100000000000000"
+                    + "0200000000000000"
+                    + "0300000000000000"
+                    + "01"
+                    + "01006b"))
+        .isEqualTo(new ReadFrame(new ReadRequest(1, Key.of("k"), 2, ReadLevel.MONOTONIC, 3), null));
   }
 
   @Test
   void otherVersionIsRefusedByNumber() {
     ByteBuf hello =
-        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 3);
+        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 4);
     assertThatThrownBy(() -> Frames.read(hello, Frames.MAX_LENGTH))
         .isInstanceOf(MalformedFrameException.class)
-        .hasMessageContaining("protocol version is 3; expected 2");
+        .hasMessageContaining("protocol version is 4; expected 2 to 3");
   }
 
   @Property(seed = "1", tries = 3000)
@@ -157,6 +178,10 @@ class FramesTest {
       assertThat(e.getMessage()).isNotBlank();
     }
     assertThat(encoding.writerIndex()).isEqualTo(length);
+  }
+
+  private static @Nullable Frame decodeHex(String hex) {
+    return Frames.read(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex)), Frames.MAX_LENGTH);
   }
 
   private static ByteBuf encodeFrame(Frame frame) {

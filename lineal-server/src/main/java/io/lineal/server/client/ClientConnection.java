@@ -1,5 +1,6 @@
 package io.lineal.server.client;
 
+import io.lineal.config.ConsistencyRules;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadRequest;
@@ -21,6 +22,7 @@ import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.security.AccessException;
+import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
@@ -42,6 +44,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final ClientService service;
   private final ClientConnections connections;
   private final int siteCount;
+  private final ConsistencyRules clusterRules;
   private final PageRequests pageRequests;
   private final ControlRequests controlRequests;
   private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
@@ -64,6 +67,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     this.authorizer =
         principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
     this.connections = connections;
+    this.clusterRules = service.getConsistency();
     this.siteCount = service.getTopology().siteNames().size();
     this.pageRequests =
         new PageRequests(
@@ -150,13 +154,23 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private void handleRead(ReadFrame read) {
     ReadRequest request;
-    Responder responder;
+    Responder responder = this;
+    ConsistencyRules rules = clusterRules;
     try {
       request = RequestValidator.validateRead(read.request(), shard.getInputNanos());
-      responder = authorizer == null ? this : authorizer.authorizeRead(this);
+      if (authorizer != null) {
+        AccessPolicy policy = authorizer.getReadPolicy();
+        responder = RequestAuthorizer.filterReply(policy, this);
+        rules = policy.getConsistency(clusterRules);
+      }
     } catch (IllegalArgumentException | AccessException e) {
       refuseWithCause(read.request().requestId(), e);
       return;
+    }
+    if (read.mode() != ReadFrame.Mode.REPLICA) {
+      request =
+          request.withLevel(
+              rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
     }
     List<byte[]> fieldNames = read.fieldNames();
     submitRequest(
@@ -166,10 +180,13 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private void handleWrite(WriteRequest write) {
     WriteRequest request;
     try {
-      request = RequestValidator.validateWrite(write, siteCount, shard.getInputNanos());
-      if (authorizer != null) {
-        authorizer.authorizeWrite(request);
-      }
+      AccessPolicy policy =
+          authorizer == null ? AccessPolicy.UNRESTRICTED : authorizer.principal().getPolicy();
+      int selectedCount = policy.getConsistency(clusterRules).selectSiteCount(write.siteCount());
+      request =
+          RequestValidator.validateWrite(
+              write.withSiteCount(selectedCount), siteCount, shard.getInputNanos());
+      policy.checkWrite(request);
     } catch (RecordTooLargeException e) {
       refuseRequest(write.requestId(), Status.TOO_LARGE);
       return;

@@ -1,5 +1,6 @@
 package io.lineal.server.client;
 
+import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
@@ -15,6 +16,9 @@ public interface ClientService {
   @Nullable ReplicaRunner findReplica(int slot);
 
   Topology getTopology();
+
+  /** Returns the cluster's rules, which those of an identity override. */
+  ConsistencyRules getConsistency();
 
   CompletableFuture<String> collectStatusJson();
 

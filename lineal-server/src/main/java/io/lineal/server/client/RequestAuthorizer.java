@@ -4,7 +4,6 @@ import io.lineal.core.spi.Responder;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ScanFrame;
@@ -21,10 +20,9 @@ import java.util.function.Consumer;
  */
 record RequestAuthorizer(Principal principal) {
   /**
-   * Returns what passes a reply to {@code target} without the fields that the identity may not see.
+   * Returns what passes a reply to {@code target} without the fields that {@code policy} excludes.
    */
-  Responder authorizeRead(Responder target) {
-    AccessPolicy policy = getReadPolicy();
+  static Responder filterReply(AccessPolicy policy, Responder target) {
     if (!policy.hasExcludedFields()) {
       return target;
     }
@@ -34,7 +32,7 @@ record RequestAuthorizer(Principal principal) {
     };
   }
 
-  /** Like {@link #authorizeRead}, for the reply to a scan. */
+  /** Checks a scan, and returns what filters its reply as {@link #filterReply} does. */
   Consumer<Frame> authorizeScan(ScanFrame scan, Consumer<Frame> target) {
     AccessPolicy policy = getReadPolicy();
     if (scan.digestsOnly()) {
@@ -50,7 +48,7 @@ record RequestAuthorizer(Principal principal) {
                 : frame);
   }
 
-  /** Like {@link #authorizeRead}, for the reply to a pull. */
+  /** Like {@link #authorizeScan}, for a pull. */
   Consumer<Frame> authorizePull(PullRequest pull, Consumer<Frame> target) {
     AccessPolicy policy = getReadPolicy();
     if (pull.forBackup()) {
@@ -66,11 +64,7 @@ record RequestAuthorizer(Principal principal) {
                 : frame);
   }
 
-  void authorizeWrite(WriteRequest write) {
-    principal.getPolicy().checkWrite(write);
-  }
-
-  private AccessPolicy getReadPolicy() {
+  AccessPolicy getReadPolicy() {
     AccessPolicy policy = principal.getPolicy();
     policy.checkRight(Right.READ);
     return policy;

@@ -24,14 +24,11 @@ final class RequestValidator {
   /** Returns {@code read}, with its deadline limited to the maximum timeout. */
   static ReadRequest validateRead(ReadRequest read, long nowNanos) {
     checkRange("minVersion", read.minVersion(), 0, Long.MAX_VALUE);
-    return read.deadlineNanos() - nowNanos <= MAX_TIMEOUT_NANOS
+    long deadlineNanos = limitDeadline(read.deadlineNanos(), nowNanos);
+    return deadlineNanos == read.deadlineNanos()
         ? read
         : new ReadRequest(
-            read.requestId(),
-            read.key(),
-            nowNanos + MAX_TIMEOUT_NANOS,
-            read.level(),
-            read.minVersion());
+            read.requestId(), read.key(), deadlineNanos, read.level(), read.minVersion());
   }
 
   /** Returns {@code write}, with its deadline limited to the time for which T1 remembers its ID. */
@@ -45,9 +42,15 @@ final class RequestValidator {
       case REPLACE -> FieldsFormat.validate(write.fields(), /* allowRemovals= */ false);
       case DELETE, MOVE -> checkRange("the length of the fields", write.fields().length, 0, 0);
     }
-    return write.deadlineNanos() - nowNanos <= MAX_TIMEOUT_NANOS
+    long deadlineNanos = limitDeadline(write.deadlineNanos(), nowNanos);
+    return deadlineNanos == write.deadlineNanos()
         ? write
-        : write.withAttempt(write.requestId(), nowNanos + MAX_TIMEOUT_NANOS);
+        : write.withAttempt(write.requestId(), deadlineNanos);
+  }
+
+  /** Limits the past too: 2^63 ns ago, a moment later, compares as the distant future. */
+  private static long limitDeadline(long deadlineNanos, long nowNanos) {
+    return nowNanos + Math.clamp(deadlineNanos - nowNanos, -MAX_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   }
 
   static void validateScan(ScanFrame scan) {

@@ -49,7 +49,7 @@ public final class PendingRequests {
             ? requireNonNull(readBudgets.get(read.level()))
             : writeBudget;
     if (budget.usedBytes >= MAX_BYTES_PER_KIND) {
-      responder.respond(request.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
+      Replies.deliverRefusal(responder, request, Status.OVERLOADED);
       return;
     }
     Entry entry = new Entry(request, responder, budget);
@@ -103,7 +103,7 @@ public final class PendingRequests {
         entries.remove(this);
         budget.usedBytes -= estimateBytes(request);
       }
-      responder.respond(requestId, status, affectedCount, record, recordLength);
+      Replies.deliverReply(responder, requestId, status, affectedCount, record, recordLength);
     }
   }
 }

@@ -7,7 +7,6 @@ import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.spi.Responder;
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
@@ -123,7 +122,7 @@ public final class ReplicaRunner {
   /** Serves a validated request. Only for the thread of {@link #getShard}. */
   public void handleRequest(Request request, Responder responder) {
     if (scheduler.isStopped()) {
-      responder.respond(request.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
+      Replies.deliverRefusal(responder, request, Status.NOT_LEADER);
       return;
     }
     try {
@@ -178,7 +177,7 @@ public final class ReplicaRunner {
     Consumer<Frame> finish =
         answer -> {
           pendingScanCount.decrementAndGet();
-          onAnswer.accept(answer);
+          Replies.deliverFrame(onAnswer, answer);
         };
     if (pendingScanCount.incrementAndGet() > MAX_PENDING_SCAN_COUNT) {
       finish.accept(ReplyFrame.createRefusal(requestId, Status.OVERLOADED));

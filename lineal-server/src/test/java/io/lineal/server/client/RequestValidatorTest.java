@@ -18,10 +18,11 @@ class RequestValidatorTest {
    * T1 remembers a write ID only for about the maximum timeout. The clock's origin is arbitrary.
    */
   @Property(seed = "1")
-  void deadlineIsNeverExtendedAndNeverBeyondTheMaximum(
+  void deadlineIsLimitedToTheMaximumTimeoutInBothDirections(
       @ForAll long nowNanos, @ForAll long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
-    long expectedNanos = nowNanos + Math.min(timeoutNanos, Limits.MAX_TIMEOUT.toNanos());
+    long maxNanos = Limits.MAX_TIMEOUT.toNanos();
+    long expectedNanos = nowNanos + Math.clamp(timeoutNanos, -maxNanos, maxNanos);
     ReadRequest read = new ReadRequest(1, KEY, deadlineNanos, ReadLevel.ANY, 0);
     WriteRequest write = Write.delete().toRequest(1, KEY, deadlineNanos, 2);
     assertThat(RequestValidator.validateRead(read, nowNanos).deadlineNanos())

@@ -11,7 +11,9 @@ import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,25 @@ class PendingRequestsTest {
     requireNonNull(admitted.get(1L)).respond(1, Status.OK, 0, Bytes.EMPTY, 0);
     pending.abortAll();
     assertThat(replies).isEqualTo(Map.of(1L, Status.OK, 2L, Status.UNKNOWN, 3L, Status.NOT_LEADER));
+  }
+
+  @Test
+  void failureOfAResponderDoesNotReachTheReplica() {
+    List<Status> statuses = new ArrayList<>();
+    Responder failing =
+        (_, status, _, _, _) -> {
+          statuses.add(status);
+          throw new OutOfMemoryError("no direct buffer");
+        };
+    ReadRequest read = new ReadRequest(1, KEY, 0, ReadLevel.ANY, 0);
+    pending.submit(
+        (_, responder) -> responder.respond(1, Status.OK, 0, Bytes.EMPTY, 0), read, failing);
+    pending.submit((_, _) -> {}, read, failing);
+    submitRequest(new ReadRequest(2, KEY, 0, ReadLevel.ANY, 0));
+    pending.abortAll();
+
+    assertThat(statuses).containsExactly(Status.OK, Status.NOT_LEADER);
+    assertThat(replies).isEqualTo(Map.of(2L, Status.NOT_LEADER));
   }
 
   private void submitRequest(Request request) {
