@@ -267,7 +267,7 @@ public final class PartitionReplica implements Replica {
     }
     host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
-    health.tick(role.getPeerSites(), role.getImpairment());
+    health.tick(role.getImpairment());
     role.tick();
     copyReceiver.tick();
     partition.checkpointer().tick();

@@ -67,8 +67,14 @@ class HealthScenarioTest extends ScriptedScenario {
         cluster.network.cutLinks(
             (from, to) -> from.site != to.site && (from == preferred || to == preferred), false);
 
-    assertReplacedOnce(Impairment.SITES_UNREACHABLE.getDescription());
+    assertThat(environment.loop.runUntil(standby::isLeader, 1200 * MILLISECOND)).isTrue();
+    long epoch = standby.getStatus().epoch();
     awaitVersion(update(1, KEY, "forwarded"));
+    writeFor(30 * SECOND);
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+    assertThat(preferred.getStatus().healthy()).isFalse();
+    assertThat(preferred.getStatus().problem())
+        .contains(Impairment.SITES_UNREACHABLE.getDescription());
     assertReturnsAfter(repair);
   }
 

@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHealth.class);
 
-  // Longer than the time between two pings, by which two replicas may notice a cut apart.
-  private static final long SITE_COMPARISON_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long SITE_COMPARISON_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long RECONNECTION_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
   private final PartitionLog log;
@@ -21,6 +21,9 @@ public final class ReplicaHealth {
   private final RecordStore monitoredStore;
   private final SiteContacts siteContacts;
   private final SustainedCondition isolation;
+  private final SustainedCondition reconnection;
+  private int peerSites;
+  private boolean isolated;
   private Impairment impairment = Impairment.NONE;
 
   public ReplicaHealth(Host host, RecordStore store, PartitionLog log) {
@@ -31,6 +34,7 @@ public final class ReplicaHealth {
     this.monitoredStore = new MonitoredStore(store, storeMonitor);
     this.siteContacts = new SiteContacts(host, clock);
     this.isolation = new SustainedCondition(clock, SITE_COMPARISON_NANOS);
+    this.reconnection = new SustainedCondition(clock, RECONNECTION_NANOS);
   }
 
   /** Returns the store through which the replica must make its calls. */
@@ -55,21 +59,24 @@ public final class ReplicaHealth {
     return impairment != Impairment.NONE;
   }
 
-  /**
-   * Evaluates the replica.
-   *
-   * @param peerSites the stable sites of a replica that could lead instead of this one, or 0
-   * @param roleImpairment what only the current role can observe
-   */
-  public void tick(int peerSites, Impairment roleImpairment) {
+  /** Sets the stable sites of a replica that leads or could lead instead of this one, or 0. */
+  public void setPeerSites(int peerSites) {
+    this.peerSites = peerSites;
+  }
+
+  /** Evaluates the replica. {@code roleImpairment} is what only the current role can observe. */
+  public void tick(Impairment roleImpairment) {
     storeMonitor.tick();
-    boolean isIsolated = isolation.update(siteContacts.isExceededBy(peerSites));
+    siteContacts.tick();
+    boolean isExceeded = siteContacts.isExceededBy(peerSites);
+    isolated |= isolation.update(isExceeded);
+    isolated &= !reconnection.update(!isExceeded);
     if (!log.isMajorityReachable()) {
       setImpairment(Impairment.QUEUE_UNREACHABLE);
     } else if (storeMonitor.getImpairment() != Impairment.NONE) {
       setImpairment(storeMonitor.getImpairment());
     } else {
-      setImpairment(isIsolated ? Impairment.SITES_UNREACHABLE : roleImpairment);
+      setImpairment(isolated ? Impairment.SITES_UNREACHABLE : roleImpairment);
     }
   }
 
@@ -82,7 +89,7 @@ public final class ReplicaHealth {
     int partition = host.settings().partition();
     if (latest == Impairment.NONE && isImpaired()) {
       LOGGER.info("Partition {} is no longer impaired", partition);
-    } else if (latest != impairment) {
+    } else if (latest != impairment && !(latest.concernsStore() && impairment.concernsStore())) {
       LOGGER.warn("Partition {} is impaired: {}", partition, latest.getDescription());
     }
     impairment = latest;

@@ -4,40 +4,60 @@ import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The other sites whose leaders this replica reaches in both directions. Leaders and standbys
  * measure it alike, so that they can compare. A set of sites is a mask with one bit per site.
  */
 public final class SiteContacts {
-  private static final long PING_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
-  private static final long TIMEOUT_NANOS = Duration.ofMillis(1200).toNanos();
+  private static final long PING_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofMillis(650).toNanos();
+
+  // Ends before the timeout of a replica that lost the same site up to one ping earlier.
+  private static final long FRESH_NANOS = Duration.ofMillis(400).toNanos();
+
+  // A starting replica needs a status of each site, which comes twice a second, and a connection.
+  private static final long CONNECT_NANOS = Duration.ofSeconds(2).toNanos();
 
   // After a heal, the replicas of a site reconnect at different times.
   private static final long STABLE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Host host;
   private final RunClock clock;
-  private final long[] pingNanos;
+  private final Map<Integer, Integer> leadersBySite = new TreeMap<>();
   private final long[] pongNanos;
+
+  /** On the host's clock: a starved replica must not claim a site for longer. */
+  private final long[] freshUntilNanos;
+
   private final long[] contactStartNanos;
+  private long pingNanos;
 
   /** Each site counts as reached until its first timeout, but not as stable. */
   SiteContacts(Host host, RunClock clock) {
     this.host = host;
     this.clock = clock;
-    this.pingNanos = new long[host.settings().siteCount()];
     this.pongNanos = new long[host.settings().siteCount()];
+    this.freshUntilNanos = new long[host.settings().siteCount()];
     this.contactStartNanos = new long[host.settings().siteCount()];
-    Arrays.fill(pingNanos, -PING_INTERVAL_NANOS);
+    Arrays.fill(pongNanos, CONNECT_NANOS);
+    Arrays.fill(freshUntilNanos, host.getNanos());
+  }
+
+  void tick() {
+    if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
+      pingNanos = clock.getNanos();
+      leadersBySite.values().forEach(node -> host.send(node, new Message.Ping()));
+    }
   }
 
   /** A status names the leader of its site, and reaches standbys too. */
   public void handleMessage(int node, Message message) {
-    if (message instanceof Message.SiteStatus status
-        && clock.getNanosSince(pingNanos[status.site()]) >= PING_INTERVAL_NANOS) {
-      pingNanos[status.site()] = clock.getNanos();
-      host.send(node, new Message.Ping());
+    if (message instanceof Message.SiteStatus status) {
+      leadersBySite.put(status.site(), node);
     } else if (message instanceof Message.Ping) {
       host.send(node, new Message.Pong(host.getSite()));
     } else if (message instanceof Message.Pong(int site)) {
@@ -45,34 +65,32 @@ public final class SiteContacts {
         contactStartNanos[site] = clock.getNanos();
       }
       pongNanos[site] = clock.getNanos();
+      freshUntilNanos[site] = host.getNanos() + FRESH_NANOS;
     }
   }
 
   public int getReachedSites() {
-    return selectSites(0);
+    return selectSites(this::isReached);
   }
 
-  /** Returns the sites that have been reached without a break for some seconds. */
+  /** Returns the sites that have just answered, as they have for some seconds. */
   public int getStableSites() {
-    return selectSites(STABLE_NANOS);
+    return selectSites(
+        site ->
+            !host.hasReached(freshUntilNanos[site])
+                && clock.getNanosSince(contactStartNanos[site]) >= STABLE_NANOS);
   }
 
   /** Returns true if {@code otherSites} has every site that this replica reaches, and more. */
   public boolean isExceededBy(int otherSites) {
     int reachedSites = getReachedSites();
-    return otherSites != reachedSites && containsAll(otherSites, reachedSites);
+    return otherSites != reachedSites && (reachedSites & ~otherSites) == 0;
   }
 
-  public static boolean containsAll(int sites, int requiredSites) {
-    return (requiredSites & ~sites) == 0;
-  }
-
-  private int selectSites(long minContactNanos) {
+  private int selectSites(IntPredicate filter) {
     int sites = 0;
     for (int site = 0; site < pongNanos.length; site++) {
-      if (site != host.getSite()
-          && isReached(site)
-          && clock.getNanosSince(contactStartNanos[site]) >= minContactNanos) {
+      if (site != host.getSite() && filter.test(site)) {
         sites |= 1 << site;
       }
     }

@@ -3,11 +3,12 @@ package io.lineal.core.role;
 import io.lineal.core.health.Impairment;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.SustainedCondition;
+import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** H2: decides when a leader whose store or queue is impaired gives up its epoch, and to whom. */
+/** H2: decides when an impaired leader gives up its epoch, and to whom. */
 final class EvacuationPolicy {
   // A fault that both replicas share reaches them, and leaves them, at slightly different times.
   private static final long COMPARISON_NANOS = Duration.ofMillis(300).toNanos();
@@ -35,8 +36,24 @@ final class EvacuationPolicy {
     if (stability.update(!health.isImpaired())) {
       overloadEndNanos = 0;
     }
+    if (health.getImpairment() == Impairment.SITES_UNREACHABLE) {
+      return standbys.findSuccessor(this::reachesMoreSites); // That is a comparison already.
+    }
     Integer successor = mustLeave(health.getImpairment()) ? standbys.findHealthySuccessor() : null;
     return standbyAdvantage.update(successor != null) ? successor : null;
+  }
+
+  /** Returns the stable sites of a standby that reaches more than this leader, or 0. */
+  int findPeerSites() {
+    return standbys.getFeeds().stream()
+        .filter(feed -> feed.isSynchronized() && reachesMoreSites(feed))
+        .mapToInt(StandbyFeed::getStableSites)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private boolean reachesMoreSites(StandbyFeed feed) {
+    return feed.isHealthy() && health.getSiteContacts().isExceededBy(feed.getStableSites());
   }
 
   /** If two leaders in a row are slow, the cause is the load, which a handover takes along. */

@@ -1,8 +1,6 @@
 package io.lineal.core.role;
 
-import io.lineal.core.health.Impairment;
 import io.lineal.core.health.ReplicaHealth;
-import io.lineal.core.health.SiteContacts;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
@@ -36,9 +34,6 @@ final class HandoverPolicy {
 
   /** Returns the standby that should lead now, or null. Runs once per tick. */
   @Nullable Integer selectSuccessor() {
-    if (health.getImpairment() == Impairment.SITES_UNREACHABLE) {
-      return standbys.findSuccessor(this::reachesMoreSites);
-    }
     long missingCount = partition.state().getProgress().countMissingImports();
     // B5: that standby can serve records for which this replica would have to wait.
     Integer moreComplete = standbys.findSuccessor(feed -> isFit(feed, missingCount - 1));
@@ -60,24 +55,9 @@ final class HandoverPolicy {
         : null;
   }
 
-  /** Returns the stable sites of a standby that reaches more than this leader, or 0. */
-  int findPeerSites() {
-    return standbys.getFeeds().stream()
-        .filter(feed -> feed.isSynchronized() && reachesMoreSites(feed))
-        .mapToInt(StandbyFeed::getStableSites)
-        .findFirst()
-        .orElse(0);
-  }
-
-  private boolean reachesMoreSites(StandbyFeed feed) {
-    return feed.isHealthy() && health.getSiteContacts().isExceededBy(feed.getStableSites());
-  }
-
   /** H3. A standby below the recovered position has not seen all that this replica lacks. */
   private boolean isFit(StandbyFeed feed, long maxMissingImportCount) {
     return feed.isHealthy()
-        && SiteContacts.containsAll(
-            feed.getStableSites(), health.getSiteContacts().getStableSites())
         && feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)
             <= maxMissingImportCount;
   }

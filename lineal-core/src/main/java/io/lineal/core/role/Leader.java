@@ -113,15 +113,11 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   @Override
-  public int getPeerSites() {
-    return handoverPolicy.findPeerSites();
-  }
-
-  @Override
   public void tick() {
-    Integer rescuer = evacuationPolicy.selectSuccessor();
-    if (rescuer != null) {
-      evacuateTo(rescuer);
+    context.health().setPeerSites(evacuationPolicy.findPeerSites());
+    Integer healthyNode = evacuationPolicy.selectSuccessor();
+    if (healthyNode != null) {
+      evacuateTo(healthyNode);
       return;
     }
     updateReadability();
@@ -267,9 +263,6 @@ public final class Leader implements Role, Appender.Listener {
     if (successor == null) {
       successor = handoverPolicy.selectSuccessor();
       if (successor != null) {
-        if (context.health().isImpaired()) {
-          context.eligibility().startProbation(getLeadershipNanos());
-        }
         startHandover();
       }
     }

@@ -11,11 +11,6 @@ public sealed interface Role permits Standby, Recovery, LogSalvage, Leader {
 
   void handleMessage(int node, Message message);
 
-  /** Returns the stable sites of a replica that leads or could lead instead of this one, or 0. */
-  default int getPeerSites() {
-    return 0;
-  }
-
   /** Returns an impairment that only this role can observe. */
   default Impairment getImpairment() {
     return Impairment.NONE;

@@ -35,7 +35,6 @@ public final class Standby implements Role {
   private @Nullable Handover ownHandover;
   private @Nullable Handover acceptedHandover;
   private long openingNanos;
-  private int leaderSites;
   private boolean opening;
   private boolean failedToOpen;
   private boolean logTrimmed;
@@ -78,11 +77,6 @@ public final class Standby implements Role {
     if (follower != null) {
       follower.close();
     }
-  }
-
-  @Override
-  public int getPeerSites() {
-    return hasLeader() ? leaderSites : 0;
   }
 
   @Override
@@ -131,7 +125,7 @@ public final class Standby implements Role {
         }
       }
       case KeepAlive keepAlive when keepAlive.epoch() >= eligibility.getEpoch() -> {
-        leaderSites = keepAlive.stableSites();
+        context.health().setPeerSites(keepAlive.stableSites());
         detector.handleKeepAlive(node, keepAlive);
       }
       case Candidacy candidacy when defersTo(candidacy) -> detector.handleCandidate(node);
