@@ -18,7 +18,16 @@
       <artifactId>lineal-core</artifactId>
     </dependency>
     <dependency>
-      <!-- The version that BookKeeper uses: one class path can hold only one. -->
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.14.1</version>
+    </dependency>
+    <dependency>
+      <!-- Only to convert stores of format version 1. -->
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>9.9.3</version>

@@ -19,7 +19,7 @@ public final class ShardPinner {
 
   // These run for many milliseconds at a time, and a pinned shard cannot move out of their way.
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("C[12] Compiler|store-write|store-prefault|rocksdb");
+      Pattern.compile("C[12] Compiler|store-write|store-prefault");
   private static final int BACKGROUND_NICENESS = 15;
 
   private static final long INTERVAL_MILLIS = 500;

@@ -138,6 +138,10 @@ public final class PartitionReplica implements Replica {
     }
     if (message instanceof Message.CopyPage page) {
       copyReceiver.handlePage(page);
+    } else if (message instanceof Message.RepairRequest request) {
+      partition.repairer().handleRequest(node, request);
+    } else if (message instanceof Message.RepairReply reply) {
+      partition.repairer().handleReply(reply);
     } else if (message instanceof Message.CopyProgress progress) {
       copyReceiver.setCommittedProgress(progress);
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
@@ -194,7 +198,10 @@ public final class PartitionReplica implements Replica {
         role instanceof Leader && (!partition.state().isServing() || isRestoring())
             ? condition.describeProblem()
             : eligibility.getProblem();
-    return Stream.of(health.getImpairment().getDescription(), roleProblem)
+    return Stream.of(
+            health.getImpairment().getDescription(),
+            roleProblem,
+            partition.repairer().describeProblem())
         .filter(problem -> !problem.isEmpty())
         .collect(Collectors.joining("; "));
   }

@@ -62,5 +62,7 @@ public record ReplicaStatus(
       long checkpoints,
       long completedCopies,
       long copiedRecords,
-      long copiedBytes) {}
+      long copiedBytes,
+      long damagedRecords,
+      long repairedRecords) {}
 }

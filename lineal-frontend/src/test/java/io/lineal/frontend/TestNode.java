@@ -177,7 +177,7 @@ public final class TestNode implements NodeView, AutoCloseable {
             4096,
             1,
             List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),
-            new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1),
+            new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0, 0),
             "",
             new SiteCondition(
                 SiteCondition.State.SERVING, 0, 0, List.of(), List.of(), RestorePhase.NONE));

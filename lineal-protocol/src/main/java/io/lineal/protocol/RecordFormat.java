@@ -13,7 +13,8 @@ import java.util.function.Predicate;
  *        18  u8   site of the most recent writer (M5)
  *        19  u8   consecutive writes from that site, saturating
  *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
- *        21  3 reserved zero bytes
+ *        21  u8   1 if it stands in for a record that this replica's disk has damaged; never sent
+ *        22  2 reserved zero bytes
  *        24  the fields ({@link FieldsFormat}), only if the record is present
  * </pre>
  *
@@ -29,6 +30,7 @@ public final class RecordFormat {
   private static final int WRITER_SITE = 18;
   private static final int WRITER_COUNT = 19;
   private static final int PRESENT = 20;
+  private static final int DAMAGED = 21;
 
   private RecordFormat() {}
 
@@ -58,6 +60,18 @@ public final class RecordFormat {
 
   public static boolean isPresent(byte[] record, int offset) {
     return record[offset + PRESENT] != 0;
+  }
+
+  public static boolean isDamaged(byte[] record, int offset) {
+    return record[offset + DAMAGED] != 0;
+  }
+
+  /** Returns the stand-in for a damaged record, of which only these three values are known. */
+  public static byte[] createDamaged(long version, int origin, long sequence) {
+    byte[] header = createHeader(version, 0);
+    setLastMutation(header, origin, sequence);
+    header[DAMAGED] = 1;
+    return header;
   }
 
   /** Returns a header with no fields, as a write's reply or a key that never existed has. */

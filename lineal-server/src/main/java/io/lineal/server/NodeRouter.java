@@ -72,7 +72,8 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
       StoreEngine stores,
       LogProvider queue,
       BooleanSupplier isWarm,
-      @Nullable NodeSecurity security) {
+      @Nullable NodeSecurity security)
+      throws IOException {
     this.config = config;
     this.security = security;
     this.identity = NodeIdentity.of(config, self);
@@ -88,7 +89,17 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
         new ReplicaLatencies(config.sites().get(self.site()).name(), self.name());
     this.environment =
         new ReplicaEnvironment(
-            config, self, shards, links, controlShard, monitor, stores, queue, isWarm, latencies);
+            config,
+            self,
+            shards,
+            links,
+            controlShard,
+            monitor,
+            stores,
+            DiskReaders.create(stores, shards),
+            queue,
+            isWarm,
+            latencies);
     this.replicas = new ReplicaManager(environment, directory);
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
     this.clientsByShard =

@@ -8,6 +8,8 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.spi.Transport;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,7 +60,7 @@ final class Node {
             process,
             disk,
             device,
-            cluster.timelines::checkRecord);
+            this::checkStoredRecord);
     process.setOnTaskEnd(store::endTask);
     Replica started =
         new PartitionReplica(
@@ -177,6 +179,12 @@ final class Node {
   /** Takes effect at the next start. */
   void setLeaseDuration(Duration duration) {
     leaseDuration = duration;
+  }
+
+  private void checkStoredRecord(Key key, byte[] record) {
+    if (!RecordFormat.isDamaged(record, 0)) {
+      cluster.timelines.checkRecord(key, record);
+    }
   }
 
   private void handleRoutingChange() {

@@ -1,6 +1,9 @@
 package io.lineal.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +33,21 @@ final class SimulatedDisk {
     values
         .computeIfAbsent(key, _ -> new ArrayList<>(List.of(ABSENT)))
         .add(new Value(++changeCount, bytes));
+  }
+
+  /** Makes every value of {@code key} unreadable. No process may be using the disk. */
+  void damageRecord(Key key) {
+    requireNonNull(values.get(key))
+        .replaceAll(
+            value ->
+                value.bytes == null
+                    ? value
+                    : new Value(
+                        value.changeIndex,
+                        RecordFormat.createDamaged(
+                            RecordFormat.getVersion(value.bytes, 0),
+                            RecordFormat.getOrigin(value.bytes, 0),
+                            RecordFormat.getSequence(value.bytes, 0))));
   }
 
   long getChangeCount() {

@@ -35,6 +35,7 @@ final class SimulatedStore implements RecordStore {
   private final List<Key> cachedKeys = new ArrayList<>();
   private final List<Key> handleKeys = new ArrayList<>();
   private final Map<Key, byte[]> patchedValues = new LinkedHashMap<>();
+  private Consumer<Key> damageListener = _ -> {};
   private long firstValidHandle;
   private @Nullable Key pinnedKey;
   private @Nullable Runnable completeFlush;
@@ -136,6 +137,10 @@ final class SimulatedStore implements RecordStore {
       }
       cachedKeys.add(key);
     }
+    byte[] value = disk.getValue(key);
+    if (value != null && RecordFormat.isDamaged(value, 0)) {
+      damageListener.accept(key);
+    }
     pinnedKey = key;
     onCached.run();
   }
@@ -149,6 +154,11 @@ final class SimulatedStore implements RecordStore {
   @Override
   public boolean isDiskStalled() {
     return reportsStalls && !device.acceptsWrites();
+  }
+
+  @Override
+  public void setDamageListener(Consumer<Key> listener) {
+    damageListener = listener;
   }
 
   @Override

@@ -1,66 +1,89 @@
 package io.lineal.store;
 
+import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.log.CacheAccess;
+import io.lineal.store.log.Cleaner;
+import io.lineal.store.log.RecordLog;
+import io.lineal.store.log.Warmer;
+import io.lineal.store.memory.PagePool;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a store's cache to the components that fill, drain and scan it. */
+/** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
 final class CachedStore implements PartitionStore {
-  private final StoreDirectory directory;
-  private final SlotRanges ranges;
-  private final RangeDatabase database;
-  private final byte @Nullable [] initialMetadata;
+  /** The index cannot shrink, so a store whose index outgrows the rest exceeds its memory. */
+  private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
+
+  private static final double WARM_FRACTION = 0.9;
+
+  private final SlotRange slots;
   private final RecordCache cache;
+  private final RecordLog log;
   private final StoreTasks tasks;
+  private final Cleaner cleaner;
+  private final WriteBack writeBack;
   private final Evictor evictor;
   private final Loader loader;
   private final Warmer warmer;
-  private final WriteBack writeBack;
+  private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
+  private Consumer<Key> damageListener = _ -> {};
   private volatile @Nullable CompletableFuture<?> filesClosed;
+  private long memoryBytes;
   private long lookupCount;
   private long missCount;
 
+  /** Creates a store. The owner thread must then call {@link #start}. */
   CachedStore(
-      StoreDirectory directory,
-      StoreDirectory.Contents contents,
-      RecordCache cache,
+      SlotRange slots,
+      PagePool pool,
+      RecordLog log,
       StoreTasks tasks,
-      double rewriteDirtyFraction,
+      long memoryBytes,
       Runnable onClose) {
-    this.directory = directory;
-    this.cache = cache;
+    this.slots = slots;
+    this.cache = new RecordCache(pool);
+    this.log = log;
     this.tasks = tasks;
+    this.memoryBytes = memoryBytes;
     this.onClose = onClose;
-    ranges = cache.getRanges();
-    database = contents.database();
-    initialMetadata = contents.metadata();
-    evictor = new Evictor(cache, tasks, this::isPinned);
-    loader = new Loader(cache, database, tasks, evictor::runStep);
-    warmer = new Warmer(cache, database, tasks);
-    writeBack =
-        new WriteBack(cache, database, tasks, rewriteDirtyFraction, evictor::scheduleIfNeeded);
-    if (database.getDurableProgress().equals(RangeDatabase.Progress.INITIAL)) {
-      cache.markCompleteBefore(ranges.endSlot());
-    }
+    initialMetadata = log.getMetadata();
+    cleaner = new Cleaner(log, tasks, new Access());
+    warmer = new Warmer(log, tasks, new Access());
+    writeBack = new WriteBack(cache, log, tasks, cleaner::isBehind);
+    evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
+    loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
+  }
+
+  void start() {
+    log.start();
+    cleaner.start();
+    warmer.start();
   }
 
   @Override
   public long find(Key key) {
     checkOpen();
-    long handle = cache.find(key);
     lookupCount++;
-    if (handle == NOT_CACHED) {
-      missCount++;
+    long cell = cache.find(key);
+    if (cell != RecordCache.NONE) {
+      cache.countReference(cell);
+      return cell;
     }
-    return handle;
+    if (isFullyCached() || log.getIndex().find(key) == null) {
+      return ABSENT;
+    }
+    missCount++;
+    return NOT_CACHED;
   }
 
   @Override
@@ -71,62 +94,77 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public int getLength(long handle) {
-    return cache.getHeap().getValueLength(handle);
+    return cache.getLength(handle);
   }
 
   @Override
   public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
-    cache.getHeap().readValue(handle, offset, target, targetOffset, length);
+    cache.read(handle, offset, target, targetOffset, length);
   }
 
   @Override
   public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
     cache.patch(handle, offset, source, sourceOffset, length);
-    writeBack.scheduleIfUnderPressure();
   }
 
   @Override
   public void put(Key key, byte[] source, int sourceOffset, int length) {
-    checkOpen();
-    checkSlot(key);
+    checkKey(key);
     Objects.checkFromIndexSize(sourceOffset, length, source.length);
     if (length < RecordFormat.HEADER_BYTES || length > RecordFormat.MAX_BYTES) {
       throw new IllegalArgumentException(
-          String.format(
-              Locale.ROOT,
-              "value length is %d bytes; expected %d to %d",
-              length,
-              RecordFormat.HEADER_BYTES,
-              RecordFormat.MAX_BYTES));
+          "value length is "
+              + length
+              + " bytes; expected "
+              + RecordFormat.HEADER_BYTES
+              + " to "
+              + RecordFormat.MAX_BYTES);
     }
-    cache.put(key, source, sourceOffset, length);
-    relieveCache();
+    long cell = cache.find(key);
+    if (cell == RecordCache.NONE) {
+      log.getIndex().addIfAbsent(key);
+    }
+    cache.put(key, cell, source, sourceOffset, length);
+    evictor.scheduleIfNeeded();
+  }
+
+  @Override
+  public void remove(Key key) {
+    checkKey(key);
+    long cell = cache.find(key);
+    if (cell != RecordCache.NONE) {
+      cache.remove(cell);
+    }
+    log.removeKey(key);
   }
 
   @Override
   public void load(Key key, Runnable onCached) {
-    checkOpen();
-    checkSlot(key);
+    checkKey(key);
     loader.load(key, onCached);
   }
 
   @Override
   public boolean isFull() {
-    return cache.getDirtyBytes() > 0 && cache.isAbove(1);
+    return (cache.getDirtyBytes() > 0 && isAbove(1)) || log.isOverfull();
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return log.isStalled();
+  }
+
+  @Override
+  public void setDamageListener(Consumer<Key> listener) {
+    damageListener = listener;
   }
 
   @Override
   public void scan(
       ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
     checkOpen();
-    if (from.slot() >= ranges.endSlot()) {
-      tasks.execute(() -> onPage.accept(new ScanPage(List.of(), null)));
-      return;
-    }
-    ScanPosition start =
-        ranges.contains(from.slot()) ? from : ScanPosition.atSlot(ranges.firstSlot());
-    tasks.execute(() -> new Scanner(cache, maxBytes, filter).scan(start, database, tasks, onPage));
+    tasks.execute(() -> new Scanner(cache, log, maxBytes, filter, onPage).scan(from));
   }
 
   @Override
@@ -143,8 +181,7 @@ final class CachedStore implements PartitionStore {
   @Override
   public void saveMetadata(byte[] metadata, Runnable onDurable) {
     checkOpen();
-    byte[] copy = metadata.clone();
-    tasks.write(() -> directory.saveMetadata(ranges, database, copy), onDurable);
+    log.saveMetadata(metadata, onDurable);
   }
 
   @Override
@@ -154,21 +191,24 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public StoreStatistics getStatistics() {
-    boolean fullyCached = cache.isFullyCached();
     return new StoreStatistics(
-        Math.max(cache.getRecordCount(), fullyCached ? 0 : database.getEstimatedRecordCount()),
-        cache.getUsedBytes(),
+        log.getIndex().getKeyCount(),
+        cache.getUsedBytes() + log.getIndex().getUsedBytes(),
+        log.getIndex().getUsedBytes(),
         cache.getDirtyBytes(),
         lookupCount - missCount,
         missCount,
-        database.getDiskBytes(),
-        fullyCached);
+        tasks.getReadCount(),
+        log.getDiskBytes(),
+        log.getLiveBytes(),
+        isFullyCached());
   }
 
   @Override
   public void close() {
     if (isOpen()) {
-      filesClosed = tasks.stop(database::close);
+      tasks.stop();
+      filesClosed = log.close();
       cache.release();
       onClose.run();
     }
@@ -182,44 +222,81 @@ final class CachedStore implements PartitionStore {
   void waitUntilFilesClosed() {
     CompletableFuture<?> future = filesClosed;
     if (future == null) {
-      throw new IllegalStateException("the store in " + directory.path() + " is still open");
+      throw new IllegalStateException("the store of " + slots + " is still open");
     }
     future.join();
   }
 
   int getSlotCount() {
-    return ranges.getSlotCount();
+    return slots.getSlotCount();
   }
 
-  /** Resizes the cache, and fills it if it has room. Any thread may call this. */
-  void setCapacityBytes(long capacityBytes) {
+  /** Sets the limit on the cache and the index together. Any thread may call this. */
+  void setMemoryBytes(long newMemoryBytes) {
     tasks.execute(
         () -> {
-          cache.setCapacityBytes(capacityBytes);
-          relieveCache();
+          memoryBytes = newMemoryBytes;
+          evictor.scheduleIfNeeded();
           warmer.start();
         });
   }
 
-  private void relieveCache() {
-    evictor.scheduleIfNeeded();
-    writeBack.scheduleIfUnderPressure();
+  private boolean isFullyCached() {
+    return cache.getRecordCount() == log.getIndex().getKeyCount();
   }
 
-  private boolean isPinned(long cell) {
-    return writeBack.isPinned(cell) || loader.isPinned(cell);
+  private boolean isAbove(double fraction) {
+    long capacityBytes =
+        Math.max(
+            memoryBytes - log.getIndex().getUsedBytes(),
+            (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
+    return cache.isAbove(fraction, capacityBytes);
   }
 
   private void checkOpen() {
     if (!isOpen()) {
-      throw new IllegalStateException("the store in " + directory.path() + " is closed");
+      throw new IllegalStateException("the store of " + slots + " is closed");
     }
   }
 
-  private void checkSlot(Key key) {
-    if (!ranges.contains(key.getSlot())) {
+  private void checkKey(Key key) {
+    checkOpen();
+    if (key.getSlot() < slots.firstSlot() || key.getSlot() >= slots.endSlot()) {
       throw new IllegalArgumentException(
-          "the key has slot " + key.getSlot() + ", which is outside " + ranges);
+          "the key has slot " + key.getSlot() + ", which is outside " + slots);
+    }
+  }
+
+  private final class Access implements CacheAccess {
+    @Override
+    public boolean isCached(Key key) {
+      return cache.find(key) != RecordCache.NONE;
+    }
+
+    @Override
+    public boolean needsWarming() {
+      return !isFullyCached() && !isAbove(WARM_FRACTION);
+    }
+
+    @Override
+    public void addRecord(Key key, byte[] record, int length) {
+      cache.addClean(key, record, length);
+      evictor.scheduleIfNeeded();
+    }
+
+    @Override
+    public boolean tryWriteBack(Key key) {
+      long cell = cache.find(key);
+      if (cell == RecordCache.NONE || (loader.isStandIn(key) && !cache.isDirty(cell))) {
+        return false;
+      }
+      writeBack.writeRecord(key, cell);
+      return true;
+    }
+
+    @Override
+    public void reportDamage(Key key) {
+      damageListener.accept(key);
     }
   }
 }

@@ -1,83 +1,79 @@
 package io.lineal.store;
 
-import java.util.function.LongPredicate;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.disk.StoreTasks;
+import java.util.function.DoublePredicate;
 
 /**
- * Evicts clean entries by the CLOCK algorithm, in bounded steps. It runs only in the store's own
- * tasks, so what {@code find} has returned stays true for the rest of the caller's task.
+ * Keeps the cache below its capacity, in bounded steps, and writes dirty victims back. It runs only
+ * in the store's own tasks, so what {@code find} has returned stays true for the caller's task.
  */
 final class Evictor {
   /** Eviction starts below the capacity, so that writers are rarely postponed. */
-  private static final double TARGET_FRACTION = 15.0 / 16;
+  static final double TARGET_FRACTION = 63.0 / 64;
 
-  /** The limit on one step, in units of one skipped ID (about 0.01 microseconds). */
-  private static final int MAX_STEP_COST = 16_384;
+  /** The limit on one step, in units of one inspected entry (about 0.2 microseconds). */
+  private static final int MAX_STEP_COST = 1024;
 
-  private static final int INSPECTION_COST = 32;
-  private static final int EVICTION_COST = 128;
+  private static final int EVICTION_COST = 4;
+  private static final int WRITTEN_BYTES_PER_COST = 128;
 
   private final RecordCache cache;
+  private final WriteBack writeBack;
   private final StoreTasks tasks;
-  private final LongPredicate isPinned;
-  private int hand;
-  private long movesSinceEviction;
+  private final DoublePredicate isAbove;
+  private final Runnable step = this::runStep;
   private boolean stepScheduled;
 
   /**
    * Creates an evictor.
    *
-   * @param isPinned says whether a clean cell must stay cached for now
+   * @param isAbove says whether the cache uses more than a fraction of its capacity
    */
-  Evictor(RecordCache cache, StoreTasks tasks, LongPredicate isPinned) {
+  Evictor(RecordCache cache, WriteBack writeBack, StoreTasks tasks, DoublePredicate isAbove) {
     this.cache = cache;
+    this.writeBack = writeBack;
     this.tasks = tasks;
-    this.isPinned = isPinned;
+    this.isAbove = isAbove;
   }
 
-  /** Schedules eviction if the cache is above its target. */
   void scheduleIfNeeded() {
-    movesSinceEviction = 0;
-    scheduleStep();
-  }
-
-  private void scheduleStep() {
-    if (!stepScheduled && cache.isAbove(TARGET_FRACTION)) {
+    if (!stepScheduled && isAbove.test(TARGET_FRACTION)) {
       stepScheduled = true;
-      tasks.execute(
-          () -> {
-            stepScheduled = false;
-            runStep();
-          });
+      tasks.execute(step);
     }
   }
 
-  /** Evicts at once. Only a task of the store itself may call this. */
-  void runStep() {
-    int cost = 0;
-    while (cost < MAX_STEP_COST && cache.isAbove(TARGET_FRACTION)) {
-      // Two revolutions without a victim mean that every entry is dirty or pinned.
-      if (movesSinceEviction >= 2L * cache.getEntries().getIdLimit()) {
-        movesSinceEviction = 0;
-        return;
+  private void runStep() {
+    for (int cost = 0; cost < MAX_STEP_COST && isAbove.test(TARGET_FRACTION); cost++) {
+      if (!writeBack.canWrite() && !isAbove.test(1)) {
+        break;
       }
-      cost += advanceHand();
+      long cell = cache.findVictim();
+      if (cell != RecordCache.NONE) {
+        cost += evictOrRetain(cell);
+      }
     }
-    scheduleStep();
+    if (writeBack.canWrite()) {
+      stepScheduled = false;
+      scheduleIfNeeded();
+    } else {
+      tasks.schedule(WriteBack.POLL_NANOS, step);
+    }
   }
 
-  /** Moves to the next entry, evicts it if possible, and returns the cost of that. */
-  private int advanceHand() {
-    hand = (hand + 1) % cache.getEntries().getIdLimit();
-    movesSinceEviction++;
-    long cell = cache.getEntries().getCell(hand);
-    if (cell < 0 || cache.isDirty(hand)) {
-      return 1;
-    }
-    if (cache.getHeap().setReferenced(cell, false) || isPinned.test(cell)) {
-      return INSPECTION_COST;
+  /** Returns the cost. While the disk is behind, reads still get the room of clean records. */
+  private int evictOrRetain(long cell) {
+    int cost = EVICTION_COST;
+    if (cache.isDirty(cell)) {
+      if (!writeBack.canWrite()) {
+        cache.retain(cell);
+        return 0;
+      }
+      cost +=
+          EVICTION_COST + writeBack.writeRecord(cache.getKey(cell), cell) / WRITTEN_BYTES_PER_COST;
     }
     cache.evict(cell);
-    movesSinceEviction = 0;
-    return EVICTION_COST;
+    return cost;
   }
 }

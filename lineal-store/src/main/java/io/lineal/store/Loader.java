@@ -1,77 +1,98 @@
 package io.lineal.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.protocol.Key;
-import java.util.ArrayDeque;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.log.RecordLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * Reads missing keys from disk, with one read for all who wait for a key. The number of waiters is
+ * Caches missing records, with one disk read for all who wait for a key. The number of waiters is
  * bounded by the caller's admission control.
- *
- * <p>A key is pinned while it loads. Otherwise it could be changed, written back and evicted during
- * the read, whose result would then bring back the old value.
  */
 final class Loader {
-  /**
-   * More than the read threads, so that under load a thread takes its next key without sleeping.
-   */
-  private static final int MAX_READS_IN_FLIGHT = 128;
+  /** After this, a damaged record is read from the disk again, whose error may have ended. */
+  private static final long STAND_IN_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final RecordCache cache;
-  private final RangeDatabase database;
+  private final RecordLog log;
   private final StoreTasks tasks;
-  private final Runnable onLoaded;
+  private final Evictor evictor;
+  private final Consumer<Key> onDamage;
   private final Map<Key, List<Runnable>> waiters = new HashMap<>();
-  private final Queue<Key> unstartedKeys = new ArrayDeque<>();
-  private int readsInFlight;
+  private final Set<Key> standInKeys = new HashSet<>();
 
-  /**
-   * Creates a loader.
-   *
-   * @param onLoaded runs at the end of each task that added an entry
-   */
-  Loader(RecordCache cache, RangeDatabase database, StoreTasks tasks, Runnable onLoaded) {
+  Loader(
+      RecordCache cache, RecordLog log, StoreTasks tasks, Evictor evictor, Consumer<Key> onDamage) {
     this.cache = cache;
-    this.database = database;
+    this.log = log;
     this.tasks = tasks;
-    this.onLoaded = onLoaded;
+    this.evictor = evictor;
+    this.onDamage = onDamage;
   }
 
   void load(Key key, Runnable onCached) {
     List<Runnable> callbacks = waiters.computeIfAbsent(key, _ -> new ArrayList<>(1));
     callbacks.add(onCached);
-    if (callbacks.size() == 1) {
-      unstartedKeys.add(key);
-      startReads();
+    if (callbacks.size() > 1) {
+      return;
+    }
+    if (cache.find(key) != RecordCache.NONE
+        || !log.tryReadFromDisk(key, log.getIndex().find(key), createCallback(key))) {
+      tasks.execute(() -> retryLoad(key)); // A callback never runs inside the caller's task.
     }
   }
 
-  boolean isPinned(long cell) {
-    return !waiters.isEmpty() && waiters.containsKey(Key.wrap(cache.getHeap().copyKey(cell)));
+  /** Returns true if the key's cached record may stand in for one that is still on the disk. */
+  boolean isStandIn(Key key) {
+    return standInKeys.contains(key);
   }
 
-  private void startReads() {
-    while (readsInFlight < MAX_READS_IN_FLIGHT && !unstartedKeys.isEmpty()) {
-      Key key = unstartedKeys.remove();
-      readsInFlight++;
-      tasks.read(() -> database.get(key), value -> finishRead(key, value));
+  private void retryLoad(Key key) {
+    if (cache.find(key) == RecordCache.NONE) {
+      log.readRecord(key, createCallback(key));
+    } else {
+      notifyWaiters(key);
     }
   }
 
-  private void finishRead(Key key, Optional<byte[]> value) {
-    readsInFlight--;
-    startReads();
-    value.ifPresentOrElse(
-        stored -> cache.addIfAbsent(key, stored), () -> cache.addNegativeIfAbsent(key));
-    for (Runnable callback : Objects.requireNonNull(waiters.remove(key))) {
+  private RecordLog.RecordCallback createCallback(Key key) {
+    return (record, length, intact) -> {
+      if (length > 0 && cache.find(key) == RecordCache.NONE) {
+        cache.addClean(key, record, length);
+        evictor.scheduleIfNeeded();
+        if (!intact && standInKeys.add(key)) {
+          tasks.schedule(STAND_IN_NANOS, () -> dropStandIn(key));
+        }
+        if (length == RecordFormat.HEADER_BYTES && RecordFormat.isDamaged(record, 0)) {
+          onDamage.accept(key);
+        }
+      }
+      notifyWaiters(key);
+    };
+  }
+
+  private void notifyWaiters(Key key) {
+    for (Runnable callback : requireNonNull(waiters.remove(key))) {
       tasks.runUnlessStopped(callback); // An earlier callback may have closed the store.
     }
-    tasks.runUnlessStopped(onLoaded);
+  }
+
+  private void dropStandIn(Key key) {
+    standInKeys.remove(key);
+    long cell = cache.find(key);
+    if (cell != RecordCache.NONE && !cache.isDirty(cell)) {
+      cache.remove(cell);
+    }
   }
 }

@@ -1,10 +1,13 @@
 package io.lineal.store;
 
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
 
-/** An open store. Only its owner thread may call it, except where a method says otherwise. */
+/** An open store. Only its owner thread may call it. */
 public interface PartitionStore extends RecordStore, AutoCloseable {
-  /** Returns the counters. Any thread may call this, but others than the owner see stale values. */
+  /** Makes {@code key} absent. Like {@link #put}, it invalidates handles. */
+  void remove(Key key);
+
   StoreStatistics getStatistics();
 
   /**

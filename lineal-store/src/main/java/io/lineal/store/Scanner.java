@@ -5,106 +5,120 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.log.IndexEntry;
+import io.lineal.store.log.RecordLog;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Produces one page of a scan: from the cache alone in complete slots, otherwise from the cache and
- * the disk.
- *
- * <p>The cache is read first. A record that it lacks at that moment is already on disk, so the
- * later disk read finds it, whatever is written back or evicted in between.
+ * Produces one page of a scan. The filter is applied to the index, so only the records that it
+ * accepts are read from the disk. They do not enter the cache.
  */
 final class Scanner {
-  private static final int MAX_DISK_PAGE_BYTES = 4 << 20;
-  private static final Comparator<ScanPosition> POSITION_ORDER =
-      Comparator.comparingInt(ScanPosition::slot)
-          .thenComparing(ScanPosition::afterKey, Arrays::compareUnsigned);
+  private static final int MAX_VISITED_KEY_COUNT = 1024;
+  private static final int MAX_READ_COUNT = 256;
 
   private final RecordCache cache;
-  private final SlotRanges ranges;
+  private final RecordLog log;
   private final int maxBytes;
   private final MutationFilter filter;
+  private final Consumer<ScanPage> onPage;
   private final byte[] header = new byte[RecordFormat.HEADER_BYTES];
-  private final List<ScanPage.Entry> cachedEntries = new ArrayList<>();
-  private final List<Key> rejectedKeys = new ArrayList<>();
-  private long cachedBytes;
+  private final List<Selection> selections = new ArrayList<>();
+  private @Nullable ScanPosition next;
+  private int visitedKeyCount;
+  private int unfinishedCount;
+  private long pageBytes;
 
-  Scanner(RecordCache cache, int maxBytes, MutationFilter filter) {
+  /** A key of the page. {@code record} is null until it is read, and if the key is removed. */
+  private static final class Selection {
+    private final Key key;
+    private final IndexEntry entry;
+    private byte @Nullable [] record;
+
+    private Selection(Key key, IndexEntry entry, byte @Nullable [] record) {
+      this.key = key;
+      this.entry = entry;
+      this.record = record;
+    }
+  }
+
+  Scanner(
+      RecordCache cache,
+      RecordLog log,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
     this.cache = cache;
-    this.ranges = cache.getRanges();
+    this.log = log;
     this.maxBytes = maxBytes;
     this.filter = filter;
+    this.onPage = onPage;
   }
 
-  void scan(
-      ScanPosition from, RangeDatabase database, StoreTasks tasks, Consumer<ScanPage> onPage) {
-    int incompleteSlot = cache.findIncompleteSlot(from.slot());
-    if (incompleteSlot > from.slot()) {
-      ScanPosition next = cache.walk(from, incompleteSlot, _ -> true, id -> visitEntry(id, false));
-      onPage.accept(createPage(cachedEntries, next));
-    } else {
-      int endSlot = ranges.getEndSlot(ranges.getRange(from.slot()));
-      ScanPosition cacheEnd = cache.walk(from, endSlot, _ -> true, id -> visitEntry(id, true));
-      int diskBytes = Math.min(maxBytes, MAX_DISK_PAGE_BYTES);
-      tasks.read(() -> mergePage(database.readPage(from, diskBytes), cacheEnd), onPage);
+  void scan(ScanPosition from) {
+    next = log.getIndex().walk(from, this::visitKey);
+    unfinishedCount++;
+    for (Selection selection : selections) {
+      if (selection.record == null) {
+        readRecord(selection);
+      }
+    }
+    finishRead();
+  }
+
+  private boolean visitKey(Key key, IndexEntry entry) {
+    long cell = cache.find(key);
+    if (cell != RecordCache.NONE) {
+      cache.read(cell, 0, header, 0, header.length);
+      if (isAccepted(header)) {
+        selections.add(new Selection(key, entry, cache.copyRecord(cell)));
+        pageBytes += key.getBytes().length + cache.getLength(cell);
+      }
+    } else if (filter.accepts(entry.origin(), entry.sequence())) {
+      selections.add(new Selection(key, entry, null));
+      pageBytes += key.getBytes().length + entry.recordLength();
+      unfinishedCount++;
+    }
+    return ++visitedKeyCount < MAX_VISITED_KEY_COUNT
+        && unfinishedCount < MAX_READ_COUNT
+        && (pageBytes == 0 || pageBytes < maxBytes);
+  }
+
+  private void readRecord(Selection selection) {
+    RecordLog.RecordCallback callback =
+        (record, length, _) -> {
+          long cell = cache.find(selection.key);
+          if (cell != RecordCache.NONE) {
+            selection.record = cache.copyRecord(cell);
+          } else if (length > 0) {
+            selection.record = Arrays.copyOf(record, length);
+          }
+          finishRead();
+        };
+    if (!log.tryReadFromDisk(selection.key, selection.entry, callback)) {
+      log.readRecord(selection.key, callback);
     }
   }
 
-  private boolean visitEntry(int id, boolean keepRejectedKey) {
-    CellHeap heap = cache.getHeap();
-    long cell = cache.getEntries().getCell(id);
-    heap.readValue(cell, 0, header, 0, header.length);
-    if (isAccepted(header)) {
-      byte[] record = new byte[heap.getValueLength(cell)];
-      heap.readValue(cell, 0, record, 0, record.length);
-      cachedEntries.add(new ScanPage.Entry(Key.wrap(heap.copyKey(cell)), record));
-      cachedBytes += heap.getKeyLength(cell) + record.length;
-    } else if (keepRejectedKey) {
-      rejectedKeys.add(Key.wrap(heap.copyKey(cell)));
+  private void finishRead() {
+    if (--unfinishedCount > 0) {
+      return;
     }
-    return cachedBytes == 0 || cachedBytes < maxBytes;
-  }
-
-  /** Lets cached records override stored ones, up to the position that both sources reached. */
-  private ScanPage mergePage(RangeDatabase.Page stored, ScanPosition cacheEnd) {
-    NavigableMap<Key, byte[]> records = new TreeMap<>();
-    for (ScanPage.Entry entry : stored.entries()) {
-      if (isAccepted(entry.record())) {
-        records.put(entry.key(), entry.record());
+    List<ScanPage.Entry> entries = new ArrayList<>(selections.size());
+    for (Selection selection : selections) {
+      if (selection.record != null && isAccepted(selection.record)) {
+        entries.add(new ScanPage.Entry(selection.key, selection.record));
       }
     }
-    rejectedKeys.forEach(records::remove);
-    cachedEntries.forEach(entry -> records.put(entry.key(), entry.record()));
-    ScanPosition end =
-        POSITION_ORDER.compare(stored.next(), cacheEnd) < 0 ? stored.next() : cacheEnd;
-    List<ScanPage.Entry> entries = new ArrayList<>();
-    long pageBytes = 0;
-    for (Map.Entry<Key, byte[]> record : records.entrySet()) {
-      ScanPosition position = ScanPosition.after(record.getKey());
-      if (POSITION_ORDER.compare(position, end) > 0) {
-        break;
-      }
-      entries.add(new ScanPage.Entry(record.getKey(), record.getValue()));
-      pageBytes += record.getKey().getBytes().length + record.getValue().length;
-      if (pageBytes >= maxBytes) {
-        return createPage(entries, position);
-      }
-    }
-    return createPage(entries, end);
+    onPage.accept(new ScanPage(entries, next));
   }
 
   private boolean isAccepted(byte[] record) {
     return filter.accepts(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
-  }
-
-  private ScanPage createPage(List<ScanPage.Entry> entries, ScanPosition next) {
-    return new ScanPage(entries, next.slot() < ranges.endSlot() ? next : null);
   }
 }

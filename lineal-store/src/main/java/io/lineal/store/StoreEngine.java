@@ -1,43 +1,56 @@
 package io.lineal.store;
 
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.files.DurableFiles;
+import io.lineal.protocol.Slots;
+import io.lineal.store.disk.AioReader;
+import io.lineal.store.disk.CorruptStoreException;
+import io.lineal.store.disk.DirectDirectory;
+import io.lineal.store.disk.DiskReader;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.disk.ThreadedReader;
+import io.lineal.store.log.RecordLog;
+import io.lineal.store.log.Segment;
+import io.lineal.store.memory.PagePool;
+import io.lineal.store.upgrade.RocksDbConversion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * The stores of one process, and the memory, threads and RocksDB resources that they share.
+ * The stores of one process, and the memory and threads that they share.
  *
  * <p>Its methods block. They may run concurrently for different partitions.
  */
 public final class StoreEngine implements AutoCloseable {
-  public static final int FORMAT_VERSION = StateFile.FORMAT_VERSION;
-
-  /** Where a rewrite becomes cheaper than an incremental write; see journal/checkpoints.md. */
-  static final double REWRITE_DIRTY_FRACTION = 0.25;
+  public static final int FORMAT_VERSION = RecordLog.FORMAT_VERSION;
 
   private static final long MIN_CACHE_BYTES = 1 << 20;
-  private static final long MIN_MEMTABLE_BYTES = 32 << 20;
-  private static final long MAX_MEMTABLE_BYTES = 512 << 20;
-  private static final int CACHE_BYTES_PER_MEMTABLE_BYTE = 8;
-  private static final int READ_THREAD_COUNT = 96;
-  private static final int WRITE_THREAD_COUNT = 8;
+  private static final long OFFLINE_CACHE_BYTES = 8 << 20;
+  private static final int READ_THREAD_COUNT = 32;
 
   private final Path dataDirectory;
   private final long cacheBytes;
-  private final double rewriteDirtyFraction;
-  private final RocksResources resources;
   private final PagePool pagePool = new PagePool();
-  private final ExecutorService readThreads = createThreadPool("store-read-", READ_THREAD_COUNT);
-  private final ExecutorService writeThreads = createThreadPool("store-write-", WRITE_THREAD_COUNT);
+  private final ExecutorService readThreads = createReadThreads();
+
+  /** Each store has at most one write in progress. */
+  private final ExecutorService writeThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("store-write-", 0).daemon().factory());
+
+  private final List<AioReader> aioReaders = new CopyOnWriteArrayList<>();
 
   /** The most recent store of each partition, which may be closed. */
   private final Map<Integer, CachedStore> stores = new ConcurrentHashMap<>();
@@ -45,60 +58,88 @@ public final class StoreEngine implements AutoCloseable {
   /**
    * Creates {@code dataDirectory} if it is missing. Its file system must support direct I/O.
    *
-   * @param cacheBytes the limit on all record caches together; it is divided among the open stores
-   *     in proportion to their slots, and committed only as it is used
+   * @param cacheBytes the limit on all record caches and key indexes together; it is divided among
+   *     the open stores in proportion to their slots, and committed only as it is used
    */
   public StoreEngine(Path dataDirectory, long cacheBytes) throws IOException {
-    this(dataDirectory, cacheBytes, REWRITE_DIRTY_FRACTION);
-  }
-
-  StoreEngine(Path dataDirectory, long cacheBytes, double rewriteDirtyFraction) throws IOException {
     if (cacheBytes < MIN_CACHE_BYTES) {
       throw new IllegalArgumentException(
           "cacheBytes is " + cacheBytes + "; expected at least " + MIN_CACHE_BYTES);
     }
     this.dataDirectory = dataDirectory;
     this.cacheBytes = cacheBytes;
-    this.rewriteDirtyFraction = rewriteDirtyFraction;
     DurableFiles.createDirectories(dataDirectory);
-    long memtableBytes =
-        Math.clamp(
-            cacheBytes / CACHE_BYTES_PER_MEMTABLE_BYTE, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
-    resources = new RocksResources(dataDirectory, memtableBytes);
+  }
+
+  /** Returns a reader for the stores of one event loop. It is closed with this engine. */
+  public AioReader createAioReader(Executor owner) throws IOException {
+    AioReader reader = new AioReader(owner, readThreads);
+    aioReaders.add(reader);
+    return reader;
+  }
+
+  /** Returns a reader for an owner that has no event loop. Each read costs two thread switches. */
+  public DiskReader createThreadedReader(Executor owner) {
+    return new ThreadedReader(readThreads, owner);
   }
 
   /**
-   * Opens or creates the store of {@code partition}. Its cache is then filled in the background.
+   * Opens or creates the store of {@code partition}, and first converts one of an earlier format.
+   * Its cache is then filled in the background.
    *
    * @param owner the thread that will use the store; its {@code execute} must be thread-safe
-   * @param onFailure runs on {@code owner}, at most once, after an I/O error or with a {@link
-   *     CorruptStoreException}; no other callback runs after it, and the store must be closed
-   * @throws CorruptStoreException if the files are damaged
+   * @param reader runs its callbacks on that thread
+   * @param onFailure runs on {@code owner}, at most once, after an error that only opening the
+   *     store again can resolve; no other callback runs after it, and the store must be closed
+   * @throws CorruptStoreException if the files are damaged so that the keys are not all known
    */
   public PartitionStore open(
-      int partition, int firstSlot, int endSlot, Scheduler owner, Consumer<Throwable> onFailure)
+      int partition,
+      SlotRange slots,
+      Scheduler owner,
+      DiskReader reader,
+      Consumer<Throwable> onFailure)
       throws IOException {
-    SlotRanges ranges = new SlotRanges(firstSlot, endSlot);
-    waitUntilClosed(partition);
-    StoreDirectory directory = getDirectory(partition);
-    StoreDirectory.Contents contents = directory.open(ranges, resources);
-    CachedStore store =
-        new CachedStore(
-            directory,
-            contents,
-            new RecordCache(pagePool, ranges, cacheBytes),
-            new StoreTasks(owner, readThreads, writeThreads, onFailure),
-            rewriteDirtyFraction,
-            this::divideCache);
+    PartitionPaths paths = prepareStore(partition, slots);
+    StoreTasks tasks = new StoreTasks(owner, reader, onFailure);
+    CachedStore store = openStore(paths, slots, tasks, cacheBytes, this::divideCache);
     stores.put(partition, store);
     divideCache();
+    tasks.execute(store::start);
     return store;
+  }
+
+  /** Opens the store of {@code partition} for a tool. */
+  public OfflineStore openOffline(int partition, SlotRange slots) throws IOException {
+    return openOffline(prepareStore(partition, slots), slots);
+  }
+
+  /**
+   * Makes the next {@link #open} create an empty store, and keeps the present files until {@link
+   * #deleteReplaced}. If earlier ones are still kept, the present ones were only a partial copy.
+   */
+  public void startReplacement(int partition) throws IOException {
+    waitUntilClosed(partition);
+    PartitionPaths paths = getPaths(partition);
+    if (Files.exists(paths.getReplaced())) {
+      paths.deleteDirectory(paths.store());
+    } else if (Files.exists(paths.store())) {
+      DurableFiles.move(paths.store(), paths.getReplaced());
+    }
+  }
+
+  /** Deletes the files that {@link #startReplacement} has kept, if any. */
+  public void deleteReplaced(int partition) throws IOException {
+    PartitionPaths paths = getPaths(partition);
+    paths.deleteDirectory(paths.getReplaced());
   }
 
   /** Deletes the files of {@code partition}, if it has any. Its store must not be open. */
   public void destroy(int partition) throws IOException {
     waitUntilClosed(partition);
-    getDirectory(partition).destroy();
+    deleteReplaced(partition);
+    PartitionPaths paths = getPaths(partition);
+    paths.deleteDirectory(paths.store());
   }
 
   /** Closes the stores that are still open. Their owner threads must have stopped. */
@@ -106,9 +147,9 @@ public final class StoreEngine implements AutoCloseable {
   public void close() {
     stores.values().forEach(CachedStore::close);
     stores.keySet().forEach(this::waitUntilClosed);
+    aioReaders.forEach(AioReader::close);
     readThreads.close();
     writeThreads.close();
-    resources.close();
     pagePool.close();
   }
 
@@ -117,11 +158,53 @@ public final class StoreEngine implements AutoCloseable {
     return pagePool.getAllocatedBytes();
   }
 
+  private PartitionPaths prepareStore(int partition, SlotRange slots) throws IOException {
+    if (slots.firstSlot() < 0 || slots.getSlotCount() <= 0 || slots.endSlot() > Slots.COUNT) {
+      throw new IllegalArgumentException(
+          "slots is " + slots + "; expected a non-empty interval below " + Slots.COUNT);
+    }
+    waitUntilClosed(partition);
+    PartitionPaths paths = getPaths(partition);
+    paths.prepareStore();
+    if (Files.exists(paths.getUnconverted())) {
+      RocksDbConversion conversion = new RocksDbConversion(paths.getUnconverted(), slots);
+      try (OfflineStore target = openOffline(paths, slots)) {
+        conversion.convertTo(target);
+      }
+      paths.deleteDirectory(paths.getUnconverted());
+    }
+    return paths;
+  }
+
+  private OfflineStore openOffline(PartitionPaths paths, SlotRange slots) throws IOException {
+    return new OfflineStore(
+        (owner, onFailure) -> {
+          StoreTasks tasks = new StoreTasks(owner, createThreadedReader(owner), onFailure);
+          CachedStore store = openStore(paths, slots, tasks, OFFLINE_CACHE_BYTES, () -> {});
+          tasks.execute(store::start);
+          return store;
+        });
+  }
+
+  private CachedStore openStore(
+      PartitionPaths paths, SlotRange slots, StoreTasks tasks, long memoryBytes, Runnable onClose)
+      throws IOException {
+    RecordLog log =
+        RecordLog.open(
+            new DirectDirectory(paths.store()),
+            slots,
+            Segment.MAX_BYTES,
+            pagePool,
+            tasks,
+            writeThreads);
+    return new CachedStore(slots, pagePool, log, tasks, memoryBytes, onClose);
+  }
+
   private synchronized void divideCache() {
     List<CachedStore> openStores = stores.values().stream().filter(CachedStore::isOpen).toList();
     int slotCount = openStores.stream().mapToInt(CachedStore::getSlotCount).sum();
     for (CachedStore store : openStores) {
-      store.setCapacityBytes(cacheBytes / slotCount * store.getSlotCount());
+      store.setMemoryBytes(cacheBytes / slotCount * store.getSlotCount());
     }
   }
 
@@ -133,20 +216,20 @@ public final class StoreEngine implements AutoCloseable {
     }
   }
 
-  private StoreDirectory getDirectory(int partition) {
-    return new StoreDirectory(dataDirectory.resolve("partition-" + partition));
+  private PartitionPaths getPaths(int partition) {
+    return new PartitionPaths(dataDirectory.resolve("partition-" + partition));
   }
 
-  /** The queue needs no limit of its own, because each store limits the work that it submits. */
-  private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
+  /** The queue needs no limit of its own, because each reader limits its reads in flight. */
+  private static ExecutorService createReadThreads() {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
+            READ_THREAD_COUNT,
+            READ_THREAD_COUNT,
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+            Thread.ofPlatform().name("store-read-", 0).daemon().factory());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

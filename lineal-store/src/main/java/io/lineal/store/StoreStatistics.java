@@ -3,19 +3,25 @@ package io.lineal.store;
 /**
  * The counters of one {@link PartitionStore}.
  *
- * @param recordCount includes tombstones; exact if {@code fullyCached}, otherwise an estimate
- * @param cacheBytes the memory in use, indexes included
+ * @param recordCount includes tombstones
+ * @param cacheBytes the memory in use, the key index included
+ * @param indexBytes the memory of the key index
  * @param dirtyBytes the part of {@code cacheBytes} that is not yet written back
  * @param hitCount lookups answered from memory, including those of absent keys
  * @param missCount lookups that needed the disk
- * @param diskBytes the size of the live data files
+ * @param diskReadCount the reads of misses, scans, cleaning and the filling of the cache
+ * @param diskBytes the size of the segment files
+ * @param liveBytes the part of {@code diskBytes} that is current records
  * @param fullyCached true if no lookup needs the disk
  */
 public record StoreStatistics(
     long recordCount,
     long cacheBytes,
+    long indexBytes,
     long dirtyBytes,
     long hitCount,
     long missCount,
+    long diskReadCount,
     long diskBytes,
+    long liveBytes,
     boolean fullyCached) {}

@@ -1,189 +1,117 @@
 package io.lineal.store;
 
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.log.RecordLog;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes dirty records to disk: paced for a flush, and at full speed when they crowd the cache.
- *
- * <p>One cursor goes round the slot ranges for both purposes, with one batch in flight, so the
- * writes of a key reach the disk in order. A flush is complete when every range has been written
- * from its start since the flush began, and the database has then been synced.
- */
+/** Appends cached records to the log: one at a time on request, or all dirty ones in a flush. */
 final class WriteBack {
-  /** While nothing is evicted, writing early would only add disk traffic. */
-  private static final double PRESSURE_FRACTION = 0.875;
+  /** How long appends wait before they look again whether the disk has caught up. */
+  static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
 
-  private static final double EVICTING_PRESSURE_FRACTION = 0.5;
+  /** About 0.2 ms of the owner thread. */
+  private static final int STEP_BYTES = 128 << 10;
+
+  private static final int MIN_COUNTED_RECORD_BYTES = 1 << 10;
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final RecordCache cache;
-  private final RangeDatabase database;
+  private final RecordLog log;
   private final StoreTasks tasks;
-  private final SlotRanges ranges;
-  private final double rewriteDirtyFraction;
-  private final Runnable onUnpinned;
-  private final RecordBatch batch = new RecordBatch();
+  private final BooleanSupplier isCleanerBehind;
+  private byte[] record = new byte[RecordFormat.HEADER_BYTES];
+  private @Nullable Flush flush;
 
-  private @Nullable RangeWrite rangeWrite;
-  private int nextRange;
+  /** One pass over the IDs that were in use at its start. Later ones had no earlier change. */
+  private static final class Flush {
+    private final long startNanos;
+    private final int endId;
+    private final Runnable onDurable;
+    private long durationNanos;
+    private int nextId;
 
-  /** True while a step is queued or its batch is in flight. */
-  private boolean busy;
+    private Flush(long startNanos, long durationNanos, int endId, Runnable onDurable) {
+      this.startNanos = startNanos;
+      this.durationNanos = durationNanos;
+      this.endId = endId;
+      this.onDurable = onDurable;
+    }
+  }
 
-  /** Identifies the one pacing timer that is still valid. */
-  private long timerId;
-
-  private @Nullable Runnable onDurable;
-  private int unflushedRangeCount;
-  private FlushPacer pacer = new FlushPacer(0);
-
-  /**
-   * Creates the write-back.
-   *
-   * @param onUnpinned runs when records have become evictable
-   */
-  WriteBack(
-      RecordCache cache,
-      RangeDatabase database,
-      StoreTasks tasks,
-      double rewriteDirtyFraction,
-      Runnable onUnpinned) {
+  WriteBack(RecordCache cache, RecordLog log, StoreTasks tasks, BooleanSupplier isCleanerBehind) {
     this.cache = cache;
-    this.database = database;
+    this.log = log;
     this.tasks = tasks;
-    this.ranges = cache.getRanges();
-    this.rewriteDirtyFraction = rewriteDirtyFraction;
-    this.onUnpinned = onUnpinned;
+    this.isCleanerBehind = isCleanerBehind;
+  }
+
+  boolean canWrite() {
+    return log.hasRoom() && !isCleanerBehind.getAsBoolean();
+  }
+
+  /** Returns the record's length. */
+  int writeRecord(Key key, long cell) {
+    int length = cache.getLength(cell);
+    if (record.length < length) {
+      record = new byte[Math.min(2 * length, RecordFormat.MAX_BYTES)];
+    }
+    cache.read(cell, 0, record, 0, length);
+    log.appendRecord(key, record, length);
+    cache.markClean(cell);
+    return length;
   }
 
   void flush(long durationNanos, Runnable onDurable) {
-    if (this.onDurable != null) {
+    if (flush != null) {
       throw new IllegalStateException("a flush is already in progress");
     }
-    this.onDurable = onDurable;
-    unflushedRangeCount = ranges.getRangeCount();
-    setDeadline(durationNanos);
+    Flush started = new Flush(tasks.getNanos(), durationNanos, cache.getIdLimit(), onDurable);
+    flush = started;
+    tasks.execute(() -> runStep(started));
   }
 
   void expediteFlush() {
-    setDeadline(0);
-  }
-
-  void scheduleIfUnderPressure() {
-    if (isUnderPressure()) {
-      scheduleStep();
+    if (flush != null) {
+      flush.durationNanos = 0;
     }
   }
 
-  boolean isPinned(long cell) {
-    return rangeWrite != null && rangeWrite.isPinned(cell);
-  }
-
-  private void setDeadline(long durationNanos) {
-    pacer = new FlushPacer(tasks.getNanos() + durationNanos);
-    scheduleStep();
-  }
-
-  private boolean isUnderPressure() {
-    boolean evicting = cache.getEvictionCount() > 0 && !cache.isFullyCached();
-    double fraction = evicting ? EVICTING_PRESSURE_FRACTION : PRESSURE_FRACTION;
-    return cache.getDirtyBytes() > 0
-        && (cache.getUnevictableBytes() > fraction * cache.getCapacityBytes() || cache.isAbove(1));
-  }
-
-  /** A step is a task of its own, so it never copies a record between two patches of one task. */
-  private void scheduleStep() {
-    if (!busy) {
-      busy = true;
-      timerId++;
-      tasks.execute(this::runStep);
+  private void runStep(Flush current) {
+    if (!canWrite()) {
+      tasks.schedule(POLL_NANOS, () -> runStep(current));
+      return;
+    }
+    long dueNanos = (long) ((double) current.durationNanos * current.nextId / (current.endId + 1));
+    long pauseNanos = dueNanos - (tasks.getNanos() - current.startNanos);
+    if (pauseNanos > 0) {
+      tasks.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), () -> runStep(current));
+    } else if (writeNextRecords(current)) {
+      tasks.execute(() -> runStep(current));
+    } else {
+      log.commit(
+          () -> {
+            flush = null;
+            current.onDurable.run();
+          });
     }
   }
 
-  private void runStep() {
-    if (rangeWrite == null && onDurable != null) {
-      rangeWrite = startFlushRange();
-      if (rangeWrite == null) {
-        Runnable callback = onDurable;
-        tasks.write(database::sync, () -> finishFlush(callback));
-        return;
+  /** Returns false once no dirty record of the flush is left. */
+  private boolean writeNextRecords(Flush current) {
+    for (int stepBytes = 0; stepBytes < STEP_BYTES; ) {
+      int id = cache.findDirtyId(current.nextId);
+      if (id < 0 || id >= current.endId) {
+        return false;
       }
+      current.nextId = id + 1;
+      long cell = cache.getCell(id);
+      stepBytes += Math.max(writeRecord(cache.getKey(cell), cell), MIN_COUNTED_RECORD_BYTES);
     }
-    while (rangeWrite == null && isUnderPressure()) {
-      rangeWrite = startNextRange();
-    }
-    if (rangeWrite == null) {
-      busy = false;
-    } else {
-      writeBatch(rangeWrite);
-    }
-  }
-
-  private @Nullable RangeWrite startFlushRange() {
-    RangeWrite write = null;
-    while (write == null && unflushedRangeCount > 0) {
-      unflushedRangeCount--;
-      write = startNextRange();
-    }
-    return write;
-  }
-
-  /** Advances the cursor, and returns null if the range that it passed is clean. */
-  private @Nullable RangeWrite startNextRange() {
-    int range = nextRange;
-    nextRange = (range + 1) % ranges.getRangeCount();
-    return cache.getDirtyBytes(range) == 0
-        ? null
-        : new RangeWrite(cache, range, rewriteDirtyFraction);
-  }
-
-  private void writeBatch(RangeWrite write) {
-    long startNanos = tasks.getNanos();
-    long batchBytes = write.fillBatch(batch);
-    tasks.write(
-        () -> write.writeBatch(batch, database), () -> finishBatch(write, startNanos, batchBytes));
-  }
-
-  private void finishBatch(RangeWrite write, long startNanos, long batchBytes) {
-    busy = false;
-    write.onBatchWritten();
-    if (write.isFinished()) {
-      rangeWrite = null;
-    }
-    onUnpinned.run();
-    double laterBytes = write.estimateRemainingBytes(getUnflushedRecordBytes());
-    long delayNanos = pacer.computeDueNanos(startNanos, batchBytes, laterBytes) - tasks.getNanos();
-    boolean hasSpareTime = onDurable != null && delayNanos > 0 && !isUnderPressure();
-    batch.setYielding(hasSpareTime);
-    if (hasSpareTime) {
-      scheduleStepAfter(delayNanos);
-    } else {
-      scheduleStep();
-    }
-  }
-
-  private void scheduleStepAfter(long delayNanos) {
-    long id = ++timerId;
-    tasks.schedule(
-        delayNanos,
-        () -> {
-          if (id == timerId) {
-            scheduleStep();
-          }
-        });
-  }
-
-  private long getUnflushedRecordBytes() {
-    long recordBytes = 0;
-    for (int offset = 0; offset < unflushedRangeCount; offset++) {
-      recordBytes += cache.getRecordBytes((nextRange + offset) % ranges.getRangeCount());
-    }
-    return recordBytes;
-  }
-
-  private void finishFlush(Runnable callback) {
-    busy = false;
-    onDurable = null;
-    scheduleIfUnderPressure();
-    callback.run();
+    return true;
   }
 }

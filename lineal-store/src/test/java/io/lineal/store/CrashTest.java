@@ -27,7 +27,7 @@ final class CrashTest {
   private static final int KILL_COUNT = 5;
   private static final int MAX_KILL_DELAY_MILLIS = 60;
 
-  /** The small cache gives incremental writes under pressure, and the large one mostly rewrites. */
+  /** The small cache writes records back as it evicts them, and the large one only in a flush. */
   @ParameterizedTest
   @ValueSource(longs = {2 << 20, 64 << 20})
   @Timeout(300)
@@ -107,7 +107,7 @@ final class CrashTest {
     return metadata == null ? 0 : Bytes.getLong(metadata, 0);
   }
 
-  /** Most keys share a slot, which makes its range large enough to be rewritten. */
+  /** Most keys share a slot. */
   private static Key getKey(long position) {
     int index = (int) (position % KEY_COUNT);
     return index % 4 == 0 ? TestRecords.createKey(index) : TestRecords.createTaggedKey(index);

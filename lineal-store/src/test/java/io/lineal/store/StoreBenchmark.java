@@ -36,16 +36,13 @@ final class StoreBenchmark {
 
   /**
    * Runs a scenario in a new directory. Arguments: cache, checkpoint or miss; the directory; the
-   * record count; the cache's MiB; and for checkpoint, the dirty fraction, the dirty fraction from
-   * which a range is rewritten, and the seconds per flush.
+   * record count; the cache's MiB; and for checkpoint, the dirty fraction and the seconds per
+   * flush.
    */
   static void main(String[] args) throws IOException {
     Path directory = Files.createDirectory(Path.of(args[1]));
     long cacheBytes = Long.parseLong(args[3]) << 20;
-    double rewriteDirtyFraction =
-        args.length > 5 ? Double.parseDouble(args[5]) : StoreEngine.REWRITE_DIRTY_FRACTION;
-    try (StoreFixture fixture =
-        new StoreFixture(new StoreEngine(directory, cacheBytes, rewriteDirtyFraction))) {
+    try (StoreFixture fixture = new StoreFixture(directory, cacheBytes)) {
       StoreBenchmark benchmark = new StoreBenchmark(directory, fixture, Integer.parseInt(args[2]));
       benchmark.insertRecords();
       switch (args[0]) {
@@ -53,7 +50,7 @@ final class StoreBenchmark {
         case "miss" -> benchmark.measureMisses();
         case "checkpoint" ->
             benchmark.measureCheckpoints(
-                Double.parseDouble(args[4]), Duration.ofSeconds(Long.parseLong(args[6])));
+                Double.parseDouble(args[4]), Duration.ofSeconds(Long.parseLong(args[5])));
         default -> throw new IllegalArgumentException("unknown scenario " + args[0]);
       }
     }

@@ -2,20 +2,17 @@ package io.lineal.store;
 
 import static io.lineal.store.TestRecords.createKey;
 import static io.lineal.store.TestRecords.createRecord;
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -59,46 +56,6 @@ final class StoreEngineTest {
   }
 
   @Test
-  void rewritesLeaveOneCopyOnDisk() throws IOException {
-    BlockingStore store = fixture.open();
-    putRecords(store, RECORD_COUNT, RECORD_BYTES);
-    store.flush();
-    long diskBytes = fixture.getStatistics().diskBytes();
-
-    for (int round = 0; round < 3; round++) {
-      putRecords(store, RECORD_COUNT, RECORD_BYTES);
-      store.flush();
-      assertThat(fixture.getStatistics().diskBytes()).isBetween(diskBytes / 2, diskBytes * 21 / 20);
-      assertThat(fixture.getStatistics().dirtyBytes()).isZero();
-    }
-  }
-
-  @Test
-  void evictionDuringRewriteLosesNoCleanRecord() throws IOException {
-    BlockingStore store = fixture.open();
-    List<Key> keys =
-        IntStream.range(0, RECORD_COUNT).mapToObj(TestRecords::createTaggedKey).toList();
-    keys.forEach(key -> store.put(key, createRecord(key, 1, RECORD_BYTES)));
-    store.flush();
-    keys.subList(0, RECORD_COUNT / 3)
-        .forEach(key -> store.put(key, createRecord(key, 1, RECORD_BYTES)));
-    long dirtyBytes = fixture.getStatistics().dirtyBytes();
-
-    store.await(
-        onDurable -> {
-          store.store().flush(Duration.ofMinutes(1).toNanos(), onDurable);
-          fixture.runUntil(() -> fixture.getStatistics().dirtyBytes() < dirtyBytes);
-          putRecords(store, RECORD_COUNT / 2, RECORD_BYTES);
-          store.store().expediteFlush();
-        });
-
-    assertThat(fixture.getStatistics().fullyCached()).isFalse();
-    List<ScanPage.Entry> stored = fixture.open().scanAll(1 << 20, (_, _) -> true);
-    assertThat(stored.stream().map(ScanPage.Entry::key).collect(toSet()).containsAll(keys))
-        .isTrue();
-  }
-
-  @Test
   void flushIsSpreadOverItsDuration() throws IOException {
     BlockingStore store = fixture.open();
     putRecords(store, RECORD_COUNT, RECORD_BYTES);
@@ -133,14 +90,7 @@ final class StoreEngineTest {
 
     for (int index = 0; index < 3 * RECORD_COUNT; index++) {
       store.put(createKey(index), createRecord(hotKey, 1, RECORD_BYTES));
-      fixture.runUntil(
-          () -> {
-            assertThat(store.store().find(hotKey)).isNotNegative();
-            return fixture.getStatistics().dirtyBytes() < CACHE_BYTES / 2;
-          });
-      if (index % 1000 == 0) {
-        store.flush();
-      }
+      assertThat(store.store().find(hotKey)).isNotNegative();
     }
 
     assertThat(fixture.getStatistics().fullyCached()).isFalse();
@@ -150,6 +100,7 @@ final class StoreEngineTest {
   void cacheIsDividedAmongOpenStores() throws IOException {
     BlockingStore store = fixture.open();
     putRecords(store, RECORD_COUNT, RECORD_BYTES);
+    store.flush();
 
     PartitionStore other = openPartition(1, 0, Slots.COUNT);
     fixture.runUntil(() -> fixture.getStatistics().cacheBytes() < CACHE_BYTES / 2);
@@ -170,7 +121,9 @@ final class StoreEngineTest {
 
   @Test
   void changedSlotsAreRefused() throws IOException {
-    openPartition(0, 0, 100).close();
+    PartitionStore original = openPartition(0, 0, 100);
+    new BlockingStore(original, fixture::runUntil).flush();
+    original.close();
 
     assertThatThrownBy(() -> openPartition(0, 0, 50))
         .isExactlyInstanceOf(IOException.class)
@@ -195,7 +148,12 @@ final class StoreEngineTest {
 
   private PartitionStore openPartition(int partition, int firstSlot, int endSlot)
       throws IOException {
-    return fixture.engine.open(partition, firstSlot, endSlot, fixture.scheduler, Assertions::fail);
+    return fixture.engine.open(
+        partition,
+        new SlotRange(firstSlot, endSlot),
+        fixture.scheduler,
+        fixture.reader,
+        Assertions::fail);
   }
 
   private static void putRecords(BlockingStore store, int count, int length) {

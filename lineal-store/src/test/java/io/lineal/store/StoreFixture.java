@@ -1,6 +1,8 @@
 package io.lineal.store;
 
+import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Slots;
+import io.lineal.store.disk.AioReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
@@ -10,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 final class StoreFixture implements AutoCloseable {
   final TestScheduler scheduler = new TestScheduler();
   final StoreEngine engine;
+  final AioReader reader;
   private @Nullable PartitionStore store;
   private @Nullable Throwable failure;
 
   StoreFixture(Path dataDirectory, long cacheBytes) throws IOException {
-    this(new StoreEngine(dataDirectory, cacheBytes));
-  }
-
-  StoreFixture(StoreEngine engine) {
-    this.engine = engine;
+    engine = new StoreEngine(dataDirectory, cacheBytes);
+    reader = engine.createAioReader(scheduler);
+    scheduler.setPoller(reader::handleCompletions);
   }
 
   /** Opens the store. If it is open already, its unflushed changes are lost, as in a crash. */
   BlockingStore open() throws IOException {
     closeStore();
-    store = engine.open(0, 0, Slots.COUNT, scheduler, cause -> failure = cause);
+    store =
+        engine.open(0, new SlotRange(0, Slots.COUNT), scheduler, reader, cause -> failure = cause);
     return new BlockingStore(store, this::runUntil);
   }
 

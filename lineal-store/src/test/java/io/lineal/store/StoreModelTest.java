@@ -120,6 +120,8 @@ final class StoreModelTest {
     /** Checks the recovered records, and reopens so that the next operations overlap warm-up. */
     void crashAndVerify() throws IOException {
       store = fixture.open();
+      delayedTasks.forEach(Runnable::run); // Those of the disk reader outlive the store.
+      delayedTasks.clear();
       currentVersions.clear();
       for (ScanPage.Entry entry : store.scanAll(1 << 20, (_, _) -> true)) {
         currentVersions.put(entry.key(), verifyIntact(entry.record()));

@@ -30,6 +30,7 @@ final class TestRecords {
     int offset =
         new Random(Arrays.hashCode(key.getBytes()) * 1_000_003L + version).nextInt(3 << 20);
     System.arraycopy(RANDOM_BYTES, offset, record, 0, length / 2);
+    Arrays.fill(record, 0, RecordFormat.HEADER_BYTES, (byte) 0);
     RecordFormat.setState(record, version, 0, true);
     RecordFormat.setLastMutation(record, 1, version);
     return record;

@@ -17,6 +17,8 @@ final class TestScheduler implements SystemScheduler {
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
 
+  private Runnable poller = () -> {};
+
   private record Timer(long dueNanos, Runnable task) {}
 
   @Override
@@ -29,31 +31,37 @@ final class TestScheduler implements SystemScheduler {
     timers.add(new Timer(getNanos() + delayNanos, task));
   }
 
+  /** Sets what runs between tasks, as an event loop polls its descriptors. */
+  void setPoller(Runnable newPoller) {
+    poller = newPoller;
+  }
+
   void runUntil(BooleanSupplier condition) {
     long deadline = getNanos() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
     while (!condition.getAsBoolean()) {
       if (getNanos() > deadline) {
         throw new AssertionError("the condition is false after " + TIMEOUT_SECONDS + " s");
       }
-      runNextTask(1);
+      runNextTask(20);
     }
   }
 
-  /** Runs one task, if one is ready within {@code timeoutMillis}. */
-  void runNextTask(long timeoutMillis) {
-    Runnable task = takeNextTask(timeoutMillis);
+  /** Runs one task, if one is ready within {@code timeoutMicros}. */
+  void runNextTask(long timeoutMicros) {
+    Runnable task = takeNextTask(timeoutMicros);
     if (task != null) {
       task.run();
     }
   }
 
   /** Removes the next task without running it, so that a test can reorder completions. */
-  @Nullable Runnable takeNextTask(long timeoutMillis) {
+  @Nullable Runnable takeNextTask(long timeoutMicros) {
+    poller.run();
     while (!timers.isEmpty() && timers.element().dueNanos() <= getNanos()) {
       tasks.add(timers.remove().task());
     }
     try {
-      return tasks.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+      return tasks.poll(timeoutMicros, TimeUnit.MICROSECONDS);
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

@@ -1,10 +1,17 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.Slots;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The slots from {@code firstSlot} up to, but without, {@code endSlot}. */
 public record SlotRange(int firstSlot, int endSlot) {
+  public static SlotRange ofPartition(int partition, int partitionCount) {
+    return new SlotRange(
+        Slots.getFirstSlot(partition, partitionCount),
+        Slots.getFirstSlot(partition + 1, partitionCount));
+  }
+
   public int getSlotCount() {
     return endSlot - firstSlot;
   }

@@ -1,20 +1,15 @@
 package io.lineal.core.health;
 
+import io.lineal.core.partition.ForwardingStore;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.ScanPosition;
-import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reports a store's loads, changes and checkpoint steps to a {@link StoreMonitor}. */
-final class MonitoredStore implements RecordStore {
-  private final RecordStore store;
+final class MonitoredStore extends ForwardingStore {
   private final StoreMonitor monitor;
 
   MonitoredStore(RecordStore store, StoreMonitor monitor) {
-    this.store = store;
+    super(store);
     this.monitor = monitor;
   }
 
@@ -63,46 +58,5 @@ final class MonitoredStore implements RecordStore {
       monitor.finishCheckpointStep();
       onDurable.run();
     };
-  }
-
-  @Override
-  public long find(Key key) {
-    return store.find(key);
-  }
-
-  @Override
-  public void prefetch(List<Key> keys) {
-    store.prefetch(keys);
-  }
-
-  @Override
-  public int getLength(long handle) {
-    return store.getLength(handle);
-  }
-
-  @Override
-  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
-    store.read(handle, offset, target, targetOffset, length);
-  }
-
-  @Override
-  public boolean isFull() {
-    return store.isFull();
-  }
-
-  @Override
-  public boolean isDiskStalled() {
-    return store.isDiskStalled();
-  }
-
-  @Override
-  public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
-    store.scan(from, maxBytes, filter, onPage);
-  }
-
-  @Override
-  public byte @Nullable [] getInitialMetadata() {
-    return store.getInitialMetadata();
   }
 }

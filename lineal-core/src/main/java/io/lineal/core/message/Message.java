@@ -5,6 +5,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.health.Impairment;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -211,6 +212,12 @@ public sealed interface Message {
   record EndReply(
       long requestId, int site, long wallMillis, SequenceVector end, Membership membership)
       implements Message {}
+
+  /** Asks any replica for its record of {@code key}, which the sender's disk has damaged. */
+  record RepairRequest(Key key) implements Message {}
+
+  /** The reply to a {@link RepairRequest}, from a replica that has an intact record. */
+  record RepairReply(Key key, byte[] record) implements Message {}
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
   record CopyPage(long receiverIncarnation, long pageId, @Nullable ScanPosition next, byte[] copies)

@@ -21,6 +21,8 @@ import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.message.Message.Push;
+import io.lineal.core.message.Message.RepairReply;
+import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
@@ -60,6 +62,8 @@ public final class MessageCodec {
   private static final int PONG = 21;
   private static final int END_REQUEST = 24;
   private static final int END_REPLY = 25;
+  private static final int REPAIR_REQUEST = 30;
+  private static final int REPAIR_REPLY = 31;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -124,6 +128,10 @@ public final class MessageCodec {
         reply.end().write(output.putLong(reply.wallMillis()));
         reply.membership().write(output);
       }
+      case RepairRequest request ->
+          output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
+      case RepairReply reply ->
+          output.putByte(REPAIR_REPLY).putSized(reply.key().getBytes()).putSized(reply.record());
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
         writeOptionalPosition(output, page.next());
@@ -160,6 +168,8 @@ public final class MessageCodec {
               readSized(input));
       case COPY_REQUEST -> readCopyRequest(input);
       case COPY_PROGRESS -> readCopyProgress(input);
+      case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
+      case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());
       case MUTATION_PAGE ->
           new MutationPage(input.getLong(), readBoolean(input) ? readSized(input) : null);

@@ -16,13 +16,12 @@ import org.jspecify.annotations.Nullable;
  * standby, can hold a write that no other replica has. The rebuild overwrites it if it knows the
  * key, and a store never removes one.
  */
-final class LostRecordFilter implements RecordStore {
-  private final RecordStore store;
+final class LostRecordFilter extends ForwardingStore {
   private final byte[] header = new byte[RecordFormat.HEADER_BYTES];
   private @Nullable MutationFilter lostMutations;
 
   LostRecordFilter(RecordStore store) {
-    this.store = store;
+    super(store);
   }
 
   /** Hides a range once the cursor covers its end, and so every record that was reissued. */
@@ -71,65 +70,5 @@ final class LostRecordFilter implements RecordStore {
             : (origin, sequence) ->
                 !lost.accepts(origin, sequence) && filter.accepts(origin, sequence),
         onPage);
-  }
-
-  @Override
-  public void prefetch(List<Key> keys) {
-    store.prefetch(keys);
-  }
-
-  @Override
-  public int getLength(long handle) {
-    return store.getLength(handle);
-  }
-
-  @Override
-  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
-    store.read(handle, offset, target, targetOffset, length);
-  }
-
-  @Override
-  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
-    store.patch(handle, offset, source, sourceOffset, length);
-  }
-
-  @Override
-  public void put(Key key, byte[] source, int sourceOffset, int length) {
-    store.put(key, source, sourceOffset, length);
-  }
-
-  @Override
-  public void load(Key key, Runnable onCached) {
-    store.load(key, onCached);
-  }
-
-  @Override
-  public boolean isFull() {
-    return store.isFull();
-  }
-
-  @Override
-  public boolean isDiskStalled() {
-    return store.isDiskStalled();
-  }
-
-  @Override
-  public void flush(long durationNanos, Runnable onDurable) {
-    store.flush(durationNanos, onDurable);
-  }
-
-  @Override
-  public void expediteFlush() {
-    store.expediteFlush();
-  }
-
-  @Override
-  public void saveMetadata(byte[] metadata, Runnable onDurable) {
-    store.saveMetadata(metadata, onDurable);
-  }
-
-  @Override
-  public byte @Nullable [] getInitialMetadata() {
-    return store.getInitialMetadata();
   }
 }

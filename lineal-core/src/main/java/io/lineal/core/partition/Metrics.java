@@ -16,6 +16,8 @@ public final class Metrics {
   public long completedCopies;
   public long copiedRecords;
   public long copiedBytes;
+  public long damagedRecords;
+  public long repairedRecords;
 
   public ReplicaStatus.Counters getCounters() {
     return new ReplicaStatus.Counters(
@@ -30,6 +32,8 @@ public final class Metrics {
         checkpoints,
         completedCopies,
         copiedRecords,
-        copiedBytes);
+        copiedBytes,
+        damagedRecords,
+        repairedRecords);
   }
 }

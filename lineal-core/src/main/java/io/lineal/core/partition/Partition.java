@@ -10,7 +10,8 @@ public record Partition(
     Records records,
     PartitionState state,
     Applier applier,
-    Checkpointer checkpointer) {
+    Checkpointer checkpointer,
+    RecordRepairer repairer) {
 
   /** Resumes from the store's checkpoint, or from the start of the log. */
   public static Partition open(Host host, RecordStore unfilteredStore) {
@@ -20,17 +21,19 @@ public record Partition(
         metadata == null
             ? Progress.createEmpty(host.settings().partition(), host.settings().siteCount())
             : Progress.parseCheckpoint(metadata);
-    Records records = new Records(store, checkpoint.membership().insertRecord());
+    RecordRepairer repairer = new RecordRepairer(host, store);
+    Records records = new Records(store, repairer, checkpoint.membership().insertRecord());
     PartitionState state = new PartitionState(host, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
     }
     return new Partition(
         host,
-        store,
+        new DamagedRecordFilter(store, repairer),
         records,
         state,
         new Applier(host.scheduler(), store, state),
-        new Checkpointer(host, store, state));
+        new Checkpointer(host, store, state),
+        repairer);
   }
 }

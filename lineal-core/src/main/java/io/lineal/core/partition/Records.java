@@ -25,6 +25,7 @@ public final class Records {
   private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
 
   private final RecordStore store;
+  private final RecordRepairer repairer;
 
   private final byte[] header = new byte[HEADER_BYTES];
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
@@ -32,8 +33,9 @@ public final class Records {
 
   private byte[] absentRecord;
 
-  Records(RecordStore store, InsertRecord insertRecord) {
+  Records(RecordStore store, RecordRepairer repairer, InsertRecord insertRecord) {
     this.store = store;
+    this.repairer = repairer;
     this.absentRecord = createAbsentRecord(insertRecord);
   }
 
@@ -94,6 +96,8 @@ public final class Records {
     int recordOffset = change.getRecordOffset();
     if (change.getKind() != Change.Kind.DELTA) {
       store.put(key, bytes, recordOffset, change.getRecordLength());
+    } else if (repairer.isStandIn(handle)) {
+      repairer.advanceStandIn(key, change);
     } else if (!tryPatch(handle, bytes, recordOffset)) {
       byte[] previous = readPrefix(handle, store.getLength(handle));
       byte[] record = new FieldMerger(previous, bytes, recordOffset + HEADER_BYTES).createRecord();

@@ -26,6 +26,8 @@ public final class StaleReader {
       } else {
         responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       }
+    } else if (partition.host().isExpired(read.deadlineNanos())) {
+      responder.respond(read.requestId(), Status.DEADLINE_EXCEEDED, 0, Bytes.EMPTY, 0);
     } else if (pendingLoadCount == MAX_PENDING_LOADS) {
       responder.respond(read.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
     } else {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * a delete leaves a tombstone. There is no write-ahead log (C4): after a crash each key has, whole,
  * some value that it held at or after the start of the last completed {@link #flush}.
  *
- * <p>A store that hits an I/O error or a bad checksum reports it to its host, which stops the
- * replica. It never returns a damaged or rolled-back value.
+ * <p>A store never returns a damaged or rolled-back value. For a record that it cannot read, it
+ * returns a {@linkplain io.lineal.protocol.RecordFormat#createDamaged stand-in}.
  */
 public interface RecordStore {
   /** The result of {@link #find} for a key that was never stored. */
@@ -58,6 +58,12 @@ public interface RecordStore {
   default boolean isDiskStalled() {
     return false;
   }
+
+  /**
+   * Sets the receiver of the keys whose stored record is damaged or a stand-in. It is told before
+   * {@link #find} can return one that was loaded, and must not use the store.
+   */
+  void setDamageListener(Consumer<Key> listener);
 
   /**
    * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each

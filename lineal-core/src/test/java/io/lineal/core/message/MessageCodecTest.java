@@ -53,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(4240934762L);
+        .isEqualTo(3755154611L);
   }
 
   private List<Message> createMessages() {
@@ -90,6 +90,8 @@ class MessageCodecTest {
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(drawLong(), random.nextBoolean()),
         new Message.Handover(drawLong(), random.nextBoolean(), drawElement(Impairment.values())),
+        new Message.RepairRequest(Key.of("key" + drawLong())),
+        new Message.RepairReply(Key.of("key" + drawLong()), drawBytes()),
         new Message.MutationRequest(drawLong(), drawLong()),
         new Message.MutationPage(drawLong(), random.nextBoolean() ? drawBytes() : null),
         new Message.EndRequest(drawLong()),

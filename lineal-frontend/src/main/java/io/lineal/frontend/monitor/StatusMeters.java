@@ -68,6 +68,8 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     addCounter("copies", "Checkpoint copies completed", tags, totals.completedCopies());
     addCounter("copied.records", "Records received in copies", tags, totals.copiedRecords());
     addCounter("copied.bytes", "Bytes received in copies", tags, totals.copiedBytes());
+    addCounter("damaged.records", "Records found damaged on disk", tags, totals.damagedRecords());
+    addCounter("repaired.records", "Damaged records replaced", tags, totals.repairedRecords());
   }
 
   private void addLag(ReplicaStatus.SiteLag lag, Tags tags) {

@@ -46,6 +46,15 @@ public final class Shard extends SingleThreadIoEventLoop implements BackgroundQu
     deferredTasks.add(task);
   }
 
+  /** Like {@link #defer} on this thread, and like {@link #executeUnlessShutDown} on another. */
+  public void deferFromAnyThread(Runnable task) {
+    if (inEventLoop()) {
+      defer(task);
+    } else {
+      executeUnlessShutDown(task);
+    }
+  }
+
   /** Runs {@code task} when this thread has spare time. Only for this thread. */
   public void deferToBackground(Runnable task) {
     backgroundTasks.add(task);

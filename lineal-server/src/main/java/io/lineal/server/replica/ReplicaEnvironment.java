@@ -5,10 +5,10 @@ import io.lineal.config.Settings;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Generations;
-import io.lineal.protocol.Slots;
 import io.lineal.queue.LogProvider;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
@@ -16,6 +16,7 @@ import io.lineal.server.placement.ReplicaState;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.store.PartitionStore;
 import io.lineal.store.StoreEngine;
+import io.lineal.store.disk.DiskReader;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
  * What the replicas of one node share.
  *
  * @param links the outgoing links of each of {@code shards}
+ * @param diskReaders the reader of each of {@code shards}
  * @param controlShard the thread of {@code monitor}
  * @param isWarm false while the node runs its warm-up
  */
@@ -37,6 +39,7 @@ public record ReplicaEnvironment(
     Shard controlShard,
     SiteMonitor monitor,
     StoreEngine stores,
+    List<DiskReader> diskReaders,
     LogProvider queue,
     BooleanSupplier isWarm,
     ReplicaLatencies latencies) {
@@ -51,11 +54,11 @@ public record ReplicaEnvironment(
   }
 
   /** Blocks while the files are opened. */
-  PartitionStore openStore(int partition, Scheduler owner, Consumer<Throwable> onFailure)
+  PartitionStore openStore(
+      int partition, int shardIndex, Scheduler owner, Consumer<Throwable> onFailure)
       throws IOException {
-    int firstSlot = Slots.getFirstSlot(partition, config.partitionCount());
-    int endSlot = Slots.getFirstSlot(partition + 1, config.partitionCount());
-    return stores.open(partition, firstSlot, endSlot, owner, onFailure);
+    SlotRange slots = SlotRange.ofPartition(partition, config.partitionCount());
+    return stores.open(partition, slots, owner, diskReaders.get(shardIndex), onFailure);
   }
 
   ReplicaSettings createSettings(int partition) {

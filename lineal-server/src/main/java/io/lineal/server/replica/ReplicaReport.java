@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable StoreStatistics store) {
   static ReplicaReport createStopped(int partition, String problem) {
     ReplicaStatus.Counters counters =
-        new ReplicaStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        new ReplicaStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     return new ReplicaReport(
         new ReplicaStatus(
             partition,

@@ -45,6 +45,7 @@ public final class ReplicaRunner {
   private static final int MAX_PENDING_SCAN_COUNT = 64;
 
   private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable Void> durability = new CompletableFuture<>();
   private final PendingRequests pendingRequests = new PendingRequests();
   private final Set<Runnable> scanAborts = new HashSet<>();
   private final AtomicInteger pendingScanCount = new AtomicInteger();
@@ -68,7 +69,7 @@ public final class ReplicaRunner {
     this.scheduler = new ReplicaScheduler(shard, this::terminateReplica);
     this.transport = environment.createTransport(partition, shardIndex);
     this.log = new CloseableLog(environment.queue().getLog(partition, scheduler, shard));
-    this.store = environment.openStore(partition, scheduler, this::terminateReplica);
+    this.store = environment.openStore(partition, shardIndex, scheduler, this::terminateReplica);
     try {
       this.replica = CompletableFuture.supplyAsync(this::createReplica, shard).join();
     } catch (CompletionException e) {
@@ -95,7 +96,13 @@ public final class ReplicaRunner {
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
     scheduler.execute(this::keepLinksOpen);
     scheduler.execute(this::publishFirstCheckpoint);
+    scheduler.execute(() -> watchDurability(Long.MAX_VALUE));
     return termination;
+  }
+
+  /** Returns a future that completes once a checkpoint has all that made the replica readable. */
+  CompletableFuture<?> getDurability() {
+    return durability;
   }
 
   /** Hands leadership over and stops, within a time limit. May be called on any thread. */
@@ -243,6 +250,17 @@ public final class ReplicaRunner {
       publishState();
     } else {
       scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishFirstCheckpoint);
+    }
+  }
+
+  private void watchDurability(long readablePosition) {
+    ReplicaStatus status = replica.getStatus();
+    long position =
+        status.readable() ? Math.min(readablePosition, status.position()) : Long.MAX_VALUE;
+    if (status.checkpointPosition() >= position) {
+      durability.complete(null);
+    } else {
+      scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), () -> watchDurability(position));
     }
   }
 

@@ -25,11 +25,7 @@ final class ReplicaScheduler implements SystemScheduler {
 
   @Override
   public void execute(Runnable task) {
-    if (shard.inEventLoop()) {
-      shard.defer(() -> runGuarded(task));
-    } else {
-      shard.executeUnlessShutDown(() -> runGuarded(task));
-    }
+    shard.deferFromAnyThread(() -> runGuarded(task));
   }
 
   @Override

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.server.placement.ReplicaState;
 import io.lineal.server.placement.SiteView;
-import io.lineal.store.CorruptStoreException;
+import io.lineal.store.disk.CorruptStoreException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -53,7 +53,7 @@ final class ReplicaSupervisor {
       Throwable failure = runOnce();
       CompletableFuture<Optional<String>> rebuild = rebuildRequest.getAndSet(null);
       if (rebuild != null) {
-        rebuild.complete(discardStoreOnRequest());
+        rebuild.complete(replaceStoreOnRequest());
       }
       if (failure == null) {
         problem = "stopped";
@@ -62,7 +62,7 @@ final class ReplicaSupervisor {
       LOG.error("The replica of partition {} has stopped", partition, failure);
       problem = "stopped by " + failure;
       if (failure instanceof CorruptStoreException corruption) {
-        discardStore(corruption);
+        replaceCorruptStore(corruption);
       }
       if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         restartDelay = MIN_RESTART_DELAY;
@@ -80,7 +80,7 @@ final class ReplicaSupervisor {
     }
   }
 
-  /** Returns, once the store is deleted or kept, the cause of a refusal if there is one. */
+  /** Returns, once the store is set aside or kept, the cause of a refusal if there is one. */
   CompletableFuture<Optional<String>> requestRebuild() {
     ReplicaRunner current = runner;
     CompletableFuture<Optional<String>> result = new CompletableFuture<>();
@@ -113,6 +113,10 @@ final class ReplicaSupervisor {
       if (stopRequest.isDone()) {
         started.stop();
       }
+      CompletableFuture.anyOf(termination, started.getDurability()).join();
+      if (started.getDurability().isDone()) {
+        deleteReplacedStore();
+      }
       return termination.join();
     } catch (IOException | RuntimeException e) {
       return e;
@@ -121,23 +125,24 @@ final class ReplicaSupervisor {
     }
   }
 
-  /** Damaged files may still be the site's only copy, so they are kept until there is another. */
-  private void discardStore(CorruptStoreException cause) {
+  /** Without a replica to copy from, the store is opened again: its disk may have recovered. */
+  private void replaceCorruptStore(CorruptStoreException cause) {
     problem = "waiting for a readable replica at this site to rebuild from: " + cause.getMessage();
+    long startNanos = System.nanoTime();
     while (!hasOtherReadableReplica()) {
-      if (stopRequest.isDone()) {
+      if (stopRequest.isDone() || System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         return;
       }
       waitUnlessStopped(MIN_RESTART_DELAY);
     }
-    var _ = deleteStore();
+    var _ = startReplacement();
   }
 
   /**
    * Requires that another node leads after this replica has stopped, so that concurrent requests
-   * cannot delete all replicas of the site.
+   * cannot empty all replicas of the site.
    */
-  private Optional<String> discardStoreOnRequest() {
+  private Optional<String> replaceStoreOnRequest() {
     problem = "rebuilding on request";
     for (int count = 0; count < MAX_REBUILD_DELAY_COUNT; count++) {
       waitUnlessStopped(REBUILD_DELAY);
@@ -146,21 +151,31 @@ final class ReplicaSupervisor {
           && leader != SiteView.NO_LEADER
           && leader != environment.self().id()
           && hasOtherReadableReplica()) {
-        return deleteStore();
+        return startReplacement();
       }
     }
     return Optional.of("no other replica of the site took over as the leader");
   }
 
   /** Returns the cause of a failure, if any. */
-  private Optional<String> deleteStore() {
+  private Optional<String> startReplacement() {
     try {
-      environment.stores().destroy(partition);
-      LOG.warn("Deleted the replica of partition {}; it will be copied from a peer", partition);
+      environment.stores().startReplacement(partition);
+      LOG.warn(
+          "The replica of partition {} is copied from a peer; its files are kept until then",
+          partition);
       return Optional.empty();
     } catch (IOException e) {
-      LOG.error("Cannot delete the replica of partition {}", partition, e);
-      return Optional.of("cannot delete the replica: " + e);
+      LOG.error("Cannot replace the replica of partition {}", partition, e);
+      return Optional.of("cannot replace the replica: " + e);
+    }
+  }
+
+  private void deleteReplacedStore() {
+    try {
+      environment.stores().deleteReplaced(partition);
+    } catch (IOException e) {
+      LOG.error("Cannot delete the replaced files of partition {}", partition, e);
     }
   }
 

@@ -1,0 +1,94 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call to another store. A subclass overrides those that it filters or observes. */
+public abstract class ForwardingStore implements RecordStore {
+  protected final RecordStore store;
+
+  protected ForwardingStore(RecordStore store) {
+    this.store = store;
+  }
+
+  @Override
+  public long find(Key key) {
+    return store.find(key);
+  }
+
+  @Override
+  public void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    store.scan(from, maxBytes, filter, onPage);
+  }
+
+  @Override
+  public void prefetch(List<Key> keys) {
+    store.prefetch(keys);
+  }
+
+  @Override
+  public int getLength(long handle) {
+    return store.getLength(handle);
+  }
+
+  @Override
+  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
+    store.read(handle, offset, target, targetOffset, length);
+  }
+
+  @Override
+  public void patch(long handle, int offset, byte[] source, int sourceOffset, int length) {
+    store.patch(handle, offset, source, sourceOffset, length);
+  }
+
+  @Override
+  public void put(Key key, byte[] source, int sourceOffset, int length) {
+    store.put(key, source, sourceOffset, length);
+  }
+
+  @Override
+  public void load(Key key, Runnable onCached) {
+    store.load(key, onCached);
+  }
+
+  @Override
+  public boolean isFull() {
+    return store.isFull();
+  }
+
+  @Override
+  public boolean isDiskStalled() {
+    return store.isDiskStalled();
+  }
+
+  @Override
+  public void setDamageListener(Consumer<Key> listener) {
+    store.setDamageListener(listener);
+  }
+
+  @Override
+  public void flush(long durationNanos, Runnable onDurable) {
+    store.flush(durationNanos, onDurable);
+  }
+
+  @Override
+  public void expediteFlush() {
+    store.expediteFlush();
+  }
+
+  @Override
+  public void saveMetadata(byte[] metadata, Runnable onDurable) {
+    store.saveMetadata(metadata, onDurable);
+  }
+
+  @Override
+  public byte @Nullable [] getInitialMetadata() {
+    return store.getInitialMetadata();
+  }
+}

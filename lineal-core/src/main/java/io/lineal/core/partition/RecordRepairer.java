@@ -1,0 +1,205 @@
+package io.lineal.core.partition;
+
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.message.Message.RepairReply;
+import io.lineal.core.message.Message.RepairRequest;
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a record that this replica's disk has damaged by the same version from any other
+ * replica, at any site.
+ *
+ * <p>Meanwhile a stand-in with the record's version takes its place, and follows the key's
+ * mutations, so the replica goes on applying its log. Only that exact version replaces it. A later
+ * one is held until the stand-in reaches it, because this site may not have committed it yet.
+ */
+public final class RecordRepairer {
+  private static final long ATTEMPT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The store reports the others again, when they are read or their segment is cleaned. */
+  private static final int MAX_UNAWAITED_REPAIR_COUNT = 1024;
+
+  private static final int MAX_HELD_BYTES = 16 << 20;
+
+  private final Host host;
+  private final RecordStore store;
+  private final Map<Key, Repair> repairs = new LinkedHashMap<>();
+  private final byte[] header = new byte[HEADER_BYTES];
+  private boolean damageSeen;
+  private int heldBytes;
+
+  private static final class Repair {
+    private final List<Runnable> waiters = new ArrayList<>();
+    private byte @Nullable [] heldRecord;
+    private int attemptCount;
+  }
+
+  RecordRepairer(Host host, RecordStore store) {
+    this.host = host;
+    this.store = store;
+    store.setDamageListener(this::handleDamage);
+  }
+
+  /** Returns what an operator should know, or the empty string. */
+  public String describeProblem() {
+    return repairs.isEmpty()
+        ? ""
+        : repairs.size() + " records are damaged on the disk, and no replica has sent them yet";
+  }
+
+  public void handleRequest(int node, RepairRequest request) {
+    Key key = request.key();
+    store.load(
+        key,
+        () -> {
+          long handle = store.find(key);
+          if (handle >= 0 && !isStandIn(handle)) {
+            byte[] record = new byte[store.getLength(handle)];
+            store.read(handle, 0, record, 0, record.length);
+            host.send(node, new RepairReply(key, record));
+          }
+        });
+  }
+
+  public void handleReply(RepairReply reply) {
+    if (repairs.containsKey(reply.key())) {
+      store.load(reply.key(), () -> offerRecord(reply.key(), reply.record()));
+    }
+  }
+
+  boolean hasSeenDamage() {
+    return damageSeen;
+  }
+
+  boolean isStandIn(long handle) {
+    return damageSeen && handle >= 0 && RecordFormat.isDamaged(readHeader(handle), 0);
+  }
+
+  void handleDamage(Key key) {
+    damageSeen = true;
+    if (repairs.size() < MAX_UNAWAITED_REPAIR_COUNT) {
+      startRepair(key);
+    }
+  }
+
+  /** Runs {@code callback} once the key is repaired, or a replica has had the time to answer. */
+  void awaitAttempt(Key key, Runnable callback) {
+    startRepair(key).waiters.add(callback);
+  }
+
+  /** Applies a delta to the stand-in of {@code key}. */
+  void advanceStandIn(Key key, Change delta) {
+    byte[] standIn =
+        RecordFormat.createDamaged(delta.getVersion(), delta.getOrigin(), delta.getSequence());
+    Repair repair = repairs.get(key);
+    byte[] held = repair == null ? null : repair.heldRecord;
+    byte[] record = held != null && compareMutations(held, standIn) == 0 ? held : standIn;
+    store.put(key, record, 0, record.length);
+  }
+
+  private Repair startRepair(Key key) {
+    Repair repair = repairs.get(key);
+    if (repair == null) {
+      Repair started = new Repair();
+      repairs.put(key, started);
+      host.metrics().damagedRecords++;
+      host.scheduler().execute(() -> loadAndAttempt(key, started));
+      return started;
+    }
+    return repair;
+  }
+
+  private void loadAndAttempt(Key key, Repair repair) {
+    store.load(key, () -> runAttempt(key, repair));
+  }
+
+  private void runAttempt(Key key, Repair repair) {
+    if (!repair.equals(repairs.get(key))) {
+      return;
+    }
+    if (!isStandIn(store.find(key))) {
+      finishRepair(key, repair);
+      return;
+    }
+    List<Integer> peers = listPeers();
+    if (!peers.isEmpty()) {
+      host.send(
+          peers.get(Math.floorMod(repair.attemptCount, peers.size())), new RepairRequest(key));
+    }
+    host.scheduler().schedule(ATTEMPT_NANOS, () -> loadAndAttempt(key, repair));
+    if (repair.attemptCount++ > 0) {
+      notifyWaiters(repair);
+    }
+  }
+
+  private void offerRecord(Key key, byte[] record) {
+    Repair repair = repairs.get(key);
+    long handle = store.find(key);
+    if (repair == null || !isStandIn(handle)) {
+      return;
+    }
+    byte[] standIn = readHeader(handle);
+    int order = compareMutations(record, standIn);
+    if (order == 0) {
+      store.put(key, record, 0, record.length);
+      finishRepair(key, repair);
+    } else if (order > 0
+        && heldBytes < MAX_HELD_BYTES
+        && (repair.heldRecord == null || compareMutations(repair.heldRecord, standIn) < 0)) {
+      holdRecord(repair, record);
+    }
+  }
+
+  private void holdRecord(Repair repair, byte @Nullable [] record) {
+    heldBytes -= repair.heldRecord == null ? 0 : repair.heldRecord.length;
+    heldBytes += record == null ? 0 : record.length;
+    repair.heldRecord = record;
+  }
+
+  private void finishRepair(Key key, Repair repair) {
+    repairs.remove(key);
+    holdRecord(repair, null);
+    host.metrics().repairedRecords++;
+    notifyWaiters(repair);
+  }
+
+  private static void notifyWaiters(Repair repair) {
+    List<Runnable> waiters = List.copyOf(repair.waiters);
+    repair.waiters.clear();
+    waiters.forEach(Runnable::run);
+  }
+
+  /** Returns the partition's other replicas, those of this site first. */
+  private List<Integer> listPeers() {
+    List<Integer> peers = new ArrayList<>();
+    int siteCount = host.settings().siteCount();
+    for (int offset = 0; offset < siteCount; offset++) {
+      peers.addAll(host.transport().getReplicaNodes((host.getSite() + offset) % siteCount));
+    }
+    peers.removeIf(node -> node == host.settings().node());
+    return peers;
+  }
+
+  private byte[] readHeader(long handle) {
+    store.read(handle, 0, header, 0, HEADER_BYTES);
+    return header;
+  }
+
+  /** A rebuild reissues a version with a later sequence, so the version alone is not enough. */
+  private static int compareMutations(byte[] first, byte[] second) {
+    int order = Long.compare(RecordFormat.getVersion(first, 0), RecordFormat.getVersion(second, 0));
+    return order != 0
+        ? order
+        : Long.compare(RecordFormat.getSequence(first, 0), RecordFormat.getSequence(second, 0));
+  }
+}

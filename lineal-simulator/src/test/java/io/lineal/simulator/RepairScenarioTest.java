@@ -1,0 +1,77 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Key;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Records are damaged on the disks of stopped nodes. Every answer is checked as usual. */
+class RepairScenarioTest extends ScriptedScenario {
+  RepairScenarioTest() {
+    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    awaitVersion(update(0, OTHER_KEY, "name"));
+    environment.loop.runFor(300 * SECOND); // After a checkpoint, no replay restores the records.
+  }
+
+  @Test
+  void replicasOfOneSiteRepairEachOther() {
+    var _ = cluster.network.isolateSite(0);
+    damageRecord(cluster.getNodes(0).subList(0, 1), KEY);
+    damageRecord(cluster.getNodes(0).subList(1, 2), OTHER_KEY);
+
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(2);
+    assertThat(awaitVersion(update(0, OTHER_KEY, "name"))).isEqualTo(2);
+    assertThat(awaitVersion(readAny(0, KEY))).isPositive();
+  }
+
+  @Test
+  void masterRepairsItsRecordFromAnotherSite() {
+    damageRecord(cluster.getNodes(0), KEY);
+
+    assertThat(awaitVersion(update(0, KEY, "other name"))).isEqualTo(2);
+
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void recordIsRepairedWhileItsMasterKeepsWritingIt() {
+    damageRecord(cluster.getNodes(1), KEY);
+    Client.Call read = readAny(1, KEY);
+    for (int count = 0; count < 800; count++) {
+      submitUpdate(0, KEY, _ -> {});
+      environment.loop.runFor(5 * MILLISECOND);
+    }
+
+    assertThat(read.isDone()).isTrue();
+    assertThat(awaitVersion(read)).isPositive();
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void recordWithoutIntactReplicaFailsAloneUntilOneIsReachable() {
+    Runnable heal = cluster.network.isolateSite(0);
+    damageRecord(cluster.getNodes(0), KEY);
+    Client.Call read = readAny(0, KEY);
+    environment.loop.runFor(5 * SECOND);
+
+    assertThat(read.isDone()).isFalse();
+    assertThat(cluster.selectLeader(0).getStatus().problem()).contains("1 records are damaged");
+    assertThat(awaitVersion(update(0, OTHER_KEY, "name"))).isEqualTo(2);
+
+    heal.run();
+    assertThat(awaitVersion(read)).isEqualTo(1);
+  }
+
+  private static void damageRecord(List<Node> nodes, Key key) {
+    for (Node node : nodes) {
+      node.crash();
+      node.getDisk().damageRecord(key);
+      node.start();
+    }
+  }
+}

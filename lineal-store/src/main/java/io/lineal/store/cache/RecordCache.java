@@ -1,0 +1,190 @@
+package io.lineal.store.cache;
+
+import io.lineal.protocol.Key;
+import io.lineal.store.memory.PagePool;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The cached records of one store. Each is in a cell, whose name is valid until the next record is
+ * put or removed, and has an ID, which is valid while the record is cached. A record is dirty if it
+ * has changed since it was last written back.
+ */
+public final class RecordCache {
+  /** The absence of a cell. */
+  public static final long NONE = HashIndex.NONE;
+
+  private final CellHeap heap;
+  private final HashIndex index;
+  private final EntryTable entries;
+  private final EvictionPolicy policy;
+  private final BitSet dirtyIds = new BitSet();
+  private long dirtyBytes;
+
+  public RecordCache(PagePool pool) {
+    index = new HashIndex(pool);
+    entries = new EntryTable(pool);
+    heap = new CellHeap(pool, this::redirectCell);
+    policy = new EvictionPolicy(pool, heap, entries);
+  }
+
+  /** Returns the cell of {@code key}, or {@link #NONE}. It does not count as a reference. */
+  public long find(Key key) {
+    return index.find(key, heap);
+  }
+
+  public void countReference(long cell) {
+    heap.countReference(cell);
+  }
+
+  public void prefetch(List<Key> keys) {
+    index.prefetch(keys, heap);
+  }
+
+  public Key getKey(long cell) {
+    return Key.wrap(heap.copyKey(cell));
+  }
+
+  public int getLength(long cell) {
+    return heap.getValueLength(cell);
+  }
+
+  public void read(long cell, int offset, byte[] target, int targetOffset, int length) {
+    heap.readValue(cell, offset, target, targetOffset, length);
+  }
+
+  public byte[] copyRecord(long cell) {
+    byte[] record = new byte[getLength(cell)];
+    read(cell, 0, record, 0, record.length);
+    return record;
+  }
+
+  public void patch(long cell, int offset, byte[] source, int sourceOffset, int length) {
+    heap.writeValue(cell, offset, source, sourceOffset, length);
+    setDirty(cell, true);
+  }
+
+  /** Stores a dirty record. {@code cell} is the result of {@link #find} for {@code key}. */
+  public void put(Key key, long cell, byte[] source, int sourceOffset, int length) {
+    long target = cell;
+    if (cell == NONE) {
+      target = addEntry(key, length);
+    } else if (!heap.tryResize(cell, length)) {
+      target = reallocateCell(cell, key, length);
+    }
+    patch(target, 0, source, sourceOffset, length);
+  }
+
+  /** Caches the start of {@code record} as the stored value of a key that is not cached. */
+  public void addClean(Key key, byte[] record, int length) {
+    heap.writeValue(addEntry(key, length), 0, record, 0, length);
+  }
+
+  /** See {@link EvictionPolicy#findVictim}. */
+  public long findVictim() {
+    return policy.findVictim();
+  }
+
+  /** Keeps a victim that cannot be evicted now. */
+  public void retain(long cell) {
+    policy.retainEntry(heap.getId(cell));
+  }
+
+  public void evict(long cell) {
+    policy.recordEviction(heap.getId(cell), heap.getHash(cell));
+    remove(cell);
+  }
+
+  public void remove(long cell) {
+    setDirty(cell, false);
+    policy.removeEntry(heap.getId(cell));
+    index.remove(heap.getHash(cell), cell);
+    entries.freeId(heap.getId(cell));
+    heap.free(cell);
+  }
+
+  public boolean isDirty(long cell) {
+    return dirtyIds.get(heap.getId(cell));
+  }
+
+  public void markClean(long cell) {
+    setDirty(cell, false);
+  }
+
+  /** Returns the first ID of a dirty record from {@code id} on, or -1. */
+  public int findDirtyId(int id) {
+    return dirtyIds.nextSetBit(id);
+  }
+
+  public long getCell(int id) {
+    return entries.getCell(id);
+  }
+
+  /** Returns a number greater than every ID in use. */
+  public int getIdLimit() {
+    return entries.getIdLimit();
+  }
+
+  public int getRecordCount() {
+    return entries.getEntryCount();
+  }
+
+  public long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  public long getUsedBytes() {
+    return heap.getUsedBytes()
+        + index.getUsedBytes()
+        + entries.getUsedBytes()
+        + policy.getUsedBytes();
+  }
+
+  /** Returns true if the cache uses more than {@code fraction} of either of its limits. */
+  public boolean isAbove(double fraction, long capacityBytes) {
+    return getRecordCount() > 0
+        && (getUsedBytes() > fraction * capacityBytes
+            || getRecordCount() > fraction * HashIndex.MAX_ENTRY_COUNT);
+  }
+
+  public void release() {
+    heap.release();
+    index.release();
+    entries.release();
+    policy.release();
+  }
+
+  private void setDirty(long cell, boolean dirty) {
+    int id = heap.getId(cell);
+    if (dirtyIds.get(id) != dirty) {
+      dirtyIds.set(id, dirty);
+      dirtyBytes += dirty ? CellHeap.getCellBytes(cell) : -CellHeap.getCellBytes(cell);
+    }
+  }
+
+  private long addEntry(Key key, int valueLength) {
+    int hash = HashIndex.computeHash(key);
+    int id = entries.allocateId();
+    long cell = heap.allocate(hash, id, key.getBytes(), valueLength);
+    entries.setCell(id, cell);
+    index.add(hash, cell);
+    policy.addEntry(id, hash);
+    return cell;
+  }
+
+  /** Moves a record to a cell of another size class, and leaves its value uninitialized. */
+  private long reallocateCell(long oldCell, Key key, int valueLength) {
+    setDirty(oldCell, false);
+    long newCell =
+        heap.allocate(heap.getHash(oldCell), heap.getId(oldCell), key.getBytes(), valueLength);
+    heap.setFrequency(newCell, heap.getFrequency(oldCell));
+    redirectCell(oldCell, newCell);
+    heap.free(oldCell);
+    return newCell;
+  }
+
+  private void redirectCell(long oldCell, long newCell) {
+    index.replace(heap.getHash(newCell), oldCell, newCell);
+    entries.setCell(heap.getId(newCell), newCell);
+  }
+}

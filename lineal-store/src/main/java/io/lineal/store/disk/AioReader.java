@@ -1,0 +1,135 @@
+package io.lineal.store.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits and completes the reads of one event loop on that loop, with one system call for each
+ * batch. The loop watches {@link #getEventDescriptor}, and calls {@link #handleCompletions}.
+ *
+ * <p>The kernel refuses a read that would block the loop. That read, like any other that fails, is
+ * repeated by a blocking call on another thread, whose result is final.
+ */
+public final class AioReader implements DiskReader, AutoCloseable {
+  private static final int MAX_READS_IN_FLIGHT = 64;
+  private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
+
+  private final AioContext context = new AioContext(MAX_READS_IN_FLIGHT);
+  private final Queue<Request> waitingRequests = new ArrayDeque<>();
+  private final @Nullable Submission[] submissions = new Submission[MAX_READS_IN_FLIGHT];
+  private final AioContext.ResultHandler resultHandler = this::handleResult;
+  private final Runnable submitTask = this::submitRequests;
+  private final Executor owner;
+  private final DiskReader blockingReader;
+  private byte[] resultBytes = new byte[StoreFile.BLOCK_BYTES];
+  private long usedTags;
+  private int bytesInFlight;
+  private boolean submitScheduled;
+
+  private record Request(DirectFile file, long offset, int length, Callback callback) {}
+
+  private record Submission(Request request, AlignedRead read) {}
+
+  /**
+   * Creates a reader for the files of a {@link DirectDirectory}.
+   *
+   * @param owner runs a task after the loop's current input; any thread may call it
+   */
+  public AioReader(Executor owner, Executor blockingThreads) throws IOException {
+    this.owner = owner;
+    this.blockingReader = new ThreadedReader(blockingThreads, owner);
+  }
+
+  /** Returns an eventfd that each completion increments. Watch it edge-triggered. */
+  public int getEventDescriptor() {
+    return context.getEventDescriptor();
+  }
+
+  @Override
+  public void read(StoreFile file, long offset, int length, Callback callback) {
+    waitingRequests.add(new Request((DirectFile) file, offset, length, callback));
+    scheduleSubmit();
+  }
+
+  public void handleCompletions() {
+    context.collectResults(resultHandler);
+  }
+
+  /** Blocks until the reads in flight have ended. The owner thread must have stopped. */
+  @Override
+  public void close() {
+    context.close();
+    for (Submission submission : submissions) {
+      if (submission != null) {
+        submission.read().close();
+      }
+    }
+  }
+
+  private boolean canSubmit() {
+    return !waitingRequests.isEmpty()
+        && Long.bitCount(usedTags) < MAX_READS_IN_FLIGHT
+        && bytesInFlight < MAX_BYTES_IN_FLIGHT;
+  }
+
+  private void scheduleSubmit() {
+    if (!submitScheduled && canSubmit()) {
+      submitScheduled = true;
+      owner.execute(submitTask);
+    }
+  }
+
+  private void submitRequests() {
+    submitScheduled = false;
+    while (canSubmit()) {
+      Request request = waitingRequests.remove();
+      AlignedRead read = request.file().alignRead(request.offset(), request.length());
+      int tag = Long.numberOfTrailingZeros(~usedTags);
+      usedTags |= 1L << tag;
+      bytesInFlight += request.length();
+      submissions[tag] = new Submission(request, read);
+      context.prepareRead(tag, request.file().getDescriptor(), read);
+    }
+    context.submitReads(resultHandler);
+  }
+
+  private void handleResult(int tag, long result) {
+    Submission submission = requireNonNull(submissions[tag]);
+    submissions[tag] = null;
+    Request request = submission.request();
+    if (resultBytes.length < request.length()) {
+      resultBytes = new byte[Math.max(request.length(), 2 * resultBytes.length)];
+    }
+    int length = submission.read().copyResult(result, resultBytes);
+    submission.read().close();
+    if (length == request.length()) {
+      releaseTag(tag, request);
+      request.callback().handleResult(resultBytes, length);
+    } else {
+      repeatRead(tag, request);
+    }
+  }
+
+  /** The read keeps its tag, so that the limits cover repeated reads too. */
+  private void repeatRead(int tag, Request request) {
+    blockingReader.read(
+        request.file(),
+        request.offset(),
+        request.length(),
+        (bytes, length) -> {
+          releaseTag(tag, request);
+          request.callback().handleResult(bytes, length);
+        });
+  }
+
+  private void releaseTag(int tag, Request request) {
+    bytesInFlight -= request.length();
+    usedTags &= ~(1L << tag);
+    scheduleSubmit();
+  }
+}

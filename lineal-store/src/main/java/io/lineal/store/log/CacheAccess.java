@@ -1,0 +1,19 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Key;
+
+/** What the {@link Cleaner} and the {@link Warmer} need from the record cache. */
+public interface CacheAccess {
+  boolean isCached(Key key);
+
+  /** Returns true while adding records evicts none, and some are not cached. */
+  boolean needsWarming();
+
+  /** Caches the start of {@code record} as the stored value of a key that is not cached. */
+  void addRecord(Key key, byte[] record, int length);
+
+  /** Appends the key's cached record to the log, or returns false if the cache has none. */
+  boolean tryWriteBack(Key key);
+
+  void reportDamage(Key key);
+}

@@ -1,0 +1,119 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Key;
+import io.lineal.store.disk.StoreTasks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reclaims the space of overwritten records: it appends a segment's live entries to the log, and
+ * retires the segment. One that has a damaged record is kept until that record is repaired.
+ */
+public final class Cleaner implements SegmentWalk.Visitor {
+  private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long DAMAGE_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Under load a segment fills sooner, and its commit frees the retired ones. */
+  private static final long MAX_COMMIT_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long MAX_SPARE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final RecordLog log;
+  private final StoreTasks tasks;
+  private final CacheAccess cache;
+  private final CleaningPolicy policy;
+  private final SegmentWalk walk;
+
+  public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache) {
+    this.log = log;
+    this.tasks = tasks;
+    this.cache = cache;
+    this.policy = new CleaningPolicy(tasks, log.getSegmentBytes());
+    this.walk = new SegmentWalk(log, tasks, this);
+  }
+
+  public void start() {
+    tasks.schedule(POLL_NANOS, this::cleanNextSegment);
+  }
+
+  /** Returns true while other appends should wait, or the files would outgrow their limit. */
+  public boolean isBehind() {
+    return policy.isBehind();
+  }
+
+  @Override
+  public boolean isReady() {
+    return log.hasRoom();
+  }
+
+  @Override
+  public boolean needsRecord(Key key) {
+    return !cache.tryWriteBack(key);
+  }
+
+  @Override
+  public void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset) {
+    log.appendEntry(key, entry, bytes, offset);
+  }
+
+  /** A removal is needed until the key is written again, or no segment can have its record. */
+  @Override
+  public void visitRemoval(Key key, IndexEntry entry, Segment segment) {
+    IndexEntry current = log.getIndex().find(key);
+    if (current != null && current.isWritten()) {
+      return;
+    }
+    if (current != null) {
+      cache.tryWriteBack(key); // The key was created again, and this hides its old record too.
+    } else if (hasSegmentBefore(entry.version(), segment)) {
+      log.appendRemoval(key, entry.version());
+    }
+  }
+
+  @Override
+  public void visitDamaged(Key key) {
+    cache.reportDamage(key);
+  }
+
+  @Override
+  public void finishSegment(Segment segment) {
+    segment.removalBytes = 0;
+    segment.retryNanos = tasks.getNanos() + DAMAGE_RETRY_NANOS;
+    cleanNextSegment();
+  }
+
+  private boolean hasSegmentBefore(long ordinal, Segment victim) {
+    return log.getSealedSegments().stream()
+        .filter(segment -> segment != victim && !segment.retired)
+        .findFirst()
+        .map(segment -> segment.ordinal < ordinal)
+        .orElse(false);
+  }
+
+  private void cleanNextSegment() {
+    List<Segment> candidates = new ArrayList<>();
+    boolean hasRetired = false;
+    for (Segment segment : log.getSealedSegments()) {
+      segment.retired = segment.durable && segment.getLiveBytes() == 0;
+      hasRetired |= segment.retired;
+      if (segment.durable
+          && !segment.retired
+          && (segment.retryNanos == null || tasks.getNanos() - segment.retryNanos > 0)) {
+        candidates.add(segment);
+      }
+    }
+    long idleNanos = tasks.getNanos() - log.getCommitNanos();
+    if (hasRetired && idleNanos > MAX_COMMIT_DELAY_NANOS) {
+      log.commit(() -> {});
+    } else if (idleNanos > MAX_SPARE_NANOS) {
+      log.deleteSpareFiles();
+    }
+    Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
+    if (victim == null) {
+      tasks.schedule(POLL_NANOS, this::cleanNextSegment);
+    } else {
+      walk.start(victim);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.lineal.store.log;
+
+import io.lineal.store.disk.StoreTasks;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which segment is cleaned next. */
+final class CleaningPolicy {
+  /** Less space costs more writes: see journal/log-structured-store.md. */
+  private static final double TARGET_SPACE_FACTOR = 1.45;
+
+  private static final double MAX_SPACE_FACTOR = 1.55;
+
+  /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
+  private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
+
+  private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_SMALL_SEGMENT_COUNT = 32;
+  private static final int SMALL_SEGMENT_DIVISOR = 16;
+
+  private final StoreTasks tasks;
+  private final int segmentBytes;
+  private long oldSegmentNanos;
+  private boolean behind;
+
+  CleaningPolicy(StoreTasks tasks, int segmentBytes) {
+    this.tasks = tasks;
+    this.segmentBytes = segmentBytes;
+    oldSegmentNanos = tasks.getNanos();
+  }
+
+  /** Returns true if the last selection found more dead entries than the limit on space allows. */
+  boolean isBehind() {
+    return behind;
+  }
+
+  /** Selects among {@code candidates}, oldest first, of a store with {@code liveBytes} in all. */
+  @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
+    long deadBytes = 0;
+    Segment emptiest = null;
+    for (Segment segment : candidates) {
+      deadBytes += segment.dataLength - segment.getLiveBytes();
+      if (emptiest == null || getLiveFraction(segment) < getLiveFraction(emptiest)) {
+        emptiest = segment;
+      }
+    }
+    behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
+    if (deadBytes > (TARGET_SPACE_FACTOR - 1) * liveBytes + segmentBytes) {
+      return emptiest;
+    }
+    markSmallSegments(candidates);
+    for (Segment segment : candidates) {
+      if (segment.needsCleaning || tryTakeOldSegment(segment)) {
+        return segment;
+      }
+    }
+    return null;
+  }
+
+  /** Each checkpoint seals a segment, so a store with few writes collects small ones. */
+  private void markSmallSegments(List<Segment> candidates) {
+    List<Segment> small =
+        candidates.stream()
+            .filter(segment -> segment.dataLength < segmentBytes / SMALL_SEGMENT_DIVISOR)
+            .toList();
+    if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
+      small.forEach(segment -> segment.needsCleaning = true);
+    }
+  }
+
+  /** Paces old segments, because after a bulk load or a clock step all are due at once. */
+  private boolean tryTakeOldSegment(Segment segment) {
+    boolean due =
+        Math.abs(tasks.getWallMillis() - segment.createdMillis) > MAX_SEGMENT_AGE.toMillis()
+            && tasks.getNanos() - oldSegmentNanos > OLD_SEGMENT_INTERVAL_NANOS;
+    if (due) {
+      oldSegmentNanos = tasks.getNanos();
+    }
+    return due;
+  }
+
+  private static double getLiveFraction(Segment segment) {
+    return (double) segment.getLiveBytes() / segment.dataLength;
+  }
+}

@@ -1,0 +1,141 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.RecordFormat;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * The entries of a segment. Not thread-safe.
+ *
+ * <pre>
+ * offset  0  u32  CRC-32C of the rest, XOR the segment's salt, XOR the entry's offset
+ *         4  i32  entry length
+ *         8  i32  record length; 0 for a removal
+ *        12  u16  key length
+ *        14  the key, then the body
+ * </pre>
+ *
+ * <p>A record's body is LZ4 if it is shorter than the record, and otherwise the record. A removal's
+ * is an i64 ordinal above those of all segments that have the key's record.
+ */
+final class EntryCodec {
+  private static final int LENGTH = 4;
+  private static final int RECORD_LENGTH = 8;
+  private static final int KEY_LENGTH = 12;
+  private static final int HEADER_BYTES = 14;
+  private static final int MIN_COMPRESSED_RECORD_BYTES = 64;
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  static final int MAX_BYTES = getMaxLength(Limits.MAX_KEY_BYTES, RecordFormat.MAX_BYTES);
+
+  private final CRC32C checksum = new CRC32C();
+  private byte[] record = new byte[RecordFormat.HEADER_BYTES];
+
+  /** Returns the room that encoding needs. */
+  static int getMaxLength(int keyLength, int recordLength) {
+    return HEADER_BYTES + keyLength + COMPRESSOR.maxCompressedLength(recordLength);
+  }
+
+  /** Encodes an entry without its checksum, and returns its length. */
+  static int encodeRecord(Key key, byte[] record, int recordLength, byte[] target, int offset) {
+    int body = offset + HEADER_BYTES + key.getBytes().length;
+    int bodyLength =
+        recordLength < MIN_COMPRESSED_RECORD_BYTES
+            ? recordLength
+            : COMPRESSOR.compress(record, 0, recordLength, target, body);
+    if (bodyLength >= recordLength) {
+      bodyLength = recordLength;
+      System.arraycopy(record, 0, target, body, recordLength);
+    }
+    return encodeHeader(key, recordLength, bodyLength, target, offset);
+  }
+
+  /** Like {@link #encodeRecord}. */
+  static int encodeRemoval(Key key, long segmentOrdinal, byte[] target, int offset) {
+    Bytes.putLong(target, offset + HEADER_BYTES + key.getBytes().length, segmentOrdinal);
+    return encodeHeader(key, 0, Long.BYTES, target, offset);
+  }
+
+  private static int encodeHeader(
+      Key key, int recordLength, int bodyLength, byte[] target, int offset) {
+    byte[] keyBytes = key.getBytes();
+    int length = HEADER_BYTES + keyBytes.length + bodyLength;
+    Bytes.putInt(target, offset + LENGTH, length);
+    Bytes.putInt(target, offset + RECORD_LENGTH, recordLength);
+    Bytes.putShort(target, offset + KEY_LENGTH, keyBytes.length);
+    System.arraycopy(keyBytes, 0, target, offset + HEADER_BYTES, keyBytes.length);
+    return length;
+  }
+
+  /** Completes the entry at {@code offset} for the location {@code fileOffset} of a segment. */
+  void putChecksum(byte[] bytes, int offset, Segment segment, int fileOffset) {
+    Bytes.putInt(bytes, offset, computeChecksum(bytes, offset, segment, fileOffset));
+  }
+
+  /** Returns true if the bytes from {@code offset} up to {@code end} start with a valid entry. */
+  boolean isIntact(byte[] bytes, int offset, int end, Segment segment, int fileOffset) {
+    return end - offset > HEADER_BYTES
+        && getLength(bytes, offset) > HEADER_BYTES
+        && getLength(bytes, offset) <= end - offset
+        && Bytes.getInt(bytes, offset) == computeChecksum(bytes, offset, segment, fileOffset);
+  }
+
+  static int getLength(byte[] bytes, int offset) {
+    return Bytes.getInt(bytes, offset + LENGTH);
+  }
+
+  static Key getKey(byte[] bytes, int offset) {
+    return Key.copyOf(bytes, offset + HEADER_BYTES, getKeyLength(bytes, offset));
+  }
+
+  /** Returns true if an intact entry has the {@link RecordFormat#isDamaged} mark. */
+  static boolean isMarkedDamaged(byte[] bytes, int offset) {
+    return Bytes.getInt(bytes, offset + RECORD_LENGTH) == RecordFormat.HEADER_BYTES
+        && RecordFormat.isDamaged(bytes, getBodyOffset(bytes, offset));
+  }
+
+  /** Returns an array that starts with an intact entry's record. The next call overwrites it. */
+  byte[] decodeRecord(byte[] bytes, int offset) {
+    int recordLength = Bytes.getInt(bytes, offset + RECORD_LENGTH);
+    int body = getBodyOffset(bytes, offset);
+    int bodyLength = offset + getLength(bytes, offset) - body;
+    if (record.length < recordLength) {
+      record = new byte[Math.min(2 * recordLength, RecordFormat.MAX_BYTES)];
+    }
+    if (bodyLength == recordLength) {
+      System.arraycopy(bytes, body, record, 0, recordLength);
+    } else {
+      DECOMPRESSOR.decompress(bytes, body, bodyLength, record, 0);
+    }
+    return record;
+  }
+
+  /** Returns what the summary says of an intact entry, without a location. */
+  IndexEntry describeEntry(byte[] bytes, int offset) {
+    int recordLength = Bytes.getInt(bytes, offset + RECORD_LENGTH);
+    return recordLength == 0
+        ? IndexEntry.describeRemoval(Bytes.getLong(bytes, getBodyOffset(bytes, offset)))
+        : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength);
+  }
+
+  private int computeChecksum(byte[] bytes, int offset, Segment segment, int fileOffset) {
+    checksum.reset();
+    checksum.update(bytes, offset + LENGTH, getLength(bytes, offset) - LENGTH);
+    return (int) checksum.getValue() ^ segment.salt ^ fileOffset;
+  }
+
+  private static int getKeyLength(byte[] bytes, int offset) {
+    return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH);
+  }
+
+  private static int getBodyOffset(byte[] bytes, int offset) {
+    return offset + HEADER_BYTES + getKeyLength(bytes, offset);
+  }
+}

@@ -1,0 +1,261 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Limits;
+import java.util.Arrays;
+
+/**
+ * A heap copy of one leaf of the {@link KeyIndex}, with a cursor. A leaf is its u16 length, then
+ * its entries in key order:
+ *
+ * <pre>
+ * u8   bytes that the key shares with the previous one, at most 255
+ * u16  suffix length * 32 + length of the varints
+ *      the key's suffix
+ * u24  file number;  u24 offset;  u8 origin
+ *      varints: entry length, record length, version, sequence
+ * </pre>
+ */
+final class IndexLeaf {
+  static final int BYTES = 4096;
+  static final int FIRST_ENTRY = Short.BYTES;
+  static final int ENTRY_HEADER_BYTES = 3;
+  static final int MAX_KEY_BYTES = Short.BYTES + Limits.MAX_KEY_BYTES;
+
+  private static final int MAX_SHARED_BYTES = 255;
+  private static final int VARINT_LENGTH_BITS = 5;
+  private static final int VARINT_LENGTH_MASK = (1 << VARINT_LENGTH_BITS) - 1;
+  private static final int FIXED_VALUE_BYTES = 7;
+  private static final int MAX_EDIT_BYTES =
+      2 * ENTRY_HEADER_BYTES + MAX_KEY_BYTES + FIXED_VALUE_BYTES + VARINT_LENGTH_MASK;
+
+  /** Has room for one entry more than a leaf, which is then split. */
+  private final byte[] bytes = new byte[BYTES + MAX_EDIT_BYTES];
+
+  private final byte[] edit = new byte[MAX_EDIT_BYTES];
+  private final byte[] currentKey = new byte[MAX_KEY_BYTES];
+  private int cursor;
+  private boolean found;
+
+  /** What the sought key shares with the entry before the cursor, and with the one at it. */
+  private int sharedWithPrevious;
+
+  private int sharedWithNext;
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getLength() {
+    return Bytes.getUnsignedShort(bytes, 0);
+  }
+
+  void setLength(int length) {
+    Bytes.putShort(bytes, 0, length);
+  }
+
+  int getCursor() {
+    return cursor;
+  }
+
+  static int getSuffixLength(byte[] leaf, int entry) {
+    return Bytes.getUnsignedShort(leaf, entry + 1) >>> VARINT_LENGTH_BITS;
+  }
+
+  /** Moves the cursor to the first entry that is not below the key, and returns true if equal. */
+  boolean seek(byte[] key, int keyLength) {
+    int end = getLength();
+    int matched = 0;
+    int entry = FIRST_ENTRY;
+    found = false;
+    for (; entry < end; entry = getNextEntry(entry)) {
+      int shared = getSharedLength(entry);
+      if (shared < matched) {
+        sharedWithNext = shared;
+        break;
+      }
+      if (shared == matched) {
+        int suffix = entry + ENTRY_HEADER_BYTES;
+        int suffixEnd = suffix + getSuffixLength(bytes, entry);
+        int index = Arrays.mismatch(bytes, suffix, suffixEnd, key, matched, keyLength);
+        found = index < 0;
+        sharedWithNext = Math.min(matched + index, MAX_SHARED_BYTES);
+        if (found
+            || matched + index == keyLength
+            || (suffix + index < suffixEnd
+                && Byte.compareUnsigned(bytes[suffix + index], key[matched + index]) > 0)) {
+          break;
+        }
+        matched = sharedWithNext;
+      }
+    }
+    cursor = entry;
+    sharedWithPrevious = matched;
+    return found;
+  }
+
+  IndexEntry getValue() {
+    ByteCursor input =
+        new ByteCursor(bytes, cursor + ENTRY_HEADER_BYTES + getSuffixLength(bytes, cursor));
+    int fileNumber = input.getInt24();
+    int offset = input.getInt24();
+    int origin = (byte) input.getByte();
+    return new IndexEntry(
+        fileNumber,
+        offset,
+        (int) input.getVarint(),
+        (int) input.getVarint(),
+        origin,
+        input.getVarint(),
+        input.getVarint());
+  }
+
+  /** Inserts or replaces the key of the last {@link #seek}, and returns the changed bytes' end. */
+  int put(byte[] key, int keyLength, IndexEntry value) {
+    int suffixLength = keyLength - sharedWithPrevious;
+    ByteCursor output = new ByteCursor(edit, ENTRY_HEADER_BYTES);
+    output.put(key, sharedWithPrevious, suffixLength);
+    output.putInt24(value.fileNumber()).putInt24(value.offset()).putByte(value.origin());
+    int varints = output.getOffset();
+    output.putVarint(value.length()).putVarint(value.recordLength());
+    output.putVarint(value.version()).putVarint(value.sequence());
+    int editLength = output.getOffset();
+    putHeader(0, sharedWithPrevious, suffixLength, editLength - varints);
+    if (found) {
+      return replaceWithEdit(getNextEntry(cursor), editLength);
+    }
+    if (cursor == getLength()) {
+      return replaceWithEdit(cursor, editLength);
+    }
+    int trimmedLength = sharedWithNext - getSharedLength(cursor);
+    putShiftedHeader(editLength, cursor, trimmedLength);
+    return replaceWithEdit(
+        cursor + ENTRY_HEADER_BYTES + trimmedLength, editLength + ENTRY_HEADER_BYTES);
+  }
+
+  /** Removes the entry that the last {@link #seek} of {@code key} found. */
+  void remove(byte[] key) {
+    int next = getNextEntry(cursor);
+    int shared = getSharedLength(cursor);
+    if (next == getLength() || getSharedLength(next) <= shared) {
+      replaceWithEdit(next, 0);
+    } else {
+      unshareBytes(next, key, shared);
+    }
+  }
+
+  /**
+   * Returns the entry at which an overfull leaf is best split after a {@link #put}. Keys often
+   * arrive in ascending order within their slot, and leaves that were halved would stay half empty.
+   */
+  int findSplitEntry() {
+    int next = getNextEntry(cursor);
+    if (next == getLength()) {
+      return cursor;
+    }
+    if (cursor > BYTES / 2 && next <= BYTES && getSharedLength(next) < Short.BYTES) {
+      return next;
+    }
+    int entry = FIRST_ENTRY;
+    while (entry < getLength() / 2) {
+      entry = getNextEntry(entry);
+    }
+    return entry;
+  }
+
+  /** Removes the entries before {@code entry}. */
+  void removeBefore(int entry) {
+    for (rewind(); cursor < entry; advance()) {
+      decodeKey();
+    }
+    rewind();
+    unshareBytes(entry, currentKey, 0);
+  }
+
+  /** Appends the entries of a leaf whose keys are all greater. */
+  void append(IndexLeaf other) {
+    other.rewind();
+    int keyLength = other.decodeKey();
+    seek(other.currentKey, keyLength);
+    put(other.currentKey, keyLength, other.getValue());
+    other.advance();
+    int restLength = other.getLength() - other.cursor;
+    System.arraycopy(other.bytes, other.cursor, bytes, getLength(), restLength);
+    setLength(getLength() + restLength);
+  }
+
+  void rewind() {
+    cursor = FIRST_ENTRY;
+  }
+
+  boolean hasEntry() {
+    return cursor < getLength();
+  }
+
+  void advance() {
+    cursor = getNextEntry(cursor);
+  }
+
+  /** Prepares {@link #decodeKey} for the entry at which a {@link #seek} of {@code key} ended. */
+  void setPreviousKey(byte[] key, int keyLength) {
+    System.arraycopy(key, 0, currentKey, 0, keyLength);
+  }
+
+  /** Updates {@link #getCurrentKey}, which must have the previous key, and returns its length. */
+  int decodeKey() {
+    int shared = getSharedLength(cursor);
+    int suffixLength = getSuffixLength(bytes, cursor);
+    System.arraycopy(bytes, cursor + ENTRY_HEADER_BYTES, currentKey, shared, suffixLength);
+    return shared + suffixLength;
+  }
+
+  byte[] getCurrentKey() {
+    return currentKey;
+  }
+
+  /** Removes the entries from the cursor to {@code entry}, which then shares {@code shared}. */
+  private void unshareBytes(int entry, byte[] previousKey, int shared) {
+    int addedLength = getSharedLength(entry) - shared;
+    putShiftedHeader(0, entry, -addedLength);
+    System.arraycopy(previousKey, shared, edit, ENTRY_HEADER_BYTES, addedLength);
+    replaceWithEdit(entry + ENTRY_HEADER_BYTES, ENTRY_HEADER_BYTES + addedLength);
+  }
+
+  /** Encodes the header that {@code entry} has if it shares {@code shift} bytes more. */
+  private void putShiftedHeader(int editOffset, int entry, int shift) {
+    putHeader(
+        editOffset,
+        getSharedLength(entry) + shift,
+        getSuffixLength(bytes, entry) - shift,
+        bytes[entry + 1] & VARINT_LENGTH_MASK);
+  }
+
+  private void putHeader(int editOffset, int shared, int suffixLength, int varintLength) {
+    edit[editOffset] = (byte) shared;
+    Bytes.putShort(edit, editOffset + 1, suffixLength << VARINT_LENGTH_BITS | varintLength);
+  }
+
+  /** Replaces the bytes from the cursor to {@code end}, and returns the changed bytes' end. */
+  private int replaceWithEdit(int end, int editLength) {
+    int editEnd = cursor + editLength;
+    if (editEnd != end) {
+      System.arraycopy(bytes, end, bytes, editEnd, getLength() - end);
+      setLength(getLength() + editEnd - end);
+    }
+    System.arraycopy(edit, 0, bytes, cursor, editLength);
+    return editEnd == end ? end : getLength();
+  }
+
+  private int getSharedLength(int entry) {
+    return Byte.toUnsignedInt(bytes[entry]);
+  }
+
+  private int getNextEntry(int entry) {
+    int lengths = Bytes.getUnsignedShort(bytes, entry + 1);
+    return entry
+        + ENTRY_HEADER_BYTES
+        + FIXED_VALUE_BYTES
+        + (lengths >>> VARINT_LENGTH_BITS)
+        + (lengths & VARINT_LENGTH_MASK);
+  }
+}

@@ -1,0 +1,83 @@
+package io.lineal.store.log;
+
+import io.lineal.core.format.SlotRange;
+import io.lineal.store.disk.CorruptStoreException;
+import io.lineal.store.disk.StoreDirectory;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the manifest and the summaries of a store that is being opened. All methods block. */
+final class LogRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+  private final StoreDirectory directory;
+  private final Set<String> unlistedFiles = new HashSet<>();
+  private final Summary summary = new Summary();
+
+  LogRecovery(StoreDirectory directory) throws IOException {
+    this.directory = directory;
+    for (String name : directory.listFiles()) {
+      if (name.endsWith(Segment.FILE_SUFFIX)) {
+        unlistedFiles.add(name);
+      }
+    }
+  }
+
+  /** Returns the store's manifest, which is empty for a new store. */
+  Manifest readManifest(ManifestFiles files, SlotRange slots) throws IOException {
+    Manifest manifest = files.open();
+    if (manifest == null) {
+      if (!unlistedFiles.isEmpty()) {
+        throw new CorruptStoreException("both manifests of " + directory + " are damaged", null);
+      }
+      return new Manifest(0, slots, List.of(), null);
+    }
+    RecordLog.checkSlots(directory, manifest.slots(), slots);
+    for (Segment segment : manifest.segments()) {
+      if (!unlistedFiles.remove(Segment.getFileName(segment.fileNumber))) {
+        throw new CorruptStoreException(getPath(segment) + " is missing", null);
+      }
+    }
+    return manifest;
+  }
+
+  /** Returns the segment files that were being filled, or were spare, when the store stopped. */
+  Set<String> getUnlistedFiles() {
+    return unlistedFiles;
+  }
+
+  /** Passes the entries of {@code segment}, whose file is open, to {@code consumer} in order. */
+  void readEntries(Segment segment, Consumer<Summary.Item> consumer) throws IOException {
+    byte[] bytes = new byte[segment.summaryLength];
+    if (!summary.load(segment, bytes, readBytes(segment, segment.getSummaryOffset(), bytes))) {
+      LOG.warn("The summary of {} is damaged; its records are read instead", getPath(segment));
+      segment.needsCleaning = true;
+      byte[] data = new byte[segment.dataLength];
+      if (!summary.rebuild(segment, data, readBytes(segment, 0, data))) {
+        throw new CorruptStoreException(
+            "the summary and a record of " + getPath(segment) + " are both damaged", null);
+      }
+    }
+    for (Summary.Reader reader = summary.createReader(segment); reader.hasNext(); ) {
+      consumer.accept(reader.next());
+    }
+  }
+
+  private static int readBytes(Segment segment, int offset, byte[] target) {
+    try {
+      return segment.getFile().read(offset, target, target.length);
+    } catch (IOException e) {
+      LOG.warn("A segment is unreadable: {}", e.toString());
+      return 0;
+    }
+  }
+
+  private String getPath(Segment segment) {
+    return directory + "/" + Segment.getFileName(segment.fileNumber);
+  }
+}

@@ -1,0 +1,324 @@
+package io.lineal.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.store.disk.StoreDirectory;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.disk.WriteQueue;
+import io.lineal.store.memory.PagePool;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable records of one store, in the order in which they were written.
+ *
+ * <p>Only a {@link #commit} changes the durable state: it seals the open segment, syncs it, and
+ * then writes a manifest that adds it and drops the retired segments. Whatever replaced the entries
+ * of those is by then in a synced segment, so a crash returns the store to its last commit.
+ */
+public final class RecordLog {
+  public static final int FORMAT_VERSION = Manifest.FORMAT_VERSION;
+
+  private static final long MAX_SUBMITTED_BYTES = 2 << 20;
+
+  private final StoreDirectory directory;
+  private final SlotRange slots;
+  private final StoreTasks tasks;
+  private final WriteQueue writes;
+  private final ManifestFiles manifestFiles;
+  private final SegmentFiles segmentFiles;
+  private final SegmentTable segments = new SegmentTable();
+  private final EntryCodec codec = new EntryCodec();
+  private final SegmentWriter writer;
+  private final KeyIndex index;
+  private final int segmentBytes;
+  private byte @Nullable [] metadata;
+  private long revision;
+  private long nextOrdinal;
+  private long commitNanos;
+
+  /** Receives a stored record. */
+  @FunctionalInterface
+  public interface RecordCallback {
+    /**
+     * Handles the first {@code length} of {@code record}, which are valid only during the call.
+     * {@code length} is 0 if the key has no stored record.
+     *
+     * @param intact false if {@code record} stands in for one that is damaged on the disk
+     */
+    void handleRecord(byte[] record, int length, boolean intact);
+  }
+
+  private RecordLog(
+      StoreDirectory directory,
+      SlotRange slots,
+      int segmentBytes,
+      PagePool pool,
+      StoreTasks tasks,
+      Executor writeThreads) {
+    this.directory = directory;
+    this.slots = slots;
+    this.segmentBytes = segmentBytes;
+    this.tasks = tasks;
+    writes = new WriteQueue(tasks, writeThreads);
+    manifestFiles = new ManifestFiles(directory);
+    segmentFiles = new SegmentFiles(directory, writes);
+    writer = new SegmentWriter(writes, codec, segmentBytes);
+    index = new KeyIndex(pool);
+  }
+
+  /** Opens or creates a log, and rebuilds its index. It blocks, and any thread may call it. */
+  public static RecordLog open(
+      StoreDirectory directory,
+      SlotRange slots,
+      int segmentBytes,
+      PagePool pool,
+      StoreTasks tasks,
+      Executor writeThreads)
+      throws IOException {
+    RecordLog log = new RecordLog(directory, slots, segmentBytes, pool, tasks, writeThreads);
+    try {
+      log.recover();
+      return log;
+    } catch (IOException | RuntimeException e) {
+      log.index.release();
+      log.closeFiles();
+      throw e;
+    }
+  }
+
+  public static void checkSlots(Object directory, SlotRange stored, SlotRange expected)
+      throws IOException {
+    if (!stored.equals(expected)) {
+      throw new IOException(
+          "the store in %s has %s; expected %s. The partition count of a cluster cannot change"
+              .formatted(directory, stored, expected));
+    }
+  }
+
+  private void recover() throws IOException {
+    LogRecovery recovery = new LogRecovery(directory);
+    Manifest manifest = recovery.readManifest(manifestFiles, slots);
+    for (Segment segment : manifest.segments()) {
+      segmentFiles.openExisting(segment);
+      segments.addSegment(segment);
+      segments.markSealed(segment);
+      segment.durable = true;
+      recovery.readEntries(segment, item -> indexEntry(item.key(), item.entry()));
+      nextOrdinal = segment.ordinal + 1;
+    }
+    metadata = manifest.metadata();
+    revision = manifest.revision();
+    commitNanos = tasks.getNanos();
+    // A copy of the manifest may be torn or old. Both are current before any file changes.
+    writes.submitSync(manifestFiles::syncLatest);
+    writeManifest(() -> {});
+    for (String name : recovery.getUnlistedFiles()) {
+      writes.submit(() -> directory.deleteFile(name), () -> {});
+    }
+  }
+
+  /** Starts the writes. The owner thread calls it once. */
+  public void start() {
+    writes.start();
+  }
+
+  public KeyIndex getIndex() {
+    return index;
+  }
+
+  public byte @Nullable [] getMetadata() {
+    return metadata;
+  }
+
+  /** Returns false while appends should wait for the disk. */
+  public boolean hasRoom() {
+    return writer.getSubmittedBytes() < MAX_SUBMITTED_BYTES;
+  }
+
+  /** Returns true if appends that could not wait have outrun the disk. */
+  public boolean isOverfull() {
+    return writer.getSubmittedBytes() > 2 * MAX_SUBMITTED_BYTES + EntryCodec.MAX_BYTES;
+  }
+
+  public boolean isStalled() {
+    return writes.isStalled() || tasks.isReadStalled();
+  }
+
+  /** Makes the first {@code length} of {@code record} the stored record of {@code key}. */
+  public void appendRecord(Key key, byte[] record, int length) {
+    SegmentWriter.Buffer buffer =
+        reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
+    int entryLength =
+        EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
+    indexEntry(
+        key, writer.addEntry(buffer, key, IndexEntry.describeRecord(record, length), entryLength));
+  }
+
+  public void removeKey(Key key) {
+    IndexEntry entry = index.find(key);
+    if (entry != null && entry.isWritten()) {
+      appendRemoval(key, nextOrdinal);
+    } else {
+      index.remove(key);
+    }
+  }
+
+  /** Passes the record that is stored when {@code callback} runs, which may be inside this call. */
+  public void readRecord(Key key, RecordCallback callback) {
+    IndexEntry entry = index.find(key);
+    if (entry == null || !entry.isWritten()) {
+      callback.handleRecord(Bytes.EMPTY, 0, true);
+    } else if (!tryReadFromDisk(key, entry, callback)) {
+      SegmentWriter.Buffer buffer =
+          requireNonNull(writer.findBuffer(segments.getSegment(entry), entry.offset()));
+      byte[] record = codec.decodeRecord(buffer.bytes(), entry.offset() - buffer.fileOffset());
+      callback.handleRecord(record, entry.recordLength(), true);
+    }
+  }
+
+  /**
+   * Like {@link #readRecord} for a key whose current entry is {@code entry}, but returns false if
+   * that needs no disk read. {@code callback} never runs inside this call.
+   */
+  public boolean tryReadFromDisk(Key key, @Nullable IndexEntry entry, RecordCallback callback) {
+    if (entry == null || !entry.isWritten()) {
+      return false;
+    }
+    Segment segment = segments.getSegment(entry);
+    if (writer.findBuffer(segment, entry.offset()) != null) {
+      return false;
+    }
+    tasks.read(
+        segment.getFile(),
+        entry.offset(),
+        entry.length(),
+        (bytes, length) -> {
+          if (!isCurrent(key, entry, segment)) {
+            readRecord(key, callback);
+          } else if (codec.isIntact(bytes, 0, length, segment, entry.offset())) {
+            callback.handleRecord(codec.decodeRecord(bytes, 0), entry.recordLength(), true);
+          } else {
+            byte[] record =
+                RecordFormat.createDamaged(entry.version(), entry.origin(), entry.sequence());
+            callback.handleRecord(record, record.length, false);
+          }
+        });
+    return true;
+  }
+
+  /** Makes every earlier append durable. */
+  public void commit(Runnable onDurable) {
+    Segment open = writer.getSegment();
+    if (open != null) {
+      writer.seal();
+      segments.markSealed(open);
+    }
+    commitNanos = tasks.getNanos();
+    List<Segment> retired = segments.removeRetired();
+    writeManifest(
+        () -> {
+          if (open != null) {
+            open.durable = true;
+          }
+          retired.forEach(segmentFiles::releaseFile);
+          onDurable.run();
+        });
+  }
+
+  /** Replaces the checkpoint metadata, without committing. */
+  public void saveMetadata(byte[] newMetadata, Runnable onDurable) {
+    metadata = newMetadata.clone();
+    writeManifest(onDurable);
+  }
+
+  /** Returns the size of the live records, as they are stored. */
+  public long getLiveBytes() {
+    return segments.getRecordBytes();
+  }
+
+  public long getDiskBytes() {
+    Segment open = writer.getSegment();
+    return segments.getSealedSegments().stream().mapToLong(Segment::getLength).sum()
+        + (open == null ? 0 : open.dataLength)
+        + segmentFiles.getSpareBytes();
+  }
+
+  /** Frees the index, and closes the files in the background. The tasks must have stopped. */
+  public CompletableFuture<?> close() {
+    index.release();
+    return writes.close(this::closeFiles);
+  }
+
+  /** Appends a copy of the intact entry at {@code offset} of {@code source}. */
+  void appendEntry(Key key, IndexEntry entry, byte[] source, int offset) {
+    SegmentWriter.Buffer buffer = reserveRoom(entry.length());
+    System.arraycopy(source, offset, buffer.bytes(), buffer.getEndIndex(), entry.length());
+    indexEntry(key, writer.addEntry(buffer, key, entry, entry.length()));
+  }
+
+  /** Hides the key's entries, all of which are in segments before {@code endOrdinal}. */
+  void appendRemoval(Key key, long endOrdinal) {
+    SegmentWriter.Buffer buffer =
+        reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, Long.BYTES));
+    int length = EntryCodec.encodeRemoval(key, endOrdinal, buffer.bytes(), buffer.getEndIndex());
+    indexEntry(key, writer.addEntry(buffer, key, IndexEntry.describeRemoval(endOrdinal), length));
+  }
+
+  /** Returns true if the index still refers to {@code entry}, and its file was not reused. */
+  boolean isCurrent(Key key, IndexEntry entry, Segment segment) {
+    return !segment.retired && entry.equals(index.find(key));
+  }
+
+  List<Segment> getSealedSegments() {
+    return segments.getSealedSegments();
+  }
+
+  int getSegmentBytes() {
+    return segmentBytes;
+  }
+
+  long getCommitNanos() {
+    return commitNanos;
+  }
+
+  void deleteSpareFiles() {
+    segmentFiles.deleteSpares();
+  }
+
+  private SegmentWriter.Buffer reserveRoom(int maxLength) {
+    Segment segment = writer.getSegment();
+    if (segment != null && writer.isFull(segment, maxLength)) {
+      commit(() -> {});
+      segment = null;
+    }
+    if (segment == null) {
+      int salt = ThreadLocalRandom.current().nextInt();
+      segment = segmentFiles.createSegment(nextOrdinal++, salt, tasks.getWallMillis());
+      segments.addSegment(segment);
+    }
+    return writer.reserveRoom(segment, maxLength);
+  }
+
+  private void indexEntry(Key key, IndexEntry entry) {
+    segments.replaceEntry(entry.isRemoval() ? index.remove(key) : index.put(key, entry), entry);
+  }
+
+  private void closeFiles() {
+    manifestFiles.close();
+    segmentFiles.close();
+  }
+
+  private void writeManifest(Runnable onDurable) {
+    byte[] bytes = new Manifest(++revision, slots, segments.getSealedSegments(), metadata).encode();
+    writes.submit(() -> manifestFiles.write(bytes), onDurable);
+  }
+}

@@ -1,0 +1,77 @@
+package io.lineal.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.store.disk.StoreFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the log: entries ({@link EntryCodec}), then their {@link Summary} from the next block
+ * boundary. It never changes once it is sealed, and the manifest lists only sealed segments.
+ */
+public final class Segment {
+  /** The limit of {@link IndexLeaf}'s offsets. */
+  public static final int MAX_BYTES = 1 << 24;
+
+  static final String FILE_SUFFIX = ".segment";
+
+  final int fileNumber;
+
+  /** Grows with each segment of a store. A key's entry in the latest segment is its current one. */
+  final long ordinal;
+
+  /** Seeds the checksums, so that what an earlier use of the file left is never taken for data. */
+  final int salt;
+
+  final long createdMillis;
+  int dataLength;
+  int summaryLength;
+  int summaryChecksum;
+
+  /** The length of the entries that the index refers to. */
+  int recordBytes;
+
+  /** The length of the removals that have not been carried over to a later segment. */
+  int removalBytes;
+
+  /** True once its file is complete and a manifest lists it. */
+  boolean durable;
+
+  /** True if it is to be cleaned whatever its share of dead entries. */
+  boolean needsCleaning;
+
+  /** True once it has no live entry. Its file is reused after a manifest without it is durable. */
+  boolean retired;
+
+  /** The time before which it is not cleaned again, after damaged records have prevented that. */
+  @Nullable Long retryNanos;
+
+  volatile @Nullable StoreFile file;
+
+  Segment(int fileNumber, long ordinal, int salt, long createdMillis) {
+    this.fileNumber = fileNumber;
+    this.ordinal = ordinal;
+    this.salt = salt;
+    this.createdMillis = createdMillis;
+  }
+
+  static String getFileName(int fileNumber) {
+    return fileNumber + FILE_SUFFIX;
+  }
+
+  StoreFile getFile() {
+    return requireNonNull(file);
+  }
+
+  int getSummaryOffset() {
+    return StoreFile.alignToBlock(dataLength);
+  }
+
+  int getLength() {
+    return getSummaryOffset() + StoreFile.alignToBlock(summaryLength);
+  }
+
+  int getLiveBytes() {
+    return recordBytes + removalBytes;
+  }
+}

@@ -1,0 +1,138 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Key;
+import io.lineal.store.disk.StoreTasks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Passes the live records of durable segments to a visitor, in short steps. It reads the summary,
+ * and then only the parts of the file that have records which the visitor needs.
+ */
+final class SegmentWalk {
+  private static final int MAX_READ_BYTES = 192 << 10;
+  private static final int MAX_STEP_ITEM_COUNT = 192;
+  private static final long POLL_NANOS = Duration.ofMillis(2).toNanos();
+
+  private final RecordLog log;
+  private final StoreTasks tasks;
+  private final Visitor visitor;
+  private final Summary summary = new Summary();
+  private final EntryCodec codec = new EntryCodec();
+
+  /** What a walk does with a segment's entries. */
+  interface Visitor {
+    /** Returns false to postpone the next step. */
+    boolean isReady();
+
+    /** Returns true if {@link #visitRecord} should get the stored form of a live record. */
+    boolean needsRecord(Key key);
+
+    /** Handles the intact entry at {@code offset} of {@code bytes}. */
+    void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset);
+
+    void visitRemoval(Key key, IndexEntry entry, Segment segment);
+
+    /** Handles a live record that is damaged, or stands in for one that was. */
+    void visitDamaged(Key key);
+
+    void finishSegment(Segment segment);
+  }
+
+  SegmentWalk(RecordLog log, StoreTasks tasks, Visitor visitor) {
+    this.log = log;
+    this.tasks = tasks;
+    this.visitor = visitor;
+  }
+
+  /** Starts a walk. The previous one must have finished. */
+  void start(Segment segment) {
+    tasks.read(
+        segment.getFile(),
+        segment.getSummaryOffset(),
+        segment.summaryLength,
+        (bytes, length) -> {
+          if (summary.load(segment, bytes, length) || segment.retired) {
+            runStep(segment, summary.createReader(segment));
+          } else {
+            rebuildSummary(segment);
+          }
+        });
+  }
+
+  private void rebuildSummary(Segment segment) {
+    segment.needsCleaning = true;
+    tasks.read(
+        segment.getFile(),
+        0,
+        segment.dataLength,
+        (bytes, length) -> {
+          if (summary.rebuild(segment, bytes, length) || segment.retired) {
+            runStep(segment, summary.createReader(segment));
+          } else {
+            // Opening the store again shows whether the damage is permanent.
+            tasks.fail(new IOException(Segment.getFileName(segment.fileNumber) + " is unreadable"));
+          }
+        });
+  }
+
+  private void runStep(Segment segment, Summary.Reader items) {
+    if (segment.retired || !items.hasNext()) {
+      visitor.finishSegment(segment);
+      return;
+    }
+    if (!visitor.isReady()) {
+      tasks.schedule(POLL_NANOS, () -> runStep(segment, items));
+      return;
+    }
+    List<Summary.Item> needed = selectItems(segment, items);
+    if (needed.isEmpty()) {
+      tasks.execute(() -> runStep(segment, items));
+      return;
+    }
+    int start = needed.getFirst().entry().offset();
+    IndexEntry last = needed.getLast().entry();
+    tasks.read(
+        segment.getFile(),
+        start,
+        last.offset() + last.length() - start,
+        (bytes, length) -> {
+          needed.forEach(item -> visitItem(segment, item, bytes, start, length));
+          tasks.execute(() -> runStep(segment, items));
+        });
+  }
+
+  private List<Summary.Item> selectItems(Segment segment, Summary.Reader items) {
+    List<Summary.Item> needed = new ArrayList<>();
+    int endOffset = items.getEntryOffset() + MAX_READ_BYTES;
+    for (int count = 0;
+        count < MAX_STEP_ITEM_COUNT && items.hasNext() && items.getEntryOffset() < endOffset;
+        count++) {
+      Summary.Item item = items.next();
+      if (item.entry().isRemoval()) {
+        visitor.visitRemoval(item.key(), item.entry(), segment);
+      } else if (log.isCurrent(item.key(), item.entry(), segment)
+          && visitor.needsRecord(item.key())) {
+        needed.add(item);
+      }
+    }
+    return needed;
+  }
+
+  private void visitItem(Segment segment, Summary.Item item, byte[] bytes, int start, int length) {
+    IndexEntry entry = item.entry();
+    if (!log.isCurrent(item.key(), entry, segment)) {
+      return;
+    }
+    int offset = entry.offset() - start;
+    boolean intact = codec.isIntact(bytes, offset, length, segment, entry.offset());
+    if (intact) {
+      visitor.visitRecord(item.key(), entry, bytes, offset);
+    }
+    if (!intact || EntryCodec.isMarkedDamaged(bytes, offset)) {
+      visitor.visitDamaged(item.key());
+    }
+  }
+}

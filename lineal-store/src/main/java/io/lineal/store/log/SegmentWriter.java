@@ -1,0 +1,175 @@
+package io.lineal.store.log;
+
+import static io.lineal.store.disk.StoreFile.BLOCK_BYTES;
+import static io.lineal.store.disk.StoreFile.alignToBlock;
+
+import io.lineal.protocol.Key;
+import io.lineal.store.disk.WriteQueue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills one segment at a time, in large writes. Each entry lies within one {@link Buffer}, from
+ * which it can be read until that is written. A buffer therefore starts with the last, partial
+ * block of the previous one, and writes that block again.
+ */
+final class SegmentWriter {
+  /** Arrays from 256 KiB up get pages of their own from ZGC, which can pause the process. */
+  private static final int BUFFER_BYTES = 252 << 10;
+
+  private static final int MAX_SPARE_BUFFER_COUNT = 2;
+
+  /** Bounds the summary of tiny records, which is read and held in one piece. */
+  private static final int SEGMENT_BYTES_PER_SUMMARY_BYTE = 8;
+
+  private final WriteQueue writes;
+  private final EntryCodec codec;
+  private final int segmentBytes;
+  private final Summary summary = new Summary();
+  private final Deque<Buffer> unwrittenBuffers = new ArrayDeque<>();
+  private final Deque<byte[]> spareArrays = new ArrayDeque<>();
+  private @Nullable Buffer buffer;
+  private long submittedBytes;
+
+  /** The bytes of {@code segment} from {@code fileOffset} on. */
+  record Buffer(Segment segment, int fileOffset, byte[] bytes) {
+    /** Returns the index at which the segment's next entry belongs. */
+    int getEndIndex() {
+      return segment.dataLength - fileOffset;
+    }
+  }
+
+  SegmentWriter(WriteQueue writes, EntryCodec codec, int segmentBytes) {
+    this.writes = writes;
+    this.codec = codec;
+    this.segmentBytes = segmentBytes;
+  }
+
+  /** Returns the segment that is being filled, if any. */
+  @Nullable Segment getSegment() {
+    return buffer == null ? null : buffer.segment();
+  }
+
+  /** Returns true if an entry of {@code maxLength} belongs in the next segment. */
+  boolean isFull(Segment segment, int maxLength) {
+    int summaryLength = summary.getLength() + Summary.MAX_ITEM_BYTES;
+    return alignToBlock(segment.dataLength + maxLength) + summaryLength > segmentBytes
+        || summaryLength > segmentBytes / SEGMENT_BYTES_PER_SUMMARY_BYTE;
+  }
+
+  /** Returns a buffer of {@code segment} that has room for {@code maxLength} more bytes. */
+  Buffer reserveRoom(Segment segment, int maxLength) {
+    Buffer current = buffer;
+    if (current != null && current.getEndIndex() + maxLength <= current.bytes().length) {
+      return current;
+    }
+    int carriedLength = segment.dataLength % BLOCK_BYTES;
+    Buffer next =
+        new Buffer(
+            segment,
+            segment.dataLength - carriedLength,
+            acquireArray(alignToBlock(carriedLength + maxLength)));
+    if (current != null) {
+      int carried = current.getEndIndex() - carriedLength;
+      System.arraycopy(current.bytes(), carried, next.bytes(), 0, carriedLength);
+      submitBuffer(current);
+    }
+    unwrittenBuffers.add(next);
+    buffer = next;
+    return next;
+  }
+
+  /** Adds the entry that the caller has encoded at the end of {@code target}. */
+  IndexEntry addEntry(Buffer target, Key key, IndexEntry description, int length) {
+    Segment segment = target.segment();
+    IndexEntry entry = description.withLocation(segment.fileNumber, segment.dataLength, length);
+    codec.putChecksum(target.bytes(), target.getEndIndex(), segment, segment.dataLength);
+    summary.add(key, entry);
+    segment.dataLength += length;
+    return entry;
+  }
+
+  /** Ends the segment. It is durable when the writes submitted later run. */
+  void seal() {
+    Buffer last = buffer;
+    if (last == null) {
+      return;
+    }
+    buffer = null;
+    submitBuffer(last);
+    Segment segment = last.segment();
+    segment.summaryLength = summary.getLength();
+    segment.summaryChecksum = summary.computeChecksum(segment);
+    // Full segments get one length, so that a reused file neither grows nor shrinks.
+    int fileLength =
+        segment.getLength() > segmentBytes - segmentBytes / 64
+            ? Math.max(segmentBytes, segment.getLength())
+            : segment.getLength();
+    submitSummary(segment, fileLength);
+    writes.submit(() -> segment.getFile().truncate(fileLength), () -> {});
+    writes.submitSync(() -> segment.getFile().sync());
+    summary.clear();
+  }
+
+  /** Returns the buffer that has the entry at {@code fileOffset}, unless that has been written. */
+  @Nullable Buffer findBuffer(Segment segment, int fileOffset) {
+    if (unwrittenBuffers.isEmpty() || segment.ordinal < getOldestUnwrittenOrdinal()) {
+      return null;
+    }
+    for (Buffer candidate : unwrittenBuffers.reversed()) {
+      if (candidate.segment() == segment && candidate.fileOffset() <= fileOffset) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the memory of the writes that the disk has not completed. */
+  long getSubmittedBytes() {
+    return submittedBytes;
+  }
+
+  private long getOldestUnwrittenOrdinal() {
+    return unwrittenBuffers.getFirst().segment().ordinal;
+  }
+
+  private void submitBuffer(Buffer full) {
+    int length = alignToBlock(full.getEndIndex());
+    Arrays.fill(full.bytes(), full.getEndIndex(), length, (byte) 0);
+    submitWrite(full, length, unwrittenBuffers::removeFirst);
+  }
+
+  private void submitSummary(Segment segment, int fileLength) {
+    for (int offset = segment.getSummaryOffset(); offset < fileLength; offset += BUFFER_BYTES) {
+      byte[] bytes = acquireArray(BUFFER_BYTES);
+      int start = Math.min(offset - segment.getSummaryOffset(), summary.getLength());
+      int count = Math.min(summary.getLength() - start, BUFFER_BYTES);
+      int length = Math.min(fileLength - offset, BUFFER_BYTES);
+      System.arraycopy(summary.getBytes(), start, bytes, 0, count);
+      Arrays.fill(bytes, count, length, (byte) 0);
+      submitWrite(new Buffer(segment, offset, bytes), length, () -> {});
+    }
+  }
+
+  private void submitWrite(Buffer source, int length, Runnable onWritten) {
+    byte[] bytes = source.bytes();
+    submittedBytes += bytes.length;
+    writes.submit(
+        () -> source.segment().getFile().write(source.fileOffset(), bytes, length),
+        () -> {
+          onWritten.run();
+          submittedBytes -= bytes.length;
+          if (bytes.length == BUFFER_BYTES && spareArrays.size() < MAX_SPARE_BUFFER_COUNT) {
+            spareArrays.push(bytes);
+          }
+        });
+  }
+
+  private byte[] acquireArray(int minLength) {
+    return minLength > BUFFER_BYTES || spareArrays.isEmpty()
+        ? new byte[Math.max(minLength, BUFFER_BYTES)]
+        : spareArrays.pop();
+  }
+}

@@ -1,0 +1,123 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The list of a segment's entries, from which the index is rebuilt without reading them. For each:
+ * the varint key length, the key, the u8 origin, and the varints entry length, record length,
+ * version, sequence and expiry time. The expiry time is 0, for never.
+ */
+final class Summary {
+  static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 1 + 6 * ByteCursor.MAX_VARINT_BYTES;
+
+  private static final long NO_EXPIRY = 0;
+
+  private byte[] bytes = new byte[MAX_ITEM_BYTES];
+  private int length;
+
+  /** One entry of the segment. */
+  record Item(Key key, IndexEntry entry) {}
+
+  /** Iterates over the items of a summary that does not change meanwhile. */
+  final class Reader {
+    private final ByteCursor input = new ByteCursor(bytes, 0);
+    private final int fileNumber;
+    private int entryOffset;
+
+    private Reader(int fileNumber) {
+      this.fileNumber = fileNumber;
+    }
+
+    boolean hasNext() {
+      return input.getOffset() < length;
+    }
+
+    /** Returns the file offset of the next item's entry. */
+    int getEntryOffset() {
+      return entryOffset;
+    }
+
+    Item next() {
+      int keyLength = (int) input.getVarint();
+      Key key = Key.copyOf(bytes, input.getOffset(), keyLength);
+      input.skip(keyLength);
+      int origin = (byte) input.getByte();
+      IndexEntry entry =
+          new IndexEntry(
+              fileNumber,
+              entryOffset,
+              (int) input.getVarint(),
+              (int) input.getVarint(),
+              origin,
+              input.getVarint(),
+              input.getVarint());
+      var _ = input.getVarint(); // The expiry time.
+      entryOffset += entry.length();
+      return new Item(key, entry);
+    }
+  }
+
+  Reader createReader(Segment segment) {
+    return new Reader(segment.fileNumber);
+  }
+
+  void add(Key key, IndexEntry entry) {
+    ensureCapacity(length + MAX_ITEM_BYTES);
+    byte[] keyBytes = key.getBytes();
+    ByteCursor output = new ByteCursor(bytes, length);
+    output.putVarint(keyBytes.length).put(keyBytes, 0, keyBytes.length).putByte(entry.origin());
+    output.putVarint(entry.length()).putVarint(entry.recordLength());
+    output.putVarint(entry.version()).putVarint(entry.sequence()).putVarint(NO_EXPIRY);
+    length = output.getOffset();
+  }
+
+  /** Adopts the start of {@code source}, and returns true if it is the summary of the segment. */
+  boolean load(Segment segment, byte[] source, int sourceLength) {
+    ensureCapacity(sourceLength);
+    System.arraycopy(source, 0, bytes, 0, sourceLength);
+    length = sourceLength;
+    return length == segment.summaryLength && computeChecksum(segment) == segment.summaryChecksum;
+  }
+
+  /** Derives the summary from the entries in {@code data}, and returns false if one is damaged. */
+  boolean rebuild(Segment segment, byte[] data, int dataLength) {
+    EntryCodec codec = new EntryCodec();
+    int offset = 0;
+    clear();
+    while (codec.isIntact(data, offset, dataLength, segment, offset)) {
+      int entryLength = EntryCodec.getLength(data, offset);
+      add(
+          EntryCodec.getKey(data, offset),
+          codec.describeEntry(data, offset).withLocation(segment.fileNumber, offset, entryLength));
+      offset += entryLength;
+    }
+    return offset == segment.dataLength;
+  }
+
+  int computeChecksum(Segment segment) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue() ^ segment.salt;
+  }
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  void clear() {
+    length = 0;
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (bytes.length < capacity) {
+      bytes = Arrays.copyOf(bytes, Math.max(capacity, 2 * bytes.length));
+    }
+  }
+}

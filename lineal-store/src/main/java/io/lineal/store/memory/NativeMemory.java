@@ -1,0 +1,70 @@
+package io.lineal.store.memory;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** Allocates off-heap memory from the C library, which, unlike an arena, does not touch it. */
+@SuppressWarnings("restricted") // The launcher passes --enable-native-access.
+public final class NativeMemory {
+  /** The whole address space. Because it is a constant, the JIT removes its liveness checks. */
+  public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+
+  private static final int MADV_HUGEPAGE = 14;
+
+  private static final MethodHandle ALIGNED_ALLOC =
+      linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle FREE =
+      linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+
+  private NativeMemory() {}
+
+  /**
+   * Returns the address of {@code byteCount} uninitialized bytes, a multiple of 2 MiB. They are
+   * backed by huge pages if the kernel accepts the advice.
+   */
+  static long allocate(long byteCount) {
+    long address = allocateAligned(HUGE_PAGE_BYTES, byteCount);
+    try {
+      MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE);
+    } catch (Throwable e) {
+      throw new LinkageError("the call to madvise failed", e);
+    }
+    return address;
+  }
+
+  /** Returns the address of {@code byteCount} uninitialized bytes, a multiple of the alignment. */
+  public static long allocateAligned(long alignment, long byteCount) {
+    long address;
+    try {
+      address = (long) ALIGNED_ALLOC.invokeExact(alignment, byteCount);
+    } catch (Throwable e) {
+      throw new LinkageError("the call to aligned_alloc failed", e);
+    }
+    if (address == 0) {
+      throw new OutOfMemoryError("cannot allocate " + byteCount + " bytes of native memory");
+    }
+    return address;
+  }
+
+  public static void free(long address) {
+    try {
+      FREE.invokeExact(address);
+    } catch (Throwable e) {
+      throw new LinkageError("the call to free failed", e);
+    }
+  }
+
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

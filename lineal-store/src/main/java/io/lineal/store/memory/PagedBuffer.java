@@ -1,0 +1,92 @@
+package io.lineal.store.memory;
+
+import static io.lineal.store.memory.NativeMemory.ALL;
+import static io.lineal.store.memory.PagePool.PAGE_BYTES;
+import static io.lineal.store.memory.PagePool.PAGE_SHIFT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/** An off-heap byte array made of pool pages, which grows and shrinks without copying. */
+public final class PagedBuffer {
+  /** Prevents a size that oscillates around a page boundary from locking the pool each time. */
+  private static final int SHRINK_SLACK_BYTES = PAGE_BYTES / 4;
+
+  private final PagePool pool;
+  private long[] pages = new long[0];
+  private int pageCount;
+
+  public PagedBuffer(PagePool pool) {
+    this.pool = pool;
+  }
+
+  /** Sets the size. Added bytes are uninitialized. */
+  public void resize(long byteCount) {
+    while ((long) pageCount << PAGE_SHIFT < byteCount) {
+      if (pageCount == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+      }
+      pages[pageCount] = pool.acquirePage();
+      pageCount++;
+    }
+    while ((long) (pageCount - 1) << PAGE_SHIFT >= byteCount + SHRINK_SLACK_BYTES) {
+      pool.releasePage(pages[--pageCount]);
+    }
+  }
+
+  /** Returns every page to the pool. A later access throws instead of reading freed memory. */
+  public void release() {
+    while (pageCount > 0) {
+      pool.releasePage(pages[--pageCount]);
+    }
+    pages = new long[0];
+  }
+
+  /** Returns the address of the byte at {@code offset}; memory is contiguous to the page's end. */
+  public long getAddress(long offset) {
+    return pages[(int) (offset >>> PAGE_SHIFT)] + (offset & (PAGE_BYTES - 1));
+  }
+
+  public long getLong(long index) {
+    return ALL.get(JAVA_LONG_UNALIGNED, getAddress(index * Long.BYTES));
+  }
+
+  public void setLong(long index, long value) {
+    ALL.set(JAVA_LONG_UNALIGNED, getAddress(index * Long.BYTES), value);
+  }
+
+  public void read(long offset, byte[] target, int targetOffset, int length) {
+    for (int done = 0; done < length; ) {
+      int count = getContiguousBytes(offset + done, length - done);
+      MemorySegment.copy(
+          ALL, JAVA_BYTE, getAddress(offset + done), target, targetOffset + done, count);
+      done += count;
+    }
+  }
+
+  public void write(long offset, byte[] source, int sourceOffset, int length) {
+    for (int done = 0; done < length; ) {
+      int count = getContiguousBytes(offset + done, length - done);
+      MemorySegment.copy(
+          source, sourceOffset + done, ALL, JAVA_BYTE, getAddress(offset + done), count);
+      done += count;
+    }
+  }
+
+  /** Copies between two ranges that do not overlap. */
+  public void copy(long sourceOffset, long targetOffset, int length) {
+    for (int done = 0; done < length; ) {
+      long source = sourceOffset + done;
+      long target = targetOffset + done;
+      int count = getContiguousBytes(target, getContiguousBytes(source, length - done));
+      MemorySegment.copy(ALL, getAddress(source), ALL, getAddress(target), count);
+      done += count;
+    }
+  }
+
+  private static int getContiguousBytes(long offset, int limit) {
+    return Math.min(limit, PAGE_BYTES - (int) (offset & (PAGE_BYTES - 1)));
+  }
+}

@@ -1,0 +1,98 @@
+package io.lineal.store.upgrade;
+
+import io.lineal.core.format.SlotRange;
+import io.lineal.files.DurableFiles;
+import io.lineal.store.OfflineStore;
+import io.lineal.store.disk.CorruptStoreException;
+import io.lineal.store.log.RecordLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the records of a version 1 store into a current one, a sixteenth at a time, so that it
+ * needs little more space than the old store had. An empty file {@code converted-N} says that range
+ * N is durable in the new store, and lets an interrupted conversion continue after it.
+ */
+public final class RocksDbConversion {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbConversion.class);
+  private static final int MAX_RANGE_COUNT = 16;
+
+  private final Path directory;
+  private final RocksDbState state;
+
+  /** Checks that {@code directory} has a store of {@code slots}. */
+  public RocksDbConversion(Path directory, SlotRange slots) throws IOException {
+    this.directory = directory;
+    state = RocksDbState.read(directory);
+    RecordLog.checkSlots(directory, state.slots(), slots);
+    if (!Files.exists(directory.resolve("CURRENT"))) {
+      throw new CorruptStoreException(directory + " lacks the file CURRENT", null);
+    }
+  }
+
+  /** Returns true if {@code directory} has a version 1 store whose creation was completed. */
+  public static boolean isRocksDbStore(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .anyMatch(name -> name.equals(RocksDbState.FILE_NAME) || name.endsWith(".sst"));
+    }
+  }
+
+  /** Copies what {@code target} still lacks. The caller then deletes the old store's directory. */
+  public void convertTo(OfflineStore target) throws IOException {
+    // By default the library is unpacked to a new temporary file, which a killed process leaves.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+    try (RocksDbRanges ranges = new RocksDbRanges(directory)) {
+      if (IntStream.range(0, MAX_RANGE_COUNT).noneMatch(this::isConverted)
+          && ranges.isBehind(state)) {
+        throw new CorruptStoreException(
+            "the data in " + directory + " is older than its checkpoint", null);
+      }
+      copyRanges(ranges, target);
+    } catch (RocksDBException e) {
+      String message = "cannot read the store in " + directory + ": " + e.getMessage();
+      throw e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption
+          ? new CorruptStoreException(message, e)
+          : new IOException(message, e);
+    }
+    if (state.metadata() != null) {
+      target.saveMetadata(state.metadata());
+    }
+  }
+
+  private void copyRanges(RocksDbRanges ranges, OfflineStore target)
+      throws RocksDBException, IOException {
+    for (Map.Entry<Integer, Long> range : ranges.findGenerations().entrySet()) {
+      if (!isConverted(range.getKey())) {
+        LOG.info("Converting range {} of the store in {}", range.getKey(), directory);
+        ranges.copyGeneration(range.getValue(), target);
+        target.flush();
+        DurableFiles.write(getMarker(range.getKey()), new byte[0]);
+      }
+      ranges.deleteFiles(range.getValue());
+    }
+  }
+
+  private boolean isConverted(int range) {
+    return Files.exists(getMarker(range));
+  }
+
+  private Path getMarker(int range) {
+    return directory.resolve("converted-" + range);
+  }
+}

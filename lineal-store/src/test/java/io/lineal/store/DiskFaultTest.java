@@ -1,0 +1,242 @@
+package io.lineal.store;
+
+import static io.lineal.store.SimulatedMachine.SEGMENT_BYTES;
+import static io.lineal.store.TestRecords.createKey;
+import static io.lineal.store.TestRecords.createRecord;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.store.disk.CorruptStoreException;
+import io.lineal.store.memory.PagePool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a checkpointed store does about damaged files, a full disk, and dead records. */
+final class DiskFaultTest {
+  private static final int RECORD_COUNT = 1000;
+  private static final int RECORD_BYTES = 2000;
+  private static final long CACHE_BYTES = 200 << 10;
+  private static final byte[] METADATA = {1, 2, 3};
+
+  private final PagePool pool = new PagePool();
+  private final Random random = new Random(1);
+  private final SimulatedDirectory directory = new SimulatedDirectory();
+  private SimulatedMachine machine = new SimulatedMachine(directory, pool, CACHE_BYTES, random);
+
+  DiskFaultTest() throws IOException {
+    putRecords(0, RECORD_COUNT, 1);
+    machine.blocking.flush();
+    machine.blocking.saveMetadata(METADATA);
+  }
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  @Test
+  void flippedByteAnywhereCostsAtMostOneRecord() throws IOException {
+    int damagedCount = 0;
+    for (String name : directory.listFiles()) {
+      for (int trial = 0; trial < 12; trial++) {
+        SimulatedDirectory image = directory.createCrashImage(random);
+        byte[] bytes = image.getBytes(name);
+        int tailLength = trial < 4 ? Math.min(bytes.length, 8192) : bytes.length;
+        bytes[trial == 0 ? 9 : bytes.length - 1 - random.nextInt(tailLength)] ^= 1;
+        try (SimulatedMachine opened = new SimulatedMachine(image, pool, 0, random)) {
+          assertThat(opened.store.getInitialMetadata()).isEqualTo(METADATA);
+          List<Key> damaged = verifyRecords(opened);
+          assertThat(damaged).hasSizeLessThan(2);
+          damagedCount += damaged.size();
+        }
+      }
+    }
+    assertThat(damagedCount).isPositive();
+  }
+
+  @Test
+  void damagedRecordKeepsItsSegmentUntilItIsRepaired() throws IOException {
+    directory.getBytes("0.segment")[100] ^= 1;
+    restartMachine();
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(3));
+    Key key = machine.damagedKeys.getFirst();
+    directory.getBytes("0.segment")[100] ^= 1;
+    machine.runFor(Duration.ofSeconds(6));
+    assertThat(machine.blocking.get(key)).isEqualTo(createRecord(key, 1, RECORD_BYTES));
+  }
+
+  @Test
+  void damagedSummaryIsRewritten() throws IOException {
+    byte[] bytes = directory.getBytes("0.segment");
+    Arrays.fill(bytes, bytes.length - 4096, bytes.length, (byte) 0);
+    restartMachine();
+
+    machine.runFor(Duration.ofMinutes(2));
+
+    assertThat(directory.listFiles()).doesNotContain("0.segment");
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  @Test
+  void lostKeysAreReportedAsCorruption() {
+    SimulatedDirectory missingSegment = directory.createCrashImage(random);
+    missingSegment.deleteFile("1.segment");
+    SimulatedDirectory erasedSegment = directory.createCrashImage(random);
+    Arrays.fill(erasedSegment.getBytes("1.segment"), (byte) 0);
+    SimulatedDirectory swappedSegment = directory.createCrashImage(random);
+    byte[] other = swappedSegment.getBytes("2.segment");
+    byte[] swapped = swappedSegment.getBytes("1.segment");
+    System.arraycopy(other, 0, swapped, 0, Math.min(other.length, swapped.length));
+    SimulatedDirectory noManifest = directory.createCrashImage(random);
+    noManifest.deleteFile("manifest.0");
+    noManifest.getBytes("manifest.1")[30] ^= 1;
+
+    for (var image : List.of(missingSegment, erasedSegment, swappedSegment, noManifest)) {
+      assertThatThrownBy(() -> new SimulatedMachine(image, pool, 0, random))
+          .isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
+  void laterFormatVersionIsRefusedButIsNotCorruption() {
+    byte[] manifest = directory.getBytes("manifest.1");
+    Bytes.putInt(manifest, 8, 3);
+    CRC32C checksum = new CRC32C();
+    checksum.update(manifest, 4, Bytes.getInt(manifest, 4) - 4);
+    Bytes.putInt(manifest, 0, (int) checksum.getValue());
+
+    assertThatThrownBy(this::restartMachine)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("format version 3; expected 2");
+  }
+
+  @Test
+  void fullDiskStallsWritesButNotReadsAndThenRecovers() throws IOException {
+    directory.setFull(true);
+    int count = RECORD_COUNT;
+    for (; !machine.store.isFull(); count++) {
+      putRecords(count, count + 1, 1);
+      machine.runFor(Duration.ofMillis(2));
+    }
+    AtomicBoolean flushed = new AtomicBoolean();
+    machine.store.flush(0, () -> flushed.set(true));
+    machine.runFor(Duration.ofSeconds(5));
+    assertThat(machine.store.isDiskStalled()).isTrue();
+    assertThat(flushed).isFalse();
+    assertThat(verifyRecords(machine)).isEmpty();
+
+    directory.setFull(false);
+    machine.runUntil(flushed::get);
+
+    assertThat(machine.store.isDiskStalled()).isFalse();
+    restartMachine();
+    assertThat(verifyRecords(machine)).isEmpty();
+    assertThat(machine.store.getStatistics().recordCount()).isEqualTo(count);
+  }
+
+  @Test
+  void failedSyncStopsTheStoreAtItsLastCheckpoint() throws IOException {
+    putRecords(0, 10, 2);
+    directory.setFailingSyncs(true);
+    machine.store.flush(0, () -> machine.store.saveMetadata(new byte[] {9}, () -> {}));
+    machine.runFor(Duration.ofSeconds(5));
+    assertThat(machine.getFailure()).isInstanceOf(IOException.class);
+
+    directory.setFailingSyncs(false);
+    restartMachine();
+
+    assertThat(machine.store.getInitialMetadata()).isEqualTo(METADATA);
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  @Test
+  void cleaningBoundsTheSpaceOfOverwrittenRecords() {
+    for (int count = 0; count < 20 * RECORD_COUNT; count++) {
+      int index = random.nextInt(RECORD_COUNT);
+      putRecords(index, index + 1, 1);
+      machine.runFor(Duration.ofMillis(1));
+    }
+    machine.blocking.flush();
+    machine.runFor(Duration.ofMinutes(2));
+
+    long liveBytes = machine.store.getStatistics().liveBytes();
+    assertThat(directory.getTotalBytes()).isLessThan(liveBytes * 16 / 10 + 2 * SEGMENT_BYTES);
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  @Test
+  void checkpointsOfFewWritesLeaveFewFiles() {
+    for (int index = 0; index < 200; index++) {
+      putRecords(RECORD_COUNT + index, RECORD_COUNT + index + 1, 1);
+      machine.blocking.flush();
+      machine.runFor(Duration.ofMinutes(2));
+    }
+
+    assertThat(directory.listFiles()).hasSizeLessThan(60);
+  }
+
+  @Test
+  void removedKeyLeavesTheFilesWithinTwoDays() throws IOException {
+    Key key = Key.of("erased@example.com");
+    machine.blocking.put(key, createRecord(key, 1, RECORD_BYTES));
+    machine.blocking.flush();
+    machine.store.remove(key);
+    machine.blocking.flush();
+    assertThat(isInFiles(key)).isTrue();
+
+    for (int day = 0; day < 2; day++) {
+      machine.stepWallClock(Duration.ofHours(25));
+      machine.runFor(Duration.ofMinutes(3));
+    }
+
+    assertThat(isInFiles(key)).isFalse();
+    restartMachine();
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  private boolean isInFiles(Key key) {
+    return directory.listFiles().stream()
+        .anyMatch(name -> new String(directory.getBytes(name), ISO_8859_1).contains("" + key));
+  }
+
+  private void restartMachine() throws IOException {
+    machine.close();
+    machine = new SimulatedMachine(directory, pool, CACHE_BYTES, random);
+  }
+
+  private void putRecords(int firstIndex, int endIndex, long version) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      machine.blocking.put(createKey(index), createRecord(createKey(index), version, RECORD_BYTES));
+    }
+  }
+
+  /** Checks that each record is its first version or a stand-in for it, and returns those keys. */
+  private static List<Key> verifyRecords(SimulatedMachine opened) {
+    List<ScanPage.Entry> entries = opened.blocking.scanAll(1 << 20, (_, _) -> true);
+    assertThat(entries.size()).isGreaterThanOrEqualTo(RECORD_COUNT);
+    List<ScanPage.Entry> different =
+        entries.stream()
+            .filter(
+                entry -> !Arrays.equals(entry.record(), createRecord(entry.key(), 1, RECORD_BYTES)))
+            .toList();
+    for (ScanPage.Entry entry : different) {
+      assertThat(entry.record()).isEqualTo(RecordFormat.createDamaged(1, 1, 1));
+      assertThat(opened.blocking.get(entry.key())).isEqualTo(entry.record());
+      assertThat(opened.damagedKeys).contains(entry.key());
+    }
+    return different.stream().map(ScanPage.Entry::key).toList();
+  }
+}

@@ -1,0 +1,197 @@
+package io.lineal.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPage;
+import io.lineal.store.memory.PagePool;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs random puts, removals, reads and checkpoints, with full disks and killed processes. After
+ * every write and sync it opens what a power loss could leave, and compares that with a model.
+ * {@code -DpowerLoss.seedCount=N} runs more seeds.
+ */
+final class PowerLossTest {
+  private static final int KEY_COUNT = 150;
+  private static final int OPERATION_COUNT = 4000;
+  private static final long REMOVED = 0;
+
+  private final PagePool pool = new PagePool();
+  private final List<Key> keys =
+      IntStream.range(0, KEY_COUNT).mapToObj(TestRecords::createKey).toList();
+
+  /** For each key, the changes that a crash may leave. The last one is current. */
+  private final Map<Key, List<Change>> changes = new HashMap<>();
+
+  private final SimulatedDirectory directory = new SimulatedDirectory();
+  private final Random random = new Random();
+  private long changeCount;
+  private long durablePosition;
+  private boolean checkpointing;
+  private int imageCount;
+
+  private record Change(long position, long version) {}
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("powerLoss.seedCount", 6));
+  }
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyCrashLeavesTheLastCheckpointOrLaterValues(long seed) throws IOException {
+    random.setSeed(seed);
+    keys.forEach(key -> changes.put(key, new ArrayList<>(List.of(new Change(0, REMOVED)))));
+    directory.setChangeListener(this::verifyCrashImage);
+    long cacheBytes = List.of(100 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
+    SimulatedMachine machine = new SimulatedMachine(directory, pool, cacheBytes, random);
+    for (int operation = 0; operation < OPERATION_COUNT; operation++) {
+      runOperation(machine);
+      if (random.nextInt(500) == 0) {
+        machine = restartProcess(machine, cacheBytes);
+      }
+    }
+    machine.close();
+
+    assertThat(durablePosition).isPositive();
+    assertThat(imageCount).isGreaterThan(100);
+  }
+
+  private void runOperation(SimulatedMachine machine) {
+    Key key = keys.get(random.nextInt(KEY_COUNT));
+    int choice = random.nextInt(1000);
+    machine.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
+    if (choice < 300) {
+      machine.store.load(key, () -> verifyCached(machine, key));
+    } else if (choice < 850) {
+      putRecord(machine, key);
+    } else if (choice < 975) {
+      machine.store.remove(key);
+      getChanges(key).add(new Change(++changeCount, REMOVED));
+    } else if (choice < 994) {
+      startCheckpoint(machine);
+    } else if (choice < 996) {
+      machine.stepWallClock(Duration.ofDays(2));
+      machine.runFor(Duration.ofSeconds(random.nextInt(15)));
+    } else {
+      directory.setFull(true);
+      machine.schedule(random.nextLong(2_000_000_000), () -> directory.setFull(false));
+    }
+  }
+
+  private void putRecord(SimulatedMachine machine, Key key) {
+    machine.runUntil(() -> !machine.store.isFull());
+    byte[] record = createRecord(key, ++changeCount);
+    machine.store.put(key, record, 0, record.length);
+    getChanges(key).add(new Change(changeCount, changeCount));
+  }
+
+  private void verifyCached(SimulatedMachine machine, Key key) {
+    long version = getChanges(key).getLast().version();
+    assertThat(machine.store.find(key)).isNotEqualTo(RecordStore.NOT_CACHED);
+    assertThat(machine.blocking.getCached(key))
+        .isEqualTo(version == REMOVED ? null : createRecord(key, version));
+  }
+
+  private void startCheckpoint(SimulatedMachine machine) {
+    if (checkpointing) {
+      return;
+    }
+    checkpointing = true;
+    long position = changeCount;
+    byte[] metadata = new byte[Long.BYTES + random.nextInt(10_000)];
+    Bytes.putLong(metadata, 0, position);
+    machine.store.flush(
+        random.nextLong(100_000_000),
+        () -> {
+          dropChangesBefore(position);
+          machine.store.saveMetadata(
+              metadata,
+              () -> {
+                durablePosition = position;
+                checkpointing = false;
+              });
+        });
+  }
+
+  private void dropChangesBefore(long position) {
+    for (List<Change> history : changes.values()) {
+      while (history.size() > 1 && history.get(1).position() <= position) {
+        history.removeFirst();
+      }
+    }
+  }
+
+  /** The kill keeps the unsynced writes, which a later power loss can still drop. */
+  private SimulatedMachine restartProcess(SimulatedMachine machine, long cacheBytes)
+      throws IOException {
+    machine.close();
+    checkpointing = false;
+    directory.setFull(false);
+    SimulatedMachine restarted = new SimulatedMachine(directory, pool, cacheBytes, random);
+    Map<Key, Long> versions = verifyContents(restarted);
+    changeCount++;
+    changes.forEach(
+        (key, history) ->
+            history.add(new Change(changeCount, versions.getOrDefault(key, REMOVED))));
+    return restarted;
+  }
+
+  private void verifyCrashImage() {
+    imageCount++;
+    try (SimulatedMachine machine =
+        new SimulatedMachine(directory.createCrashImage(random), pool, 0, random)) {
+      verifyContents(machine);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Map<Key, Long> verifyContents(SimulatedMachine machine) {
+    byte[] metadata = machine.store.getInitialMetadata();
+    assertThat(metadata == null ? 0 : Bytes.getLong(metadata, 0))
+        .isGreaterThanOrEqualTo(durablePosition);
+    Map<Key, Long> versions = new HashMap<>();
+    for (ScanPage.Entry entry : machine.blocking.scanAll(1 << 20, (_, _) -> true)) {
+      long version = RecordFormat.getVersion(entry.record(), 0);
+      assertThat(entry.record()).isEqualTo(createRecord(entry.key(), version));
+      versions.put(entry.key(), version);
+    }
+    changes.forEach(
+        (key, history) ->
+            assertThat(history.stream().map(Change::version))
+                .as("%s", key)
+                .contains(versions.getOrDefault(key, REMOVED)));
+    return versions;
+  }
+
+  private List<Change> getChanges(Key key) {
+    return requireNonNull(changes.get(key));
+  }
+
+  private static byte[] createRecord(Key key, long version) {
+    int length = version % 701 == 0 ? 600_000 : (int) (version * 7919 % 4000);
+    return TestRecords.createRecord(key, version, RecordFormat.HEADER_BYTES + length);
+  }
+}

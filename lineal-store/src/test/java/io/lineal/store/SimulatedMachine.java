@@ -1,0 +1,113 @@
+package io.lineal.store;
+
+import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Slots;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.disk.ThreadedReader;
+import io.lineal.store.log.RecordLog;
+import io.lineal.store.memory.PagePool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one store on a {@link SimulatedDirectory}, on one thread and a simulated clock. */
+final class SimulatedMachine implements SystemScheduler, AutoCloseable {
+  static final int SEGMENT_BYTES = 128 << 10;
+
+  private static final SlotRange SLOTS = new SlotRange(0, Slots.COUNT);
+  private static final long TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
+
+  final List<Key> damagedKeys = new ArrayList<>();
+  final CachedStore store;
+  final BlockingStore blocking;
+
+  private final Queue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::index));
+  private final Random random;
+  private @Nullable Throwable failure;
+  private long eventCount;
+  private long nanos;
+  private long wallOffsetMillis;
+
+  private record Event(long nanos, long index, Runnable task) {}
+
+  SimulatedMachine(SimulatedDirectory directory, PagePool pool, long cacheBytes, Random random)
+      throws IOException {
+    this.random = random;
+    Executor disk = task -> schedule(drawDiskNanos(), task);
+    StoreTasks tasks =
+        new StoreTasks(this, new ThreadedReader(disk, disk), cause -> failure = cause);
+    RecordLog log = RecordLog.open(directory, SLOTS, SEGMENT_BYTES, pool, tasks, disk);
+    store = new CachedStore(SLOTS, pool, log, tasks, cacheBytes, () -> {});
+    store.setDamageListener(damagedKeys::add);
+    store.start();
+    blocking = new BlockingStore(store, this::runUntil);
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return Duration.ofNanos(nanos).toMillis() + wallOffsetMillis;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(1000, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(nanos + delayNanos, eventCount++, task));
+  }
+
+  void stepWallClock(Duration step) {
+    wallOffsetMillis += step.toMillis();
+  }
+
+  @Nullable Throwable getFailure() {
+    return failure;
+  }
+
+  void runFor(Duration duration) {
+    long endNanos = nanos + duration.toNanos();
+    schedule(duration.toNanos(), () -> {});
+    runUntil(() -> nanos >= endNanos || failure != null);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineNanos = nanos + TIMEOUT_NANOS;
+    while (!condition.getAsBoolean()) {
+      if (failure != null || nanos > deadlineNanos) {
+        throw new AssertionError("the store failed, or the condition stayed false", failure);
+      }
+      Event event = events.remove();
+      nanos = event.nanos();
+      event.task().run();
+    }
+  }
+
+  /** Ends the process. A disk operation that has not run yet never does. */
+  @Override
+  public void close() {
+    store.close();
+    events.clear();
+  }
+
+  /** A few operations are slow enough for a segment to be cleaned and reused meanwhile. */
+  private long drawDiskNanos() {
+    return random.nextLong(random.nextInt(100) == 0 ? 300_000_000 : 500_000);
+  }
+}

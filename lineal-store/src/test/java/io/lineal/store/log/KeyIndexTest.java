@@ -1,0 +1,124 @@
+package io.lineal.store.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.store.memory.PagePool;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class KeyIndexTest {
+  private final PagePool pool = new PagePool();
+  private final KeyIndex index = new KeyIndex(pool);
+
+  @AfterEach
+  void closePool() {
+    pool.close();
+  }
+
+  /** The keys have few distinct bytes, so that they are prefixes of each other and share much. */
+  @ParameterizedTest(name = "seed {0}, prefix of {1} bytes, suffix of up to {2}")
+  @CsvSource({"1, 0, 8", "2, 5, 12", "3, 250, 12", "4, 300, 700", "5, 5, 1019", "6, 1015, 9"})
+  void indexAgreesWithSortedMap(long seed, int prefixLength, int maxSuffixLength) {
+    Random random = new Random(seed);
+    List<Key> keys =
+        IntStream.range(0, 4000)
+            .mapToObj(_ -> createKey(random, prefixLength, maxSuffixLength))
+            .toList();
+    NavigableMap<Key, IndexEntry> expected = new TreeMap<>();
+    for (int operation = 0; operation < 60_000; operation++) {
+      Key key = keys.get(random.nextInt(keys.size()));
+      int removalPercent = operation / 15_000 % 2 == 0 ? 10 : 97;
+      assertThat(index.find(key)).isEqualTo(expected.get(key));
+      if (random.nextInt(100) < removalPercent) {
+        assertThat(index.remove(key)).isEqualTo(expected.remove(key));
+      } else {
+        IndexEntry entry = createEntry(random);
+        assertThat(index.put(key, entry)).isEqualTo(expected.put(key, entry));
+      }
+      if (operation % 500 == 0) {
+        assertThat(walkFrom(ScanPosition.after(key)))
+            .isEqualTo(List.copyOf(expected.tailMap(key, false).entrySet()));
+        assertThat(index.getKeyCount()).isEqualTo(expected.size());
+      }
+    }
+    assertThat(walkFrom(ScanPosition.atSlot(0))).isEqualTo(List.copyOf(expected.entrySet()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"random", "numeric", "sorted"})
+  void recordTakesAtMost48Bytes(String order) {
+    Random random = new Random(1);
+    List<Key> keys = new ArrayList<>();
+    for (int number = 0; keys.size() < 100_000; number++) {
+      long id = order.equals("numeric") ? number : random.nextInt(400_000_000);
+      keys.add(Key.of("{" + number % 100 + "}user:" + (1_000_000_000 + id)));
+    }
+    if (order.equals("sorted")) {
+      keys.sort(null);
+    }
+    keys.forEach(
+        key -> index.put(key, new IndexEntry(900, 9_000_000, 1200, 2200, 4, 300, 1L << 33)));
+
+    assertThat(index.getUsedBytes() / index.getKeyCount()).isLessThanOrEqualTo(48);
+  }
+
+  @Test
+  void removalsReturnMemory() {
+    List<Key> keys = IntStream.range(0, 100_000).mapToObj(id -> Key.of("user:" + id)).toList();
+    keys.forEach(index::addIfAbsent);
+    long fullBytes = index.getUsedBytes();
+
+    keys.subList(1000, keys.size()).forEach(index::remove);
+
+    assertThat(index.getUsedBytes()).isLessThan(fullBytes / 20);
+  }
+
+  private List<Map.Entry<Key, IndexEntry>> walkFrom(ScanPosition start) {
+    List<Map.Entry<Key, IndexEntry>> entries = new ArrayList<>();
+    for (ScanPosition from = start; from != null; ) {
+      from =
+          index.walk(
+              from, (key, entry) -> entries.add(Map.entry(key, entry)) && entries.size() % 77 != 0);
+    }
+    return entries;
+  }
+
+  private static Key createKey(Random random, int prefixLength, int maxSuffixLength) {
+    byte[] bytes = new byte[prefixLength + random.nextInt(1, maxSuffixLength + 1)];
+    Arrays.fill(bytes, (byte) 'p');
+    for (int offset = prefixLength; offset < bytes.length; offset++) {
+      bytes[offset] = (byte) (random.nextInt(3) * 127);
+    }
+    if (prefixLength >= 3) {
+      bytes[0] = '{';
+      bytes[1] = (byte) ('a' + random.nextInt(3));
+      bytes[2] = '}';
+    }
+    return Key.wrap(Arrays.copyOf(bytes, Math.min(bytes.length, Limits.MAX_KEY_BYTES)));
+  }
+
+  private static IndexEntry createEntry(Random random) {
+    return new IndexEntry(
+        random.nextInt(1 << 24),
+        random.nextInt(1 << 24),
+        random.nextInt(1 << random.nextInt(21)),
+        random.nextInt(1 << random.nextInt(21)),
+        random.nextInt(128),
+        random.nextLong() >>> random.nextInt(64),
+        random.nextLong() >>> random.nextInt(64));
+  }
+}
