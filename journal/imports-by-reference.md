@@ -22,14 +22,29 @@ the changes of `cpu-placement.md`, so both were overloaded:
 | Queue cores | 4.0, 4.1, 4.1 | 3.6, 3.7, 3.8 |
 | Good operations/s | 414,000, 638,000, 753,000 | 677,000, 773,000, 719,000 |
 
-The difference in throughput is within the noise. The disk decides: by reference is the default.
+The difference in throughput is within the noise. The disk decided, and by reference was the default of 0.1.0.
 
 ## What it costs
 
 If all of a partition's replicas at a site lose their memory, they fetch the imports since their last
 checkpoint again, and until then serve only the records that the site masters. While an origin is cut
-off, that lasts as long as the cut. No answer is wrong. A deployment whose queue nodes have disks of
-their own, and which wants a site to restart alone, should choose by value.
+off, that lasts as long as the cut.
+
+## The default is now by value
+
+"No answer is wrong" was this entry's wrong guess. A site was destroyed while the others lost power. They had applied its writes, but
+logged only references to them, so all 30 keys of the test lost acknowledged writes. The window is a checkpoint interval: minutes, where a
+user expects the replication lag. The disk that decided was one disk shared by five sites, which no deployment has.
+
+Three alternating runs each at 700,000 operations/s and 500,000 records, on 0.1.0:
+
+| | By value | By reference |
+| --- | --- | --- |
+| Operations/s per core | 69,600 | 76,100 |
+| Disk writes per write | 7.0 KB | 2.1 KB |
+
+A checkpoint at a planned stop would have helped only planned stops. The switch needs no conversion: each entry says which payloads it has, and a
+leader that replays references fetches those mutations again and logs them in full. `ImportDurabilityTest` changes it both ways.
 
 ## Considered and not built
 
