@@ -50,3 +50,16 @@ allowance, one socket read, and an incomplete command's words. At 2 GiB of heap 
 
 The fuzzer mutates valid samples and has no coverage feedback. Messages between nodes are not fuzzed. A
 client that keeps its connections active can still hold all of a port's slots; there is no quota for each identity.
+
+## Probes on a full port
+
+3,000 idle HTTP connections filled a port, and every health probe failed, so an orchestrator would restart a healthy node.
+
+| Option | Result |
+| --- | --- |
+| A port for probes | One more address to configure, and idle connections fill it too |
+| Close the least recently used connection | Under real overload it resets working clients between requests, and a new probe is the only idle connection |
+| Connections beyond the limit get one request, and a new one replaces the oldest | Chosen: `OverflowConnections`. Established clients are untouched |
+
+A request that has started must not be cut off, or a write's outcome would be unknown. So at most 32 of those connections run
+one, and cannot be replaced; probes need no such slot.

@@ -17,12 +17,17 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
 final class HttpHandler extends PipeliningHandler<Message, Response> {
   /** Without the headers, for which {@link RequestDecoder} accounts. */
   private static final int REQUEST_BYTES = 512;
 
+  private static final Pattern PROBE_TARGET =
+      Pattern.compile("(https?://[^/]+)?/(health/\\w+|metrics|v1/status)(\\?.*)?");
+
+  private final ConnectionGuard guard;
   private final Router router;
   private final HttpConnection connection;
   private final BooleanSupplier draining;
@@ -30,6 +35,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   HttpHandler(
       ConnectionGuard guard, Router router, HttpConnection connection, BooleanSupplier draining) {
     super(guard, /* windowSize= */ 1);
+    this.guard = guard;
     this.router = router;
     this.connection = connection;
     this.draining = draining;
@@ -38,7 +44,12 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   @Override
   protected CompletableFuture<Response> execute(
       Message message, long sequence, ResultBudget results) {
-    return router.dispatch(message, connection, results);
+    boolean isServed =
+        guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
+    return router.dispatch(
+        isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
+        connection,
+        results);
   }
 
   @Override
@@ -54,7 +65,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
     }
     HttpUtil.setKeepAlive(
-        headers, message.head().protocolVersion(), !message.isLast() && !draining.getAsBoolean());
+        headers, message.head().protocolVersion(), !isLast(message) && !draining.getAsBoolean());
     byte[] body = message.head().method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body();
     return new Encoded(
         new DefaultFullHttpResponse(
@@ -68,7 +79,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
 
   @Override
   protected boolean isLast(Message message) {
-    return message.isLast();
+    return message.isLast() || guard.isOverflow();
   }
 
   @Override

@@ -36,6 +36,11 @@ public final class HttpProtocol implements Listener.Protocol {
             guard, router, new HttpConnection(pipeline.channel(), security), () -> draining));
   }
 
+  @Override
+  public boolean servesOverflow() {
+    return true;
+  }
+
   /** Makes every later response tell its client to close the connection. */
   public void startDraining() {
     draining = true;

@@ -28,13 +28,20 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   private final ConnectionLimits limits;
   private final AtomicLong sharedUsage;
   private final BooleanSupplier portFull;
+  private final @Nullable BooleanSupplier overflowAdmission;
   private final AtomicLong heldBytes = new AtomicLong();
   private long unclaimedBytes;
   private long progressNanos = System.nanoTime();
   private boolean discarding;
   private @Nullable Future<?> timer;
 
-  ConnectionGuard(ConnectionLimits limits, AtomicLong sharedUsage, BooleanSupplier portFull) {
+  /** {@code overflowAdmission} is null for a connection within the port's limit. */
+  ConnectionGuard(
+      ConnectionLimits limits,
+      AtomicLong sharedUsage,
+      BooleanSupplier portFull,
+      @Nullable BooleanSupplier overflowAdmission) {
+    this.overflowAdmission = overflowAdmission;
     this.portFull = portFull;
     this.limits = limits;
     this.sharedUsage = sharedUsage;
@@ -100,6 +107,20 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** Returns true if this connection draws on the shared budget, and half of that is in use. */
   boolean isBudgetLow() {
     return heldBytes.get() > ALLOWANCE_BYTES && sharedUsage.get() > limits.sharedBytes() / 2;
+  }
+
+  /** Returns true if this is one of the {@link OverflowConnections}, and ends after one request. */
+  public boolean isOverflow() {
+    return overflowAdmission != null;
+  }
+
+  /** Returns false if this connection can be closed at any time, and may only serve a probe. */
+  public boolean tryAdmitRequest() {
+    return overflowAdmission == null || overflowAdmission.getAsBoolean();
+  }
+
+  public String describeConnectionLimit() {
+    return "connection count exceeds the limit of " + limits.maxConnections();
   }
 
   public String describeBudget() {

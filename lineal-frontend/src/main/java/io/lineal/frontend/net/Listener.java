@@ -24,6 +24,11 @@ public final class Listener implements AutoCloseable {
   @FunctionalInterface
   public interface Protocol {
     void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard);
+
+    /** Returns true if a connection beyond the limit may send one request, such as a probe. */
+    default boolean servesOverflow() {
+      return false;
+    }
   }
 
   /** Connections above the limit get an error reply, and those above this margin get none. */
@@ -33,6 +38,7 @@ public final class Listener implements AutoCloseable {
 
   private final ConnectionLimits limits;
   private final @Nullable NodeTls tls;
+  private final OverflowConnections overflow;
   private final AtomicLong sharedUsage = new AtomicLong();
   private final ChannelGroup connections =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -42,6 +48,7 @@ public final class Listener implements AutoCloseable {
   public Listener(ConnectionLimits limits, @Nullable NodeTls tls) {
     this.tls = tls;
     this.limits = limits;
+    this.overflow = new OverflowConnections(Math.max(REFUSAL_MARGIN, limits.maxConnections() / 4));
   }
 
   public void bind(
@@ -73,8 +80,11 @@ public final class Listener implements AutoCloseable {
 
   private void accept(Channel channel, Protocol protocol) {
     connections.add(channel);
-    int excessCount = connections.size() - limits.maxConnections();
-    if (excessCount > REFUSAL_MARGIN) {
+    int excessCount = connections.size() - overflow.getCount() - limits.maxConnections();
+    boolean overflows = excessCount > 0 && protocol.servesOverflow();
+    if (overflows) {
+      overflow.add(channel);
+    } else if (excessCount > REFUSAL_MARGIN) {
       var _ = channel.close();
       return;
     }
@@ -83,12 +93,16 @@ public final class Listener implements AutoCloseable {
     }
     ConnectionGuard guard =
         new ConnectionGuard(
-            limits, sharedUsage, () -> connections.size() >= limits.maxConnections());
+            limits,
+            sharedUsage,
+            () -> connections.size() >= limits.maxConnections(),
+            overflows ? () -> overflow.tryAdmit(channel) : null);
     channel.pipeline().addLast(guard);
     protocol.addHandlers(channel.pipeline(), guard);
-    if (excessCount > 0) {
-      String cause = "connection count exceeds the limit of " + limits.maxConnections();
-      channel.pipeline().fireUserEventTriggered(new ConnectionGuard.Overload(cause));
+    if (excessCount > 0 && !overflows) {
+      channel
+          .pipeline()
+          .fireUserEventTriggered(new ConnectionGuard.Overload(guard.describeConnectionLimit()));
     }
   }
 

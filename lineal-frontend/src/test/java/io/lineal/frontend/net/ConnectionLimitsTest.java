@@ -8,10 +8,14 @@ import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConnectionLimitsTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
@@ -48,6 +52,40 @@ final class ConnectionLimitsTest {
         assertThat(second.readToEnd()).startsWith("-TRYAGAIN connection count exceeds");
       }
       assertThat(first.call("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  /** The connections are silent, stop within a request, or never close after their response. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /v1/records/a HTT", "GET /v1/records/a HTTP/1.1\r\n\r\n"})
+  void answersProbesWhileTheHttpPortIsFull(String input) throws IOException {
+    List<TestSocket> held = new ArrayList<>();
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT)) {
+      for (int index = 0; index < 300; index++) {
+        held.add(new TestSocket(node.getConfig(0).httpPort()));
+        held.getLast().send(input);
+      }
+      for (String path : List.of("/health/live", "/health/ready", "/metrics")) {
+        try (TestSocket probe = new TestSocket(node.getConfig(0).httpPort())) {
+          probe.send("GET " + path + " HTTP/1.1\r\n\r\n");
+          assertThat(probe.readToEnd()).startsWith("HTTP/1.1 200 ");
+        }
+      }
+    } finally {
+      for (TestSocket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void servesOneRequestOfAnHttpConnectionBeyondTheLimit() throws IOException {
+    try (TestNode node = startNode(0, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      socket.send("GET /v1/records/a HTTP/1.1\r\n\r\n".repeat(2));
+      assertThat(socket.readToEnd())
+          .containsOnlyOnce("HTTP/1.1 404 ")
+          .contains("connection: close");
     }
   }
 
