@@ -1,6 +1,7 @@
 package io.lineal.cli;
 
 import io.lineal.cluster.JvmOptions;
+import io.lineal.cluster.JvmOverrides;
 import io.lineal.cluster.Machine;
 import io.lineal.config.ConfigException;
 import java.util.List;
@@ -14,7 +15,9 @@ public final class JvmOptionsPrinter {
 
   /** {@code arguments} are those of the {@code lineal} command. */
   public static void main(String[] arguments) {
-    selectOptions(arguments).forEach(System.out::println);
+    JvmOverrides.readEnvironment("JAVA_TOOL_OPTIONS", "LINEAL_JAVA_OPTIONS")
+        .adjustOptions(selectOptions(arguments))
+        .forEach(System.out::println);
   }
 
   static List<String> selectOptions(String... arguments) {

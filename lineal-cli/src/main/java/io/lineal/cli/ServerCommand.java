@@ -1,6 +1,5 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.Machine;
 import io.lineal.cluster.Ports;
@@ -10,6 +9,7 @@ import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.files.PrivateFiles;
 import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeSettings;
 import io.lineal.security.SecurityLoader;
@@ -67,7 +67,7 @@ final class ServerCommand implements Callable<Integer> {
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
     Ports.checkAvailable(node.name(), node.getListenAddresses());
-    FileTrees.createDataDirectory(node.dataDirectory());
+    PrivateFiles.prepareDirectory(node.dataDirectory());
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
       case QueueNodeConfig queueNode -> runQueueNode(config, queueNode);
@@ -86,6 +86,7 @@ final class ServerCommand implements Callable<Integer> {
 
   private void runStorageNode(ClusterConfig config, String name)
       throws IOException, InterruptedException {
+    Machine.detect().checkStorageNodeFits(config.settings(), Runtime.getRuntime().maxMemory());
     if (!shardCpus.isEmpty()) {
       ShardPinner.start(shardCpus, config.settings().storageThreads());
     }

@@ -3,6 +3,8 @@ package io.lineal.cli;
 import static io.lineal.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.cluster.ClusterOptions;
+import io.lineal.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -50,6 +52,22 @@ class CommandErrorsTest {
     }
     assertThat(directory.resolve("logs")).doesNotExist();
     assertThat(directory.resolve("cluster.toml")).doesNotExist();
+  }
+
+  @Test
+  void serverRefusesACacheAboveTheMemoryLimit() throws IOException {
+    Path file = directory.resolve("lineal.toml");
+    LocalCluster.planConfig(ClusterOptions.forTemporaryDirectory(), directory).write(file);
+
+    runCommand(
+            "server",
+            "--config",
+            file,
+            "--node",
+            "us-west-storage-1",
+            "--set",
+            "storage.cache_size=100000GiB")
+        .assertFailure(1, "do not fit in this machine's or container's memory");
   }
 
   @Test

@@ -7,7 +7,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -18,13 +17,6 @@ public final class FileTrees {
   private static final int SECTOR_BYTES = 512;
 
   private FileTrees() {}
-
-  /** Records include password hashes, so other local users must not read a node's files. */
-  public static void createDataDirectory(Path directory) throws IOException {
-    Files.createDirectories(
-        directory,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-  }
 
   public static void deleteTree(Path root) throws IOException {
     if (!Files.exists(root)) {

@@ -30,7 +30,7 @@ public final class JavaCommand {
             "--cpu-list",
             cpus.stream().map(String::valueOf).collect(Collectors.joining(","))));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(jvmOptions);
+    command.addAll(JvmOverrides.readEnvironment("JAVA_TOOL_OPTIONS").adjustOptions(jvmOptions));
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     // Not an argument: ProcessHandle reports no arguments for a command line over 4 KiB.

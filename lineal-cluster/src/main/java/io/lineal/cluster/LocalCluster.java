@@ -4,6 +4,7 @@ import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.files.PrivateFiles;
 import io.lineal.security.SecurityAdmin;
 import java.io.Closeable;
 import java.io.IOException;
@@ -276,7 +277,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new IOException("%s is running; stop it before wiping its data".formatted(name));
     }
     Path dataDirectory = config.getNode(name).dataDirectory();
-    FileTrees.createDataDirectory(dataDirectory);
+    PrivateFiles.prepareDirectory(dataDirectory);
     FileTrees.deleteContents(dataDirectory);
   }
 

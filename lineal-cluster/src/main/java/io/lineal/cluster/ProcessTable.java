@@ -2,6 +2,7 @@ package io.lineal.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.files.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,8 +58,8 @@ final class ProcessTable {
     }
     Path temporaryDirectory = directory.getTemporaryDirectory(spec.name());
     FileTrees.deleteTree(temporaryDirectory);
-    Files.createDirectories(temporaryDirectory);
-    Files.createDirectories(directory.getLogDirectory());
+    PrivateFiles.prepareDirectory(temporaryDirectory);
+    PrivateFiles.prepareDirectory(directory.getLogDirectory());
     List<String> options = new ArrayList<>(List.of(NAME_OPTION + spec.name(), directoryOption));
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
     options.addAll(spec.jvmOptions());

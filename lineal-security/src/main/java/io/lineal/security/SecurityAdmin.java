@@ -6,6 +6,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.NodeConfig;
+import io.lineal.files.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,6 +43,7 @@ public final class SecurityAdmin implements Closeable {
     siteCount = config.sites().size();
     Path auditFile = Files.createDirectories(directory.root()).resolve("audit.log");
     auditLog = FileChannel.open(auditFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    PrivateFiles.restrictToOwner(auditFile);
     if (auditLog.tryLock() == null) {
       auditLog.close();
       throw new IOException("another command is changing " + directory.root());

@@ -5,6 +5,7 @@ import io.lineal.check.history.Fault.Kind;
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
+import io.lineal.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,7 +165,7 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
   }
 
   private static void copyTree(Path source, Path destination) throws IOException {
-    FileTrees.createDataDirectory(destination);
+    PrivateFiles.prepareDirectory(destination);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.skip(1).toList()) {
         Files.copy(path, destination.resolve(source.relativize(path)));

@@ -3,8 +3,8 @@ package io.lineal.check.sandbox;
 import static io.lineal.check.sandbox.Programs.runProgram;
 
 import io.lineal.check.load.Concurrently.Step;
-import io.lineal.cluster.FileTrees;
 import io.lineal.config.NodeConfig;
+import io.lineal.files.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ public final class Disks {
     runProgram("truncate", "--size", DISK_SIZE, image);
     runProgram("mkfs.ext4", "-q", "-m", 0, "-E", "lazy_journal_init=1", image);
     runProgram("mount", "-o", "loop,noinit_itable", image, mountPoint);
-    FileTrees.createDataDirectory(mountPoint.resolve("data"));
+    PrivateFiles.prepareDirectory(mountPoint.resolve("data"));
     Files.createDirectories(node.dataDirectory());
     runProgram("mount", "--bind", mountPoint.resolve("data"), node.dataDirectory());
   }
