@@ -25,8 +25,8 @@ final class ClientSecurity {
     this.token = token;
   }
 
-  HelloFrame createHello(int shard) {
-    return HelloFrame.forClient(shard, token);
+  HelloFrame createHello(int shard, long clusterId) {
+    return HelloFrame.forClient(shard, clusterId, token);
   }
 
   /** Returns the handler of a new channel to {@code address}: {@code frames}, behind TLS if set. */

@@ -37,6 +37,8 @@ final class Connection {
   /** The interval at which the owner calls {@link #checkHealth}. */
   static final int CHECK_INTERVAL_MILLIS = 50;
 
+  static final int UNKNOWN_NODE = -1;
+
   // Silence is counted in checks, not time, so that a pause of this process is not mistaken for it.
   private static final int SILENT_CHECK_COUNT = 3;
   private static final int DEAD_CHECK_COUNT = 60;
@@ -49,9 +51,13 @@ final class Connection {
   /** Receives the events of a connection, on the I/O thread. */
   interface Listener {
     /**
-     * Throws {@link IllegalStateException} if the server is not of the expected cluster and site.
+     * Throws {@link IllegalStateException} if the server is not the expected cluster, site and
+     * node.
      */
-    void checkWelcome(WelcomeFrame welcome);
+    void checkWelcome(Connection connection, WelcomeFrame welcome);
+
+    /** F9: returns the ID of the client's cluster, or 0 until a node has sent it. */
+    long getClusterId();
 
     void onTopology(Connection connection, Topology topology);
 
@@ -80,6 +86,7 @@ final class Connection {
   private @Nullable ServerClock lastClock;
   private @Nullable ByteBuf output;
   private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
+  private int node = UNKNOWN_NODE;
   private long pingNanos;
   private int quietCheckCount;
   private int unansweredAttemptCount;
@@ -105,6 +112,11 @@ final class Connection {
       connectAfterDelay(MIN_RECONNECT_DELAY_NANOS);
     }
     return isUsable();
+  }
+
+  /** Returns the ID of the node that has accepted this connection, or {@link #UNKNOWN_NODE}. */
+  int getNode() {
+    return node;
   }
 
   private boolean isUsable() {
@@ -214,8 +226,12 @@ final class Connection {
       requireNonNull(clock)
           .addReading(new ServerClock.Reading(pong.serverNanos(), pong.token(), System.nanoTime()));
     } else if (frame instanceof WelcomeFrame welcome) {
-      listener.checkWelcome(welcome);
-      dialer.confirmAddress();
+      listener.checkWelcome(this, welcome);
+      node = welcome.node();
+      // A connection to shard 0 is confirmed by its topology, which names the cluster.
+      if (shard != 0) {
+        dialer.confirmAddress();
+      }
       addUnansweredProbes(-1);
       clock =
           new ServerClock(
@@ -225,6 +241,7 @@ final class Connection {
       listener.onUsabilityChanged();
     } else if (frame instanceof Topology topology) {
       listener.onTopology(this, topology);
+      dialer.confirmAddress();
     } else if (frame instanceof ErrorFrame error) {
       closeWithFailure(error.cause());
     } else {
@@ -258,7 +275,7 @@ final class Connection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       channel = context.channel();
-      sendFrame(security.createHello(shard));
+      sendFrame(security.createHello(shard, listener.getClusterId()));
       if (shard == 0) {
         sendFrame(new TopologyRequestFrame());
       }
@@ -300,6 +317,7 @@ final class Connection {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       assembler.clear();
+      node = UNKNOWN_NODE;
       channel = null;
       clock = null;
       unansweredProbeCount = 0;

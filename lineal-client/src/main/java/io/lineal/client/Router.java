@@ -42,7 +42,20 @@ final class Router {
 
   /** Opens the connection on which the node at {@code address} pushes its view. */
   void subscribe(String address) {
-    getConnection(address, 0).prepareToSend();
+    if (!connections.containsKey(new Endpoint(address, 0))) {
+      getConnection(address, 0).prepareToSend();
+    }
+  }
+
+  boolean hasView() {
+    return !views.isEmpty();
+  }
+
+  /** Returns false if the views list only other nodes than {@code node} at {@code address}. */
+  boolean isExpectedNode(String address, int node) {
+    return !hasView()
+        || address.equals(nodeAddresses.get(node))
+        || !nodeAddresses.containsValue(address);
   }
 
   Collection<Connection> getConnections() {
@@ -135,7 +148,7 @@ final class Router {
             .findFirst()
             .orElse(0);
     Connection connection = getConnection(address, shard);
-    return connection.prepareToSend() ? connection : null;
+    return connection.prepareToSend() && connection.getNode() == node ? connection : null;
   }
 
   private void updateRoutes() {
@@ -159,6 +172,12 @@ final class Router {
                     Topology.Node::id, Topology.Node::nativeAddress, (first, second) -> first));
     Set<String> addresses = Set.copyOf(nodeAddresses.values());
     addresses.forEach(this::subscribe);
+    for (Connection connection : getConnections()) {
+      if (connection.getNode() != Connection.UNKNOWN_NODE
+          && !isExpectedNode(connection.address, connection.getNode())) {
+        connection.close();
+      }
+    }
     // A seed may be an alias of a listed address. Its view is needed until a listed node sends one.
     if (views.keySet().stream().anyMatch(source -> addresses.contains(source.address))) {
       List<Connection> obsolete =

@@ -86,7 +86,7 @@ final class SiteTransport implements Connection.Listener {
   /** Connects to the seeds. The result is the first topology. */
   CompletableFuture<Topology> start() {
     eventLoop.execute(IoThread::markCurrentThread);
-    eventLoop.execute(() -> settings.seeds().forEach(router::subscribe));
+
     eventLoop.execute(this::checkConnections);
     eventLoop.schedule(this::checkConnected, settings.connectTimeout().toMillis(), MILLISECONDS);
     return connected;
@@ -116,12 +116,21 @@ final class SiteTransport implements Connection.Listener {
   }
 
   @Override
-  public void checkWelcome(WelcomeFrame welcome) {
+  public void checkWelcome(Connection connection, WelcomeFrame welcome) {
     if (identity == null) {
       identity = welcome;
     } else if (welcome.nameHash() != identity.nameHash() || welcome.site() != identity.site()) {
       throw new IllegalStateException("node " + welcome.node() + " is of another cluster or site");
     }
+    if (!router.isExpectedNode(connection.address, welcome.node())) {
+      throw new IllegalStateException(
+          "node " + welcome.node() + " answers at the address of another node");
+    }
+  }
+
+  @Override
+  public long getClusterId() {
+    return emptyToken.getClusterId();
   }
 
   @Override
@@ -173,6 +182,10 @@ final class SiteTransport implements Connection.Listener {
   private void checkConnections() {
     if (!terminated.isDone()) {
       eventLoop.schedule(this::checkConnections, Connection.CHECK_INTERVAL_MILLIS, MILLISECONDS);
+      if (!router.hasView()) {
+        // Every listed node may have moved, and only the seeds' names would follow them.
+        settings.seeds().forEach(router::subscribe);
+      }
       router.getConnections().forEach(Connection::checkHealth);
     }
   }

@@ -143,6 +143,53 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void returnsToItsSeedOnceEveryListedNodeIsGone() throws Exception {
+    try (ScriptedNode seed = new ScriptedNode(0)) {
+      seed.publishTopology(createTopology(0, 1));
+      try (LinealClient running = LinealClient.connect(seed.getAddress())) {
+        await().until(() -> seed.countSubscribers() == 0);
+        leader.close();
+        standby.close();
+
+        seed.setHandler(attempt -> attempt.reply(Status.OK, 4));
+        seed.publishTopology(createSingleNodeTopology(0, seed.getAddress()));
+
+        await()
+            .ignoreExceptions()
+            .until(() -> running.get(KEY, ReadOptions.MONOTONIC).getVersion() == 4);
+      }
+    }
+  }
+
+  @Test
+  void sendsNothingToAnotherNodeAtAListedAddress() {
+    standby.setHandler(attempt -> attempt.reply(Status.OK, 2));
+    try (ScriptedNode seed = new ScriptedNode(2)) {
+      seed.publishTopology(createSingleNodeTopology(0, standby.getAddress()));
+      standby.publishTopology(createSingleNodeTopology(0, standby.getAddress()));
+      try (LinealClient misled =
+          LinealClient.builder()
+              .seeds(List.of(seed.getAddress()))
+              .timeout(Duration.ofSeconds(1))
+              .connect()) {
+        assertRefused(misled.getAsync(KEY, ReadOptions.ANY), Status.DEADLINE_EXCEEDED);
+        assertRefused(misled.getAdmin().getFromNodeAsync(0, KEY), Status.DEADLINE_EXCEEDED);
+      }
+    }
+  }
+
+  private static Topology createSingleNodeTopology(int node, String address) {
+    Topology.Partition partition =
+        new Topology.Partition(List.of(new Topology.Replica(node, 0, true, 2, true)));
+    return new Topology(
+        ScriptedNode.CLUSTER_ID,
+        List.of("west", "east"),
+        0,
+        List.of(new Topology.Node(node, "moved", address, "", "")),
+        List.of(partition, partition));
+  }
+
+  @Test
   void connectFailureNamesSeed() {
     String address = standby.getAddress();
     standby.freeze();

@@ -162,6 +162,10 @@ final class ScriptedNode implements AutoCloseable {
     return Objects.requireNonNull(attempts.poll(10, SECONDS), "no request arrived");
   }
 
+  long countSubscribers() {
+    return subscribers.stream().filter(Channel::isOpen).count();
+  }
+
   int getPingCount() {
     return pingCount.get();
   }

@@ -10,6 +10,7 @@ import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.request.StaleReader;
 import io.lineal.core.role.Eligibility;
@@ -43,6 +44,7 @@ public final class PartitionReplica implements Replica {
   private final ReplicaHealth health;
   private final Partition partition;
   private final Eligibility eligibility;
+  private final IncarnationGuard incarnationGuard;
   private final CopyReceiver copyReceiver;
   private final StaleReader staleReader;
   private final RoleContext context;
@@ -65,6 +67,7 @@ public final class PartitionReplica implements Replica {
     this.health = new ReplicaHealth(host, store, log);
     this.partition = Partition.open(host, health.getMonitoredStore());
     this.eligibility = new Eligibility(host, isWarm);
+    this.incarnationGuard = new IncarnationGuard(partition, health.getClock());
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
     this.context =
@@ -92,7 +95,7 @@ public final class PartitionReplica implements Replica {
     host.metrics().requests++;
     if (isRestoring() != isRestoreWrite(request) && isReadable()) {
       responder.respond(request.requestId(), getRestoreRefusal(), 0, Bytes.EMPTY, 0);
-    } else if (role instanceof Leader leader) {
+    } else if (role instanceof Leader leader && incarnationGuard.mayAnswer()) {
       leader.getRouter().handleRequest(request, responder);
     } else if (isReadable()
         && !leavesReadsToLeader()
@@ -128,7 +131,7 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
-  public void handleMessage(int node, byte[] bytes) {
+  public void handleMessage(int node, byte[] bytes, Consumer<byte[]> returnPath) {
     Message message = MessageCodec.decode(bytes);
     if (message instanceof Message.Forward forward && (stopped || !(role instanceof Leader))) {
       refuseForward(node, forward);
@@ -147,6 +150,7 @@ public final class PartitionReplica implements Replica {
     } else if (message instanceof Message.SiteStatus status && !(role instanceof Leader)) {
       context.statusInbox().add(node, status);
     }
+    exchangeMembership(message, returnPath);
     health.getSiteContacts().handleMessage(node, message);
     role.handleMessage(node, message);
   }
@@ -200,7 +204,7 @@ public final class PartitionReplica implements Replica {
             : eligibility.getProblem();
     return Stream.of(
             health.getImpairment().getDescription(),
-            roleProblem,
+            roleProblem.isEmpty() ? incarnationGuard.describeProblem() : roleProblem,
             partition.repairer().describeProblem())
         .filter(problem -> !problem.isEmpty())
         .collect(Collectors.joining("; "));
@@ -222,6 +226,19 @@ public final class PartitionReplica implements Replica {
     this.onStopped = onStopped;
     if (!(role instanceof Leader leader && leader.startHandover())) {
       transitionTo(Standby.createInitial(context));
+    }
+  }
+
+  /** F10: only a replica that has reached the end of its log knows the current membership. */
+  private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
+    if (message instanceof Message.SiteStatus status) {
+      incarnationGuard.handleMembership(status.membership());
+    } else if (message instanceof Message.MembershipReply reply) {
+      incarnationGuard.handleMembership(reply.membership());
+    } else if (message instanceof Message.MembershipRequest
+        && (role instanceof Leader || eligibility.isReadable())) {
+      returnPath.accept(
+          MessageCodec.encode(new Message.MembershipReply(partition.state().getMembership())));
     }
   }
 
@@ -256,7 +273,10 @@ public final class PartitionReplica implements Replica {
   }
 
   private boolean isReadable() {
-    return eligibility.isReadable() && partition.state().isServing() && !stopped;
+    return eligibility.isReadable()
+        && partition.state().isServing()
+        && incarnationGuard.mayAnswer()
+        && !stopped;
   }
 
   /** A slow leader that stays has no better standby, so its node must go on taking requests. */
@@ -275,6 +295,10 @@ public final class PartitionReplica implements Replica {
     host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
     health.tick(role.getImpairment());
+    incarnationGuard.tick();
+    if (role instanceof Leader leader) {
+      leader.getReplication().retireIfBefore(incarnationGuard.getReportedIncarnation());
+    }
     role.tick();
     copyReceiver.tick();
     partition.checkpointer().tick();

@@ -35,8 +35,13 @@ public interface Replica {
   /** Serves one page of the change feed. Only a readable leader does. */
   void handlePull(FeedSource.Pull pull);
 
-  /** Takes a message that the replica on {@code node} sent. The replica may keep the array. */
-  void handleMessage(int node, byte[] message);
+  /**
+   * Takes a message that the replica on {@code node} sent. The replica may keep the array.
+   *
+   * @param returnPath sends to the process that sent the message, even if another has replaced it
+   *     as {@code node}
+   */
+  void handleMessage(int node, byte[] message, Consumer<byte[]> returnPath);
 
   /** Hints that the process of {@code node} has exited, which shortens failure detection. */
   void handleDisconnect(int node);

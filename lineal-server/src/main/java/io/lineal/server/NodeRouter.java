@@ -7,6 +7,7 @@ import io.lineal.config.ConsistencyRules;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.monitor.ReplicaLatencies;
+import io.lineal.net.HostResolver;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
@@ -36,12 +37,14 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes a node's connections, messages and events to its replicas. */
-final class NodeRouter implements Listener.Acceptor, ClientService {
+final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, ClientService {
   /** Serves what concerns no single replica. Thread-safe. */
   interface Control {
     void handleNodeMessage(int node, byte[] message);
@@ -79,8 +82,7 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     this.identity = NodeIdentity.of(config, self);
     this.controlShard = threads.controlShard();
     this.shards = threads.shards();
-    this.network =
-        new PeerNetwork(config, this::getPlacement, identity, getTls(), this::handleProcessExit);
+    this.network = new PeerNetwork(config, identity, getTls(), HostResolver.SYSTEM, this);
     this.monitor =
         new SiteMonitor(
             config, self, controlShard, new PeerLinks(controlShard, network), this::pushTopology);
@@ -130,6 +132,10 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     return replicas;
   }
 
+  void setQueueIncarnation(UUID incarnation) {
+    network.setQueueIncarnation(incarnation);
+  }
+
   long getCrossSiteBytesSent() {
     return network.getCrossSiteBytesSent();
   }
@@ -138,11 +144,23 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
   public FramedConnection createConnection(HelloFrame hello, Channel channel) {
     int shardIndex = hello.shard() % shards.size();
     if (hello.node() == HelloFrame.CLIENT) {
+      checkCluster(hello);
       return clientsByShard.get(shardIndex).createConnection(authenticateClient(hello, channel));
     }
     network.validateHello(hello, channel);
     Shard shard = hello.shard() == HelloFrame.CONTROL_SHARD ? controlShard : shards.get(shardIndex);
-    return new InboundConnection(shard, identity, hello.node(), this::handlePeerMessage);
+    return new InboundConnection(shard, network, hello.node());
+  }
+
+  /** F9: a node that has no ID yet admits a client only to shard 0, where it gets the topology. */
+  private void checkCluster(HelloFrame hello) {
+    long clusterId = getClusterId();
+    if (!hello.acceptsCluster(clusterId) && (clusterId != 0 || hello.shard() != 0)) {
+      throw new MalformedFrameException(
+          clusterId == 0
+              ? "the node does not know its cluster's ID yet"
+              : "the node is of another cluster of the same name");
+    }
   }
 
   private Principal authenticateClient(HelloFrame hello, Channel channel) {
@@ -159,7 +177,8 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     }
   }
 
-  private void handlePeerMessage(int node, PeerFrame frame) {
+  @Override
+  public void handleMessage(int node, PeerFrame frame, Consumer<PeerFrame> returnPath) {
     int partition = frame.partition();
     if (partition == PeerFrame.NODE) {
       requireNonNull(control).handleNodeMessage(node, frame.message());
@@ -175,11 +194,13 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     }
     ReplicaRunner replica = replicas.findReplica(partition);
     if (replica != null) {
-      replica.submitMessage(node, frame.message());
+      replica.submitMessage(
+          node, frame.message(), reply -> returnPath.accept(new PeerFrame(partition, reply)));
     }
   }
 
-  private void handleProcessExit(int node) {
+  @Override
+  public void handleProcessExit(int node) {
     controlShard.executeUnlessShutDown(() -> monitor.handleProcessExit(node));
     replicas.handleProcessExit(node);
   }
@@ -213,7 +234,13 @@ final class NodeRouter implements Listener.Acceptor, ClientService {
     clientsByShard.forEach(ClientConnections::pushTopology);
   }
 
-  private Placement getPlacement() {
+  @Override
+  public long getClusterId() {
+    return getTopology().clusterId();
+  }
+
+  @Override
+  public Placement getPlacement() {
     return monitor.getView().placement();
   }
 

@@ -24,6 +24,7 @@ import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,12 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.queueMonitor = queueMonitor;
     this.placement = new PlacementService(environment, queue, replicas);
     this.commands = placement.createCommands(tls);
+  }
+
+  /** Names the site's queue to this node's peers, and reads the placement from it. */
+  void joinSite(UUID queueIncarnation) throws IOException {
+    router.setQueueIncarnation(queueIncarnation);
+    placement.joinSite();
   }
 
   PlacementService getPlacementService() {

@@ -21,7 +21,6 @@ import io.lineal.security.SecurityLoader;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
-import io.lineal.server.placement.PlacementService;
 import io.lineal.server.replica.DataDirectory;
 import io.lineal.store.StoreEngine;
 import io.netty.channel.EventLoopGroup;
@@ -181,8 +180,7 @@ public final class StorageNode implements AutoCloseable {
 
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {
     try {
-      directory.saveQueueIncarnation(
-          joinQueue(queue, directory.getQueueIncarnation(), services.getPlacementService()));
+      directory.saveQueueIncarnation(joinQueue(queue, directory.getQueueIncarnation(), services));
 
       services.getPlacementService().run();
     } catch (InterruptedException | ClosedByInterruptException _) {
@@ -194,7 +192,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private UUID joinQueue(
-      QueueClient queue, @Nullable UUID rememberedIncarnation, PlacementService placement)
+      QueueClient queue, @Nullable UUID rememberedIncarnation, NodeServices services)
       throws QueueMismatchException, InterruptedException {
     List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
     ClusterIdentity identity =
@@ -203,7 +201,7 @@ public final class StorageNode implements AutoCloseable {
     while (true) {
       try {
         UUID incarnation = queue.joinCluster(identity, rememberedIncarnation);
-        placement.joinSite();
+        services.joinSite(incarnation);
         return incarnation;
       } catch (IOException e) {
         LOG.info("Waiting for the queue: {}", e.getMessage());

@@ -86,6 +86,7 @@ class FeedScenarioTest extends ScriptedScenario {
     environment.loop.runFor(601 * SECOND);
     successor.getProcess().resume();
     waitUntil(successor::isLeader);
+    waitUntil(() -> successor.getStatus().readable()); // F10 delays it after the pause.
     Write write =
         createWrite(KEY, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
     cluster.replyChecker.submitWrite(successor, write, _ -> {});

@@ -107,9 +107,11 @@ final class Node {
   }
 
   void receiveMessage(Node source, byte[] message) {
+    Consumer<byte[]> returnPath =
+        reply -> cluster.network.send(this, source, Transport.Lane.CONTROL, reply);
     if (process.isAlive()) {
       cluster.messageObserver.observe(source, this, message);
-      run(target -> target.handleMessage(source.id, message));
+      run(target -> target.handleMessage(source.id, message, returnPath));
     }
   }
 
@@ -201,7 +203,10 @@ final class Node {
   private final class NodeTransport implements Transport {
     @Override
     public void send(int node, Lane lane, byte[] message) {
-      cluster.network.send(Node.this, cluster.network.getNode(node), lane, message);
+      // The first nodes start before the later ones exist.
+      if (node < cluster.nodes.size()) {
+        cluster.network.send(Node.this, cluster.network.getNode(node), lane, message);
+      }
     }
 
     @Override

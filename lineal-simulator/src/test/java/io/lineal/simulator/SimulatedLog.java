@@ -90,6 +90,16 @@ final class SimulatedLog {
     return () -> silences.remove(silence);
   }
 
+  /** Returns a log on a copy of this one's disks, which no checker observes. */
+  SimulatedLog createCopy() {
+    SimulatedLog copy = new SimulatedLog(environment, rates, _ -> {}, _ -> {});
+    copy.entries.addAll(entries);
+    copy.epoch = epoch;
+    copy.firstPosition = firstPosition;
+    copy.trimPosition = trimPosition;
+    return copy;
+  }
+
   /** Ends the log, whose processes have all exited. Nothing commits afterwards. */
   void destroy() {
     currentWriter = null;

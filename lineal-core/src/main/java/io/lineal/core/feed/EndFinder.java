@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * W6: finds a cursor that covers every write that any site has acknowledged, by asking each site's
@@ -134,12 +135,14 @@ final class EndFinder {
     // A drained site writes again only after a site that knows of its undrain has moved a record
     // to it. So it may be left out if all the others have replied, and none knows of that.
     List<Membership> views = replies.values().stream().map(EndReply::membership).toList();
-    boolean isKnown = true;
-    for (int site = 0; site < host.settings().siteCount(); site++) {
-      if (!replies.containsKey(site) && !isDrainedInAll(views, site)) {
-        end.set(site, PullRequest.UNKNOWN_SEQUENCE);
-        isKnown = false;
-      }
+    List<Integer> silentSites =
+        IntStream.range(0, host.settings().siteCount())
+            .filter(site -> !replies.containsKey(site))
+            .boxed()
+            .toList();
+    boolean isKnown = silentSites.stream().allMatch(site -> isDrainedInAll(views, site));
+    if (!isKnown) {
+      silentSites.forEach(site -> end.set(site, PullRequest.UNKNOWN_SEQUENCE));
     }
     return new ChangePage(
         List.of(),

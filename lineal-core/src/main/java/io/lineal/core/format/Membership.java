@@ -83,6 +83,11 @@ public record Membership(
     return latest;
   }
 
+  /** F9: returns false if both know their cluster's ID, and the IDs differ. */
+  public boolean isSameCluster(Membership other) {
+    return clusterId == 0 || other.clusterId == 0 || clusterId == other.clusterId;
+  }
+
   /** Returns true if {@code sequence} is one of a replaced incarnation of {@code origin}. */
   public boolean isRetired(int origin, long sequence) {
     return sequence < getMember(origin).getBaseSequence();

@@ -64,6 +64,8 @@ public final class MessageCodec {
   private static final int END_REPLY = 25;
   private static final int REPAIR_REQUEST = 30;
   private static final int REPAIR_REPLY = 31;
+  private static final int MEMBERSHIP_REQUEST = 40;
+  private static final int MEMBERSHIP_REPLY = 41;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -86,6 +88,9 @@ public final class MessageCodec {
         output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
         output.putLong(keepAlive.starvationNanos()).putInt(keepAlive.stableSites());
       }
+      case Message.MembershipRequest _ -> output.putByte(MEMBERSHIP_REQUEST);
+      case Message.MembershipReply reply ->
+          reply.membership().write(output.putByte(MEMBERSHIP_REPLY));
       case Message.Ping _ -> output.putByte(PING);
       case Message.Pong pong -> output.putByte(PONG).putByte(pong.site());
       case Candidacy candidacy ->
@@ -149,6 +154,8 @@ public final class MessageCodec {
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
+      case MEMBERSHIP_REQUEST -> new Message.MembershipRequest();
+      case MEMBERSHIP_REPLY -> new Message.MembershipReply(Membership.read(input));
       case PING -> new Message.Ping();
       case PONG -> new Message.Pong(input.get());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));

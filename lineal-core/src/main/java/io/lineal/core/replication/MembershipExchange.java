@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * SERVING    --no replica can replay; the operator's order--> EXPORTING  (LogSalvage)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
  * REBUILDING --the records are merged and reissued-->         SERVING    (Rebuilder)
+ * SERVING    --one has a later incarnation; F10-->            RETIRED
  * </pre>
  */
 final class MembershipExchange {
@@ -46,7 +47,9 @@ final class MembershipExchange {
     Membership membership = appender.getMembership();
     Member sender = status.membership().getMember(status.site());
     Member known = membership.getMember(status.site());
-    if (!sender.isKnown() || !(sender.isSameIncarnation(known) || sender.supersedes(known))) {
+    if (!membership.isSameCluster(status.membership())
+        || !sender.isKnown()
+        || !(sender.isSameIncarnation(known) || sender.supersedes(known))) {
       return false;
     }
     if (membership.isBehind(status.membership(), host.getSite())) {
@@ -67,10 +70,9 @@ final class MembershipExchange {
           joinNewCluster(own);
         }
       }
-      case SERVING -> retireIfReplaced();
+
       case EXPORTING -> {
-        retireIfReplaced();
-        if (getOwnMember().phase() == Phase.EXPORTING && isLogExported()) {
+        if (isLogExported()) {
           startRebuild();
         }
       }
@@ -81,7 +83,7 @@ final class MembershipExchange {
           setOwnMember(own.withPhase(Phase.JOINING));
         }
       }
-      case RETIRED -> {}
+      case SERVING, RETIRED -> {}
     }
   }
 
@@ -183,9 +185,9 @@ final class MembershipExchange {
                     && view.incarnation() >= own.incarnation());
   }
 
-  private void retireIfReplaced() {
+  void retireIfBefore(int incarnation) {
     Member own = getOwnMember();
-    if (sites.stream().anyMatch(site -> getViewAt(site).incarnation() > own.incarnation())) {
+    if ((own.isServing() || own.phase() == Phase.EXPORTING) && own.incarnation() < incarnation) {
       setOwnMember(own.withPhase(Phase.RETIRED));
     }
   }

@@ -119,6 +119,11 @@ public final class Replication {
     exchange.handleCommand(command);
   }
 
+  /** F10: logs the end of this incarnation if {@code incarnation} has replaced it. */
+  public void retireIfBefore(int incarnation) {
+    exchange.retireIfBefore(incarnation);
+  }
+
   public SiteCondition getCondition() {
     SiteCondition condition = exchange.getCondition();
     return rebuilder == null

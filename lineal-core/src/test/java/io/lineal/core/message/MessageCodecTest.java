@@ -53,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3755154611L);
+        .isEqualTo(307713079L);
   }
 
   private List<Message> createMessages() {
@@ -128,6 +128,8 @@ class MessageCodecTest {
             random.nextInt(),
             drawBytes(),
             drawBytes()),
+        new Message.MembershipRequest(),
+        new Message.MembershipReply(drawMembership()),
         new Message.CopyRequest(
             drawLong(),
             drawLong(),

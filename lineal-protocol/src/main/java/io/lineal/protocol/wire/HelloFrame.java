@@ -8,8 +8,8 @@ import io.netty.buffer.ByteBuf;
  *
  * @param shard the server thread that is to serve this connection, modulo the server's shard count
  * @param node the cluster-wide ID of the connecting storage node, or {@link #CLIENT}
- * @param clusterIdentity a storage node's cluster name, sites and partition count; empty for a
- *     client
+ * @param clusterIdentity a storage node's cluster name, sites and partition count; for a client,
+ *     the cluster ID that it expects, in hexadecimal, or empty
  * @param token the secret of a client's service identity, or empty
  */
 public record HelloFrame(int shard, int node, String clusterIdentity, String token)
@@ -40,6 +40,16 @@ public record HelloFrame(int shard, int node, String clusterIdentity, String tok
 
   public static HelloFrame forClient(int shard, String token) {
     return new HelloFrame(shard, CLIENT, "", token);
+  }
+
+  /** Creates the frame of a client that expects {@code clusterId}, or any cluster if that is 0. */
+  public static HelloFrame forClient(int shard, long clusterId, String token) {
+    return new HelloFrame(shard, CLIENT, clusterId == 0 ? "" : Long.toHexString(clusterId), token);
+  }
+
+  /** Returns false if this client's frame names another cluster than {@code clusterId}. */
+  public boolean acceptsCluster(long clusterId) {
+    return clusterIdentity.isEmpty() || clusterIdentity.equals(Long.toHexString(clusterId));
   }
 
   /** Omits the token, so that it cannot reach a log. */

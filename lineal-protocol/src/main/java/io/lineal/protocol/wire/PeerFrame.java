@@ -3,12 +3,15 @@ package io.lineal.protocol.wire;
 import io.netty.buffer.ByteBuf;
 
 /**
- * An opaque message from one storage node to another. It has no answer.
+ * An opaque message from one storage node to another. It needs no answer.
  *
  * @param partition the partition whose replica receives it, or {@link #NODE} for the node itself
  */
 public record PeerFrame(int partition, byte[] message) implements Frame {
   public static final int NODE = -1;
+
+  /** The message is the sender's identity, which precedes every other {@link PeerFrame}. */
+  public static final int GREETING = -2;
 
   /** The bytes of the frame before the message. */
   public static final int OVERHEAD_BYTES = Frames.HEADER_BYTES + Short.BYTES;

@@ -7,28 +7,25 @@ import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.server.net.AcceptedConnection;
-import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** Receives the messages of one {@link PeerLink} of another node. */
 public final class InboundConnection extends AcceptedConnection {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Takes messages on the connection's shard. */
-  @FunctionalInterface
-  public interface Receiver {
-    void handleMessage(int node, PeerFrame frame);
-  }
-
+  private final PeerNetwork network;
   private final int node;
-  private final Receiver receiver;
+  private final PeerSession session;
+  private final Consumer<PeerFrame> returnPath = this::sendReply;
 
-  public InboundConnection(Shard shard, NodeIdentity identity, int node, Receiver receiver) {
-    super(shard, SILENCE_TIMEOUT, identity);
+  public InboundConnection(Shard shard, PeerNetwork network, int node) {
+    super(shard, SILENCE_TIMEOUT, network.getIdentity());
+    this.network = network;
     this.node = node;
-    this.receiver = receiver;
+    this.session = new PeerSession(network, node);
   }
 
   @Override
@@ -37,7 +34,11 @@ public final class InboundConnection extends AcceptedConnection {
       case null -> {
         return false;
       }
-      case PeerFrame frame -> receiver.handleMessage(node, frame);
+      case PeerFrame frame -> {
+        if (session.receiveFrame(frame, returnPath)) {
+          output.write(network.createGreeting(node).toFrame());
+        }
+      }
       case PingFrame _ -> {}
       case ErrorFrame error -> close(error.cause());
       case Frame other ->
@@ -54,5 +55,14 @@ public final class InboundConnection extends AcceptedConnection {
     if (received) {
       sendPong(0);
     }
+  }
+
+  private void sendReply(PeerFrame frame) {
+    shard.executeUnlessShutDown(
+        () -> {
+          if (!isClosed() && output.getUnsentBytes() < getPauseThresholdBytes()) {
+            output.write(frame);
+          }
+        });
   }
 }

@@ -3,7 +3,6 @@ package io.lineal.server.peer;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
-import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.PingFrame;
@@ -19,20 +18,31 @@ final class OutboundConnection extends FramedConnection {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
   private final PeerLink link;
+  private final PeerNetwork network;
   private final int node;
+  private final PeerSession session;
+  private Greeting sentGreeting;
   private boolean sentSinceTick;
 
-  OutboundConnection(Shard shard, PeerLink link, int node, HelloFrame hello) {
+  OutboundConnection(Shard shard, PeerLink link, PeerNetwork network, int node, int targetShard) {
     super(shard, SILENCE_TIMEOUT);
     this.link = link;
+    this.network = network;
     this.node = node;
-    output.write(hello);
+    this.session = new PeerSession(network, node);
+    this.sentGreeting = network.createGreeting(node);
+    output.write(network.createHello(targetShard));
+    output.write(sentGreeting.toFrame());
   }
 
   /** Queues {@code frame}, unless {@code maxUnsentBytes} are queued. Returns true if it did. */
   boolean send(PeerFrame frame, long maxUnsentBytes) {
     if (output.getUnsentBytes() >= maxUnsentBytes) {
       return false;
+    }
+    if (!network.hasCurrentIds(sentGreeting)) {
+      sentGreeting = network.createGreeting(node);
+      output.write(sentGreeting.toFrame());
     }
     Frames.write(output.reserve(PeerFrame.OVERHEAD_BYTES + frame.message().length), frame);
     sentSinceTick = true;
@@ -45,10 +55,12 @@ final class OutboundConnection extends FramedConnection {
       case null -> {
         return false;
       }
-      case WelcomeFrame welcome when welcome.node() == node -> link.handleEstablished();
-      case WelcomeFrame welcome ->
-          close("the address belongs to node ID " + welcome.node() + "; expected " + node);
-      case PongFrame _ -> {}
+      case PeerFrame frame -> {
+        if (session.receiveFrame(frame, _ -> {})) {
+          link.handleEstablished();
+        }
+      }
+      case WelcomeFrame _, PongFrame _ -> {}
       case ErrorFrame error -> close("refused by the peer: " + error.cause());
       case Frame other ->
           throw new MalformedFrameException("a peer may not send " + other.getType());

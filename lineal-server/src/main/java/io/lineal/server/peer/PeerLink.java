@@ -2,6 +2,7 @@ package io.lineal.server.peer;
 
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
+import io.lineal.net.Dialer;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.net.Shard;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class PeerLink {
   private final int targetShard;
   private final Transport.Lane lane;
   private StorageNodeConfig target;
+  private Dialer dialer;
   private @Nullable OutboundConnection connection;
   private long backoffNanos;
   private boolean established;
@@ -39,6 +41,7 @@ final class PeerLink {
     this.shard = shard;
     this.network = network;
     this.target = target;
+    this.dialer = network.createDialer(target);
     this.targetShard = targetShard;
     this.lane = lane;
   }
@@ -63,9 +66,12 @@ final class PeerLink {
     if (result == null) {
       // The node may have restarted at another address.
       target = Objects.requireNonNullElse(network.findNode(target.id()), target);
+      if (!dialer.getTarget().equals(target.getNativeAddress().toHostPort())) {
+        dialer = network.createDialer(target);
+      }
       OutboundConnection attempt =
-          new OutboundConnection(shard, this, target.id(), network.createHello(targetShard));
-      shard.runAfter(backoffNanos, () -> network.connect(shard, target, attempt));
+          new OutboundConnection(shard, this, network, target.id(), targetShard);
+      shard.runAfter(backoffNanos, () -> network.connect(shard, target, dialer, attempt));
       connection = attempt;
       result = attempt;
     }
@@ -76,6 +82,7 @@ final class PeerLink {
     if (!loggedFailure.isEmpty()) {
       LOG.info("The {} link to {} is restored", lane, target.name());
     }
+    dialer.confirmAddress();
     established = true;
     loggedFailure = "";
     backoffNanos = 0;

@@ -4,6 +4,8 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.net.Dialer;
+import io.lineal.net.HostResolver;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
@@ -15,39 +17,58 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntConsumer;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Knows how to reach the other storage nodes. Thread-safe. */
 public final class PeerNetwork {
+  /** The node that a network serves. Its methods are called on any shard. */
+  public interface Receiver {
+    Placement getPlacement();
+
+    /** F9: returns 0 while the ID is unknown. */
+    long getClusterId();
+
+    /** {@code returnPath} sends on the connection of {@code frame}, from any thread. */
+    void handleMessage(int node, PeerFrame frame, Consumer<PeerFrame> returnPath);
+
+    /** A node of this site has refused a connection. */
+    void handleProcessExit(int node);
+  }
+
   private final ClusterConfig config;
-  private final Supplier<Placement> placement;
   private final NodeIdentity identity;
   private final @Nullable NodeTls tls;
-  private final IntConsumer onProcessExit;
+  private final HostResolver resolver;
+  private final Receiver receiver;
+  private final Optional<InetSocketAddress> wanProxy;
   private final LongAdder crossSiteBytes = new LongAdder();
+  private volatile long queueId;
 
-  /**
-   * Creates a network that calls {@code onProcessExit} when a node of this site refuses a
-   * connection.
-   */
   public PeerNetwork(
       ClusterConfig config,
-      Supplier<Placement> placement,
       NodeIdentity identity,
       @Nullable NodeTls tls,
-      IntConsumer onProcessExit) {
+      HostResolver resolver,
+      Receiver receiver) {
     this.config = config;
-    this.placement = placement;
     this.identity = identity;
     this.tls = tls;
-    this.onProcessExit = onProcessExit;
+    this.resolver = resolver;
+    this.receiver = receiver;
+    this.wanProxy = config.wanProxy().map(Address::toSocketAddress);
+  }
+
+  /** Must precede this node's first message. */
+  public void setQueueIncarnation(UUID incarnation) {
+    queueId = incarnation.getLeastSignificantBits() | 1;
   }
 
   /**
@@ -75,13 +96,13 @@ public final class PeerNetwork {
   }
 
   @Nullable StorageNodeConfig findNode(int node) {
-    return placement.get().findNode(node);
+    return receiver.getPlacement().findNode(node);
   }
 
   int getTargetShard(StorageNodeConfig node, int partition) {
     return partition == PeerFrame.NODE
         ? HelloFrame.CONTROL_SHARD
-        : placement.get().getShard(node, partition, config.settings().storageThreads());
+        : receiver.getPlacement().getShard(node, partition, config.settings().storageThreads());
   }
 
   boolean isLocal(StorageNodeConfig node) {
@@ -92,32 +113,66 @@ public final class PeerNetwork {
     return new HelloFrame(targetShard, identity.node(), identity.cluster());
   }
 
+  NodeIdentity getIdentity() {
+    return identity;
+  }
+
+  Receiver getReceiver() {
+    return receiver;
+  }
+
+  Dialer createDialer(StorageNodeConfig target) {
+    return new Dialer(resolver, target.getNativeAddress().toHostPort());
+  }
+
+  Greeting createGreeting(int targetNode) {
+    return new Greeting(receiver.getClusterId(), queueId, identity.site(), targetNode);
+  }
+
+  boolean hasCurrentIds(Greeting own) {
+    return own.clusterId() == receiver.getClusterId() && own.queueId() == queueId;
+  }
+
+  /** N5: refuses a greeting from {@code node} that misnames its site, or is for another node. */
+  void checkNodes(int node, Greeting greeting) {
+    if (greeting.targetNode() != identity.node()) {
+      throw new MalformedFrameException(
+          "the address belongs to node ID "
+              + identity.node()
+              + "; expected "
+              + greeting.targetNode());
+    }
+    StorageNodeConfig sender = findNode(node);
+    if (sender != null && sender.site() != greeting.site()) {
+      throw new MalformedFrameException(
+          "node ID " + node + " is of site " + sender.site() + ", not of site " + greeting.site());
+    }
+  }
+
+  /** N5: refuses a greeting from another cluster, or from another incarnation of this site. */
+  void checkIds(Greeting greeting) {
+    if (areDifferent(greeting.clusterId(), receiver.getClusterId())) {
+      throw new MalformedFrameException("the peer belongs to another cluster of the same name");
+    }
+    if (greeting.site() == identity.site() && areDifferent(greeting.queueId(), queueId)) {
+      throw new MalformedFrameException("the peer belongs to another incarnation of this site");
+    }
+  }
+
+  private static boolean areDifferent(long firstId, long secondId) {
+    return firstId != secondId && firstId != 0 && secondId != 0;
+  }
+
   void recordSentBytes(StorageNodeConfig target, int length) {
     if (!isLocal(target)) {
       crossSiteBytes.add(length);
     }
   }
 
-  /**
-   * Connects {@code connection}, or closes it. A name lookup can block, so it has its own thread.
-   */
-  void connect(Shard shard, StorageNodeConfig target, OutboundConnection connection) {
-    Thread.startVirtualThread(
-        () -> {
-          InetSocketAddress address = target.getNativeAddress().toSocketAddress();
-          Optional<InetSocketAddress> proxy =
-              config.wanProxy().filter(_ -> !isLocal(target)).map(Address::toSocketAddress);
-          shard.executeUnlessShutDown(
-              () -> connectResolved(shard, target, address, proxy, connection));
-        });
-  }
-
-  private void connectResolved(
-      Shard shard,
-      StorageNodeConfig target,
-      InetSocketAddress address,
-      Optional<InetSocketAddress> proxy,
-      OutboundConnection connection) {
+  /** Connects {@code connection}, or closes it. */
+  void connect(
+      Shard shard, StorageNodeConfig target, Dialer dialer, OutboundConnection connection) {
+    Optional<InetSocketAddress> proxy = wanProxy.filter(_ -> !isLocal(target));
     ChannelHandler initializer =
         new ChannelInitializer<>() {
           @Override
@@ -131,21 +186,22 @@ public final class PeerNetwork {
             channel.pipeline().addLast(connection);
           }
         };
-    new Bootstrap()
-        .group(shard)
-        .channel(Sockets.getChannelClass())
-        .disableResolver()
-        .handler(initializer)
-        .connect(address)
+    dialer
+        .connect(
+            new Bootstrap().group(shard).channel(Sockets.getChannelClass()).handler(initializer))
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
                 connection.close(attempt.cause().toString());
-                if (isLocal(target) && attempt.cause() instanceof ConnectException) {
-                  onProcessExit.accept(target.id());
+                if (isLocal(target) && isRefusal(attempt.cause()) && dialer.isAddressCertain()) {
+                  receiver.handleProcessExit(target.id());
                 }
               }
             });
+  }
+
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
   }
 
   private Socks5ProxyHandler createProxyHandler(InetSocketAddress proxy) {

@@ -113,7 +113,11 @@ public final class PlacementService {
           throw new MalformedFrameException(
               "the placement is not that of another site of this cluster");
         }
-        receivedPlacements.put(site.site(), site);
+        // The nodes of a replaced incarnation may still send theirs.
+        receivedPlacements.merge(
+            site.site(),
+            site,
+            (known, received) -> received.version() > known.version() ? received : known);
       }
     }
   }

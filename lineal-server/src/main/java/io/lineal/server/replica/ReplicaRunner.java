@@ -211,8 +211,9 @@ public final class ReplicaRunner {
   }
 
   /** May be called on any thread. */
-  public void submitMessage(int node, byte[] message) {
-    shard.dispatch(() -> scheduler.runGuarded(() -> replica.handleMessage(node, message)));
+  public void submitMessage(int node, byte[] message, Consumer<byte[]> returnPath) {
+    shard.dispatch(
+        () -> scheduler.runGuarded(() -> replica.handleMessage(node, message, returnPath)));
   }
 
   /** May be called on any thread. */

@@ -9,6 +9,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.spi.Transport;
+import io.lineal.net.HostResolver;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.TestConfigs;
@@ -25,27 +26,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 0 sends to node 1 of the same site, over a real socket. */
 class PeerLinksTest {
-  private final ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 2, 1);
+  private final ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 3, 1);
   private final StorageNodeConfig target = config.getStorageNodes().get(1);
   private final Shard senderShard = new Shard("sender", Duration.ZERO);
   private final Shard receiverShard = new Shard("receiver", Duration.ofMillis(1));
   private final Set<Integer> exitedNodes = ConcurrentHashMap.newKeySet();
   private final List<Integer> receivedNumbers = Collections.synchronizedList(new ArrayList<>());
-  private final PeerLinks links =
-      new PeerLinks(
-          senderShard,
-          new PeerNetwork(
-              config,
-              () -> Placement.createInitial(config),
-              NodeIdentity.of(config, config.getStorageNodes().getFirst()),
-              null,
-              exitedNodes::add));
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final TestNode sender = new TestNode();
+  private final TestNode receiver = new TestNode();
+  private final List<InetAddress> targetAddresses = new CopyOnWriteArrayList<>();
+  private final PeerNetwork senderNetwork = createNetwork(0, sender);
+  private final PeerLinks links = new PeerLinks(senderShard, senderNetwork);
 
   @AfterEach
   void stopShards() {
@@ -106,19 +108,88 @@ class PeerLinksTest {
     }
   }
 
+  @Test
+  void anotherNodeAtTheAddressReceivesNothing() throws IOException {
+    assertRefused(createNetwork(2, receiver));
+  }
+
+  @Test
+  void nodeOfAnotherIncarnationOfTheSiteReceivesNothing() throws IOException {
+    PeerNetwork network = createNetwork(1, receiver);
+    network.setQueueIncarnation(new UUID(0, 2));
+    senderNetwork.setQueueIncarnation(new UUID(0, 4));
+    assertRefused(network);
+  }
+
+  @Test
+  void linkEndsWhenBothNodesHaveLearnedOfDifferentClusters() throws IOException {
+    try (Listener _ = startListener()) {
+      sendNumbers(0, 1, 100);
+      await().until(() -> receivedNumbers.size() == 1);
+      sender.clusterId = 1;
+      receiver.clusterId = 2;
+      sendUntilRefused();
+    }
+    assertThat(receivedNumbers).containsExactly(0);
+  }
+
+  @Test
+  void reachesTheLiveAddressOfANameAndReportsNoExit() throws IOException {
+    sender.targetHost = "node.test";
+    targetAddresses.addAll(
+        List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")));
+    try (Listener _ = startListener()) {
+      await()
+          .until(
+              () -> {
+                sendNumbers(0, 1, 100);
+                return !receivedNumbers.isEmpty();
+              });
+      assertThat(exitedNodes).isEmpty();
+    }
+    await().until(() -> exitedNodes.contains(target.id()));
+  }
+
+  private void assertRefused(PeerNetwork network) throws IOException {
+    try (Listener _ = startListener(network)) {
+      sendUntilRefused();
+    }
+    assertThat(receivedNumbers).isEmpty();
+  }
+
+  /** A further connection shows that the one with the first messages was closed. */
+  private void sendUntilRefused() {
+    await()
+        .until(
+            () -> {
+              sendNumbers(1, 2, 100);
+              return connectionCount.get() > 2;
+            });
+  }
+
+  private PeerNetwork createNetwork(int node, TestNode owner) {
+    return new PeerNetwork(
+        config,
+        NodeIdentity.of(config, config.getStorageNodes().get(node)),
+        null,
+        new HostResolver(_ -> targetAddresses),
+        owner);
+  }
+
   private Listener startListener() throws IOException {
-    NodeIdentity identity = NodeIdentity.of(config, target);
+    return startListener(createNetwork(1, receiver));
+  }
+
+  private Listener startListener(PeerNetwork network) throws IOException {
     return Listener.bind(
         target.getNativeAddress(),
         null,
         receiverShard,
         /* maxConnectionCount= */ 100,
-        (hello, _) ->
-            new InboundConnection(
-                receiverShard,
-                identity,
-                hello.node(),
-                (_, frame) -> receivedNumbers.add(Bytes.getInt(frame.message(), 0))));
+        (hello, _) -> {
+          connectionCount.incrementAndGet();
+          return new InboundConnection(receiverShard, network, hello.node());
+        });
   }
 
   /** Sends the numbers from {@code first} up to {@code end}, all in one pass of the event loop. */
@@ -133,5 +204,43 @@ class PeerLinksTest {
               }
             })
         .syncUninterruptibly();
+  }
+
+  private final class TestNode implements PeerNetwork.Receiver {
+    volatile long clusterId;
+    volatile String targetHost = target.host();
+
+    @Override
+    public Placement getPlacement() {
+      Placement initial = Placement.createInitial(config);
+      return initial.withSite(
+          initial
+              .getSite(0)
+              .withNode(
+                  new StorageNodeConfig(
+                      target.id(),
+                      0,
+                      target.name(),
+                      targetHost,
+                      target.nativePort(),
+                      target.httpPort(),
+                      target.respPort(),
+                      target.dataDirectory())));
+    }
+
+    @Override
+    public long getClusterId() {
+      return clusterId;
+    }
+
+    @Override
+    public void handleMessage(int node, PeerFrame frame, Consumer<PeerFrame> returnPath) {
+      receivedNumbers.add(Bytes.getInt(frame.message(), 0));
+    }
+
+    @Override
+    public void handleProcessExit(int node) {
+      exitedNodes.add(node);
+    }
   }
 }

@@ -1,0 +1,101 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.format.Membership;
+import io.lineal.core.health.RunClock;
+import io.lineal.core.message.Message;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.RecentWrites;
+import java.time.Duration;
+
+/**
+ * F10: keeps a replica from answering once another site knows of a later incarnation of its site.
+ * Other sites send their statuses to the new nodes' addresses, so a replica that hears none asks.
+ */
+public final class IncarnationGuard {
+  /** Bounds what a restart costs a site that reaches no other. It covers a cold TLS connection. */
+  private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Longer than the interval of the statuses that a standby receives. */
+  private static final long SILENCE_NANOS = Duration.ofMillis(800).toNanos();
+
+  /** No rebuild ends sooner than this after a site's last contact. */
+  private static final long MIN_REBUILD_NANOS =
+      Duration.ofMillis(RecentWrites.RETENTION_MILLIS).toNanos();
+
+  private final Partition partition;
+  private final Host host;
+  private final RunClock clock;
+  private int reportedIncarnation;
+  private boolean awaitingAnswer;
+  private long waitStartNanos;
+  private long nextQueryNanos;
+  private long pauseDeadlineNanos;
+
+  public IncarnationGuard(Partition partition, RunClock clock) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.clock = clock;
+    this.pauseDeadlineNanos = host.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
+    startWait();
+  }
+
+  /** Returns false while the replica's site is, or may just have been, replaced. */
+  public boolean mayAnswer() {
+    return !awaitingAnswer && !isReplaced();
+  }
+
+  /** Returns the highest incarnation of this replica's site that another site has committed. */
+  public int getReportedIncarnation() {
+    return reportedIncarnation;
+  }
+
+  /** Returns why {@link #mayAnswer} is false, or an empty string. */
+  public String describeProblem() {
+    if (isReplaced()) {
+      return "another site knows of a later rebuild of this site";
+    }
+    return awaitingAnswer ? "asking the other sites whether this site was rebuilt" : "";
+  }
+
+  public void tick() {
+    if (host.isExpired(pauseDeadlineNanos)) {
+      startWait();
+    }
+    pauseDeadlineNanos = host.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
+    if (clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS) {
+      awaitingAnswer = false;
+    }
+    if (clock.getNanosSince(nextQueryNanos) >= 0 && !isReplaced()) {
+      nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
+      for (int site = 0; site < host.settings().siteCount(); site++) {
+        if (site != host.getSite()) {
+          host.broadcast(site, new Message.MembershipRequest());
+        }
+      }
+    }
+  }
+
+  /** Takes the membership that another site has committed. */
+  public void handleMembership(Membership remote) {
+    if (partition.state().getMembership().isSameCluster(remote)) {
+      reportedIncarnation =
+          Math.max(reportedIncarnation, remote.getMember(host.getSite()).incarnation());
+      awaitingAnswer = false;
+      nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
+    }
+  }
+
+  private void startWait() {
+    awaitingAnswer = host.settings().siteCount() > 1;
+    waitStartNanos = clock.getNanos();
+    nextQueryNanos = waitStartNanos;
+  }
+
+  private boolean isReplaced() {
+    return reportedIncarnation
+        > partition.state().getMembership().getMember(host.getSite()).incarnation();
+  }
+}
