@@ -120,9 +120,9 @@ class NativePortTest {
       Map<String, Frame> requestsByCause =
           Map.of(
               "malformed fields", createWrite(client, KEY, new byte[3]),
-              "condition is -4",
+              "condition is -5",
                   new WriteFrame(
-                      new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -4, 1, -1)),
+                      new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -5, 1, -1)),
               "siteCount is 2",
                   new WriteFrame(
                       new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -1, 2, -1)),

@@ -5,6 +5,10 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -42,12 +46,18 @@ class RepairScenarioTest extends ScriptedScenario {
   void recordIsRepairedWhileItsMasterKeepsWritingIt() {
     damageRecord(cluster.getNodes(1), KEY);
     Client.Call read = readAny(1, KEY);
+    // The client retries at random times, up to its deadline, so these reads bound the repair.
+    List<Status> statuses = new ArrayList<>();
     for (int count = 0; count < 800; count++) {
+      ReadRequest probe =
+          new ReadRequest(0, KEY, environment.loop.getNanos() + TIMEOUT, ReadLevel.ANY, 0);
+      cluster.replyChecker.submitRead(
+          cluster.selectLeader(1), probe, reply -> statuses.add(reply.status()));
       submitUpdate(0, KEY, _ -> {});
       environment.loop.runFor(5 * MILLISECOND);
     }
 
-    assertThat(read.isDone()).isTrue();
+    assertThat(statuses).contains(Status.OK);
     assertThat(awaitVersion(read)).isPositive();
     liveness.checkConvergence();
   }

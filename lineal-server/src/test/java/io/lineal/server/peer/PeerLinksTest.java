@@ -147,6 +147,7 @@ class PeerLinksTest {
               });
       assertThat(exitedNodes).isEmpty();
     }
+    receiverShard.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     await().until(() -> exitedNodes.contains(target.id()));
   }
 
