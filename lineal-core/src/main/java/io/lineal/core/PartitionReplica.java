@@ -294,7 +294,7 @@ public final class PartitionReplica implements Replica {
     }
     host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
-    health.tick(role.getImpairment());
+    health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();
     if (role instanceof Leader leader) {
       leader.getReplication().retireIfBefore(incarnationGuard.getReportedIncarnation());

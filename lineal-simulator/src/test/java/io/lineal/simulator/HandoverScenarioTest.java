@@ -43,6 +43,21 @@ class HandoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void stoppingLeaderHandsOverToAStarvedStandby() {
+    Node leader = cluster.selectLeader(1);
+    Node standby = cluster.getNodes(1).getLast();
+    standby.getProcess().blockThread(SECOND);
+    environment.loop.runFor(500 * MILLISECOND);
+    submitFailingInsert(leader);
+    environment.loop.runFor(MILLISECOND);
+    leader.stop(() -> {});
+
+    waitUntil(standby::isLeader);
+    assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+    assertThat(standby.getStatus().counters().failovers()).isZero();
+  }
+
+  @Test
   void stoppedMasterRefusesAForwardedWrite() {
     submitFailingInsert(cluster.selectLeader(1));
     cluster.selectLeader(0).stop(() -> {});

@@ -9,6 +9,7 @@ import io.lineal.core.health.Impairment;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +134,20 @@ class HealthScenarioTest extends ScriptedScenario {
     heal.run();
     writeFor(10 * SECOND);
     assertThat(getHighestEpoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  void leaderChangesAtAnotherSiteImpairNoReplica() {
+    for (int changeCount = 0; changeCount < 10; changeCount++) {
+      Node remoteLeader = cluster.selectLeader(1);
+      remoteLeader.stop(remoteLeader::start);
+      BooleanSupplier isAnyImpaired =
+          () -> cluster.getNodes(0).stream().anyMatch(node -> !node.getStatus().healthy());
+
+      assertThat(
+              environment.loop.runUntil(isAnyImpaired, 4 * SECOND + changeCount * 50 * MILLISECOND))
+          .isFalse();
+    }
   }
 
   @ParameterizedTest

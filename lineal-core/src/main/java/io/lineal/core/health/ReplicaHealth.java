@@ -11,7 +11,10 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaHealth {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHealth.class);
 
-  private static final long SITE_COMPARISON_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long LEADER_ISOLATION_NANOS = Duration.ofMillis(250).toNanos();
+
+  // A standby learns of another site's new leader later than its own leader does.
+  private static final long STANDBY_ISOLATION_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long RECONNECTION_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Host host;
@@ -20,7 +23,8 @@ public final class ReplicaHealth {
   private final StoreMonitor storeMonitor;
   private final RecordStore monitoredStore;
   private final SiteContacts siteContacts;
-  private final SustainedCondition isolation;
+  private final SustainedCondition leaderIsolation;
+  private final SustainedCondition standbyIsolation;
   private final SustainedCondition reconnection;
   private int peerSites;
   private boolean isolated;
@@ -33,7 +37,8 @@ public final class ReplicaHealth {
     this.storeMonitor = new StoreMonitor(store, clock, host.getSlots());
     this.monitoredStore = new MonitoredStore(store, storeMonitor);
     this.siteContacts = new SiteContacts(host, clock);
-    this.isolation = new SustainedCondition(clock, SITE_COMPARISON_NANOS);
+    this.leaderIsolation = new SustainedCondition(clock, LEADER_ISOLATION_NANOS);
+    this.standbyIsolation = new SustainedCondition(clock, STANDBY_ISOLATION_NANOS);
     this.reconnection = new SustainedCondition(clock, RECONNECTION_NANOS);
   }
 
@@ -65,11 +70,12 @@ public final class ReplicaHealth {
   }
 
   /** Evaluates the replica. {@code roleImpairment} is what only the current role can observe. */
-  public void tick(Impairment roleImpairment) {
+  public void tick(boolean isLeader, Impairment roleImpairment) {
     storeMonitor.tick();
     siteContacts.tick();
     boolean isExceeded = siteContacts.isExceededBy(peerSites);
-    isolated |= isolation.update(isExceeded);
+    isolated |= leaderIsolation.update(isExceeded && isLeader);
+    isolated |= standbyIsolation.update(isExceeded && !isLeader);
     isolated &= !reconnection.update(!isExceeded);
     if (!log.isMajorityReachable()) {
       setImpairment(Impairment.QUEUE_UNREACHABLE);

@@ -78,11 +78,15 @@ public final class StandbyFeed {
     return !host.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
+  /** Returns true if the standby could take over, however long that would take. */
+  boolean isPromotable() {
+    return status != null && status.promotable() && !status.copying() && isLive();
+  }
+
   /** Returns true if the standby could take over with a short pause. */
   public boolean isSynchronized() {
     return status != null
-        && status.promotable()
-        && !status.copying()
+        && isPromotable()
         && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
         && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }

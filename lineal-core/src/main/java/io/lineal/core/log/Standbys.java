@@ -5,6 +5,7 @@ import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Partition;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,6 +101,20 @@ public final class Standbys {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the best node to follow a leader that must stop, or null. One that is starved or behind
+   * still lets the leader finish its requests, which a failover would leave unknown.
+   */
+  public @Nullable Integer findLastResortSuccessor() {
+    return feeds.values().stream()
+        .filter(StandbyFeed::isPromotable)
+        .max(
+            Comparator.comparing(StandbyFeed::isHealthy)
+                .thenComparingLong(feed -> -feed.getSilenceNanos()))
+        .map(StandbyFeed::getNode)
+        .orElse(null);
   }
 
   private StandbyFeed getFeed(int node) {

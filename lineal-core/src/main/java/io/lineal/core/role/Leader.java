@@ -231,7 +231,7 @@ public final class Leader implements Role, Appender.Listener {
       successor = standbys.findHealthySuccessor();
     }
     if (successor == null) {
-      successor = standbys.findSuccessor(_ -> true);
+      successor = standbys.findLastResortSuccessor();
     }
     if (successor == null) {
       return false;
@@ -291,8 +291,10 @@ public final class Leader implements Role, Appender.Listener {
       context.transition().accept(Standby.createSuccessor(context, handover));
       return;
     }
-    context.transition().accept(new Standby(context, backoffNanos));
+    Standby standby = new Standby(context, backoffNanos);
+    context.transition().accept(standby);
     if (nextLeader != null) {
+      standby.awaitSuccessor(nextLeader);
       host.send(nextLeader, handover);
     }
   }

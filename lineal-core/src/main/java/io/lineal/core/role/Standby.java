@@ -134,6 +134,11 @@ public final class Standby implements Role {
     }
   }
 
+  /** Gives a successor that is starved the time to read its handover. */
+  void awaitSuccessor(int node) {
+    detector.handleCandidate(node);
+  }
+
   /** Skips the suspicion timeout if the process that has exited is the leader's. */
   public void handleDisconnect(int node) {
     detector.handleExit(node);

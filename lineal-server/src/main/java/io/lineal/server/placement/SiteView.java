@@ -86,19 +86,40 @@ public record SiteView(
   }
 
   /**
-   * Returns true if {@code node} is a member whose replicas serve and make progress, except those
-   * still joining.
+   * Returns true if {@code node} is a member whose replicas serve and make progress. If no member
+   * is that healthy, as under overload, those with a healthy leader are ready, or else a load
+   * balancer would have no node to use.
    */
   public boolean isReady(int node) {
-    SitePlacement local = getLocalPlacement();
+    return isHealthy(node)
+        || (hasHealthyLeader(node) && getReachableNodes().stream().noneMatch(this::isHealthy));
+  }
+
+  private boolean isHealthy(int node) {
     return getReachableNodes().contains(node)
-        && local.listPartitions(node).stream()
-            .filter(partition -> local.partitions().get(partition).joiningNode() != node)
-            .allMatch(
-                partition ->
-                    health.getState(node, partition).readable()
-                        && health.getState(node, partition).healthy()
-                        && leaders.get(partition) != NO_LEADER);
+        && listRequiredStates(node).stream()
+            .allMatch(state -> state.readable() && state.healthy() && hasLeader(state));
+  }
+
+  /** An impaired standby may be cut off from a leader that this node's front ends do reach. */
+  private boolean hasHealthyLeader(int node) {
+    List<ReplicaState> states = listRequiredStates(node);
+    return states.stream().anyMatch(state -> state.leader() && state.healthy())
+        && states.stream()
+            .allMatch(state -> state.readable() && (hasLeader(state) || !state.healthy()));
+  }
+
+  private boolean hasLeader(ReplicaState state) {
+    return leaders.get(state.partition()) != NO_LEADER;
+  }
+
+  /** Returns the states of the replicas of {@code node}, except those still joining. */
+  private List<ReplicaState> listRequiredStates(int node) {
+    SitePlacement local = getLocalPlacement();
+    return local.listPartitions(node).stream()
+        .filter(partition -> local.partitions().get(partition).joiningNode() != node)
+        .map(partition -> health.getState(node, partition))
+        .toList();
   }
 
   /**

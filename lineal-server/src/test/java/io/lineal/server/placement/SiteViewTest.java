@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Partition 0 of a site of three nodes, which is assigned to nodes 0 and 1. */
 class SiteViewTest {
-  private final ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 3, 1);
+  private ClusterConfig config = TestConfigs.create(Path.of("unused"), 1, 3, 1);
   private final Announcements announcements = new Announcements(Duration.ofSeconds(10));
 
   SiteViewTest() {
@@ -49,6 +49,30 @@ class SiteViewTest {
     assertThat(createView().health().failedNodes()).doesNotContain(0);
     advanceTime(Duration.ofMillis(500));
     assertThat(createView().health().failedNodes()).contains(0);
+  }
+
+  @Test
+  void nodeWithAnImpairedReplicaIsNotReady() {
+    announceStates(0, new ReplicaState(0, false, 2, true, true, true).markUnhealthy());
+    announceStates(1, new ReplicaState(0, true, 2, true, true, true));
+
+    assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(1);
+  }
+
+  @Test
+  void nodeWithAHealthyLeaderIsReadyOnlyIfNoOtherIsHealthy() {
+    config = TestConfigs.create(Path.of("unused"), 1, 2, 2);
+    ReplicaState standby = new ReplicaState(0, false, 1, true, true, true);
+    ReplicaState leader = new ReplicaState(1, true, 1, true, true, true);
+    announceStates(
+        0,
+        new ReplicaState(0, true, 1, true, true, true),
+        new ReplicaState(1, false, 1, true, true, true).markUnhealthy());
+    announceStates(1, standby, leader);
+    assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(1);
+
+    announceStates(1, standby.markUnhealthy(), leader);
+    assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(0, 1);
   }
 
   @Test
