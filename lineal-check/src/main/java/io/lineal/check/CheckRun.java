@@ -15,7 +15,6 @@ import io.lineal.check.load.Recorder;
 import io.lineal.check.load.RequiredWrites;
 import io.lineal.check.load.Workload;
 import io.lineal.check.sandbox.Sandbox;
-import io.lineal.check.sandbox.SandboxProcess;
 import io.lineal.check.verify.AccessCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.client.LinealException;
@@ -79,13 +78,20 @@ public final class CheckRun implements AutoCloseable {
       Scenario scenario, ClusterOptions clusterOptions, CheckOptions options)
       throws IOException, InterruptedException {
     options.progress().accept("Starting a temporary cluster");
-    if (scenario.needsSandbox()) {
-      List<String> missing = SandboxProcess.findMissingFacilities();
-      if (!missing.isEmpty()) {
+    if (!scenario.getSandboxFeatures().isEmpty()) {
+      List<String> missing = Sandbox.findMissingFacilities(scenario.getSandboxFeatures());
+      if (missing.isEmpty()) {
+        return SandboxedRun.runScenario(scenario, clusterOptions, options);
+      }
+      if (scenario != Scenario.RANDOM) {
         throw new IOException(
             "the scenario %s needs %s".formatted(scenario.getName(), String.join("; ", missing)));
       }
-      return SandboxedRun.runScenario(scenario, clusterOptions, options);
+      options
+          .progress()
+          .accept(
+              "Omitting failing disks, cuts inside a site, reused addresses and suspensions, which need "
+                  + String.join("; ", missing));
     }
     try (LocalCluster cluster = LocalCluster.start(clusterOptions)) {
       return runOnCluster(scenario, cluster, clusterOptions, null, options);
@@ -112,6 +118,7 @@ public final class CheckRun implements AutoCloseable {
               run.endpoints,
               run.monitor,
               run.log,
+              run.runId,
               options.seed());
       Concurrently.Step faults = () -> scenario.injectFaults(context, options.duration());
       CheckReport report =

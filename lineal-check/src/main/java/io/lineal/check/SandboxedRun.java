@@ -59,7 +59,9 @@ public final class SandboxedRun {
               parameters.backgroundRate(),
               parameters.outputDirectory(),
               System.out::println);
-      Sandbox sandbox = Sandbox.enter(directory, parameters.clusterOptions());
+      Sandbox sandbox =
+          Sandbox.enter(
+              directory, parameters.clusterOptions(), parameters.scenario().getSandboxFeatures());
       CheckReport report =
           CheckRun.runOnCluster(
               parameters.scenario(),

@@ -30,13 +30,16 @@ final class ClusterLauncher {
 
   /** Writes the configuration and starts what is down. The caller holds the directory's lock. */
   static void launchCluster(
-      ClusterOptions options, ClusterDirectory directory, ProcessTable processes)
+      ClusterOptions options,
+      ClusterDirectory directory,
+      ProcessTable processes,
+      ProcessEnvironment environment)
       throws IOException {
     Path configFile = directory.getConfigFile();
     ClusterConfig existing = Files.exists(configFile) ? directory.readConfig() : null;
     ClusterConfig config =
         existing == null
-            ? planCluster(options, directory)
+            ? environment.adaptConfig(planCluster(options, directory))
             : ClusterPlanner.updateConfig(existing, options);
     boolean changed = !config.equals(existing);
     if (changed && !processes.findProcesses().isEmpty()) {

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,35 +60,31 @@ public final class LocalCluster implements AutoCloseable {
    * the cluster is ready. If it fails and no process was running before, none is left.
    */
   public static LocalCluster start(ClusterOptions options) throws IOException {
-    return start(options, _ -> List.of());
+    return start(options, ProcessEnvironment.DEFAULT);
   }
 
-  /**
-   * The same, but runs each process under the command that {@code commandPrefixes} has for its
-   * name.
-   */
-  public static LocalCluster start(
-      ClusterOptions options, Function<String, List<String>> commandPrefixes) throws IOException {
+  public static LocalCluster start(ClusterOptions options, ProcessEnvironment environment)
+      throws IOException {
     Path path = options.directory();
     if (needsFreePorts(options)) {
       try (DatagramSocket reservation = Ports.reserveFreeRange()) {
-        return start(options.withBasePort(reservation.getLocalPort()), commandPrefixes);
+        return start(options.withBasePort(reservation.getLocalPort()), environment);
       }
     }
     ClusterDirectory directory =
         ClusterDirectory.create(path == null ? Files.createTempDirectory("lineal-") : path);
-    ProcessTable processes = new ProcessTable(directory, commandPrefixes);
+    ProcessTable processes = new ProcessTable(directory, environment);
     try (Closeable _ = directory.acquireLock()) {
       if (!processes.findProcesses().isEmpty()) {
         if (options.owned()) {
           throw new IOException("the cluster in %s is already running".formatted(path));
         }
-        ClusterLauncher.launchCluster(options, directory, processes);
+        ClusterLauncher.launchCluster(options, directory, processes, environment);
         return new LocalCluster(directory, processes, null);
       }
       Watchdog watchdog = Watchdog.start(directory, processes, path == null);
       try {
-        ClusterLauncher.launchCluster(options, directory, processes);
+        ClusterLauncher.launchCluster(options, directory, processes, environment);
       } catch (IOException | RuntimeException e) {
         watchdog.removeCluster();
         throw e;
@@ -131,6 +126,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path getDirectory() {
     return directory.root();
+  }
+
+  public Path getConfigFile() {
+    return directory.getConfigFile();
   }
 
   public Path getLogFile(String name) {

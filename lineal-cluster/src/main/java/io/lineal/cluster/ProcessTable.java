@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -36,18 +35,18 @@ final class ProcessTable {
 
   private final ClusterDirectory directory;
   private final String directoryOption;
-  private final Function<String, List<String>> commandPrefixes;
+  private final ProcessEnvironment environment;
   private final Map<String, Process> children = new ConcurrentHashMap<>();
   private final Map<String, Long> logStartOffsets = new ConcurrentHashMap<>();
   private volatile Map<String, ProcessHandle> lastFound = Map.of();
   private boolean closed;
 
   ProcessTable(ClusterDirectory directory) {
-    this(directory, _ -> List.of());
+    this(directory, ProcessEnvironment.DEFAULT);
   }
 
-  ProcessTable(ClusterDirectory directory, Function<String, List<String>> commandPrefixes) {
-    this.commandPrefixes = commandPrefixes;
+  ProcessTable(ClusterDirectory directory, ProcessEnvironment environment) {
+    this.environment = environment;
     this.directory = directory;
     this.directoryOption = "-Dlineal.cluster=" + directory.root();
   }
@@ -67,7 +66,10 @@ final class ProcessTable {
     logStartOffsets.put(spec.name(), logFile.length());
     Process process =
         JavaCommand.createBuilder(
-                commandPrefixes.apply(spec.name()), spec.cpus(), options, spec.arguments())
+                environment.createCommandPrefix(spec.name()),
+                spec.cpus(),
+                options,
+                spec.arguments())
             .directory(directory.getLogDirectory().toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(logFile))

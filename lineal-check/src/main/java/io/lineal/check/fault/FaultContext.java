@@ -32,6 +32,7 @@ public final class FaultContext {
   final Endpoints endpoints;
   final StatusMonitor monitor;
   final FaultLog log;
+  final String runId;
   final NodeFaults nodes;
   final WanFaults wan;
   final RandomGenerator random;
@@ -48,6 +49,7 @@ public final class FaultContext {
       Endpoints endpoints,
       StatusMonitor monitor,
       FaultLog log,
+      String runId,
       long seed)
       throws IOException {
     this.cluster = cluster;
@@ -56,6 +58,7 @@ public final class FaultContext {
     this.endpoints = endpoints;
     this.monitor = monitor;
     this.log = log;
+    this.runId = runId;
     config = cluster.getConfig();
     nodes = new NodeFaults(cluster, log);
     wan = new WanFaults(config, cluster.getWan(), log);
@@ -100,8 +103,20 @@ public final class FaultContext {
         : options.withBasePort(basePort + LocalCluster.MAX_PORT_COUNT);
   }
 
+  boolean hasSandbox() {
+    return sandbox != null;
+  }
+
+  Sandbox getSandbox() {
+    return Objects.requireNonNull(sandbox);
+  }
+
+  Suspensions getSuspensions() {
+    return new Suspensions(getSandbox(), this);
+  }
+
   PartialFaults getPartialFaults() {
-    return new PartialFaults(Objects.requireNonNull(sandbox), cluster, nodes, log);
+    return new PartialFaults(getSandbox(), cluster, nodes, log);
   }
 
   void waitUntilReady() throws IOException {

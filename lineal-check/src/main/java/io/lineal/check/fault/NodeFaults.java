@@ -143,7 +143,7 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
     }
   }
 
-  private void crashAndRecover(List<? extends NodeConfig> nodes, Duration downtime)
+  void crashAndRecover(List<? extends NodeConfig> nodes, Duration downtime)
       throws IOException, InterruptedException {
     sendKill(nodes);
     Thread.sleep(downtime);

@@ -59,14 +59,14 @@ record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, Fa
   }
 
   /**
-   * Lets {@code slowNode} fall behind for {@code duration}. Every majority then needs it for as
-   * long again, because {@code killedNode} is down.
+   * Lets {@code slowNode} fall behind for {@code duration}, in which its disk hangs. For as long
+   * again, its disk is slow and every majority needs it, because {@code killedNode} is down.
    */
   void requireSlowQueueNode(QueueNodeConfig slowNode, QueueNodeConfig killedNode, Duration duration)
       throws IOException, InterruptedException {
     Step killOtherNode =
         () -> {
-          Thread.sleep(duration);
+          sandbox.getDisks().hangDisk(slowNode, () -> Thread.sleep(duration));
           nodes.sendKill(List.of(killedNode));
           Thread.sleep(duration);
         };

@@ -3,7 +3,9 @@ package io.lineal.check.fault;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Concurrently.Step;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,10 +46,18 @@ final class RandomScenario {
     if (context.random.nextInt(4) > 0) {
       steps.add(drawWanFault(sites.get(context.random.nextInt(3)).id()));
     }
+    if (context.hasSandbox() && context.random.nextInt(8) == 0) {
+      int site = context.drawSite();
+      steps.add(() -> context.getSuspensions().suspendClientAt(site));
+    }
     return steps.stream().map(this::addRandomDelay).toList();
   }
 
   private List<Step> drawSiteFaults(SiteConfig site) {
+    if (context.hasSandbox() && context.random.nextInt(20) == 0) {
+      List<QueueNodeConfig> queueNodes = context.drawQueueNodes(site.id());
+      return List.of(() -> AddressScenarios.reuseAddress(context, queueNodes));
+    }
     Duration downtime = context.drawDuration(0, 4000);
     Step storageFault = drawNodeFault(context.drawElement(site.storageNodes()));
     Step queueFault = drawNodeFault(context.drawElement(site.queueNodes()));
@@ -71,6 +81,9 @@ final class RandomScenario {
 
   private Step drawNodeFault(NodeConfig node) {
     Duration duration = context.drawDuration(100, 5000);
+    if (context.hasSandbox() && context.random.nextInt(5) < 2) {
+      return drawPartialFault(node, duration.multipliedBy(2));
+    }
     return switch (context.random.nextInt(10)) {
       case 0, 1, 2 -> () -> nodes.killNode(node, duration);
       case 3, 4, 5 -> () -> nodes.freezeNode(node, duration);
@@ -78,6 +91,25 @@ final class RandomScenario {
       case 7 -> () -> nodes.wipeNode(node);
       case 8 -> () -> nodes.rollBackNode(node, duration.multipliedBy(3));
       default -> () -> nodes.killDuringRecovery(node, duration);
+    };
+  }
+
+  private Step drawPartialFault(NodeConfig node, Duration duration) {
+    PartialFaults faults = context.getPartialFaults();
+    if (node instanceof StorageNodeConfig storageNode && context.random.nextBoolean()) {
+      QueueNodeConfig reachable = context.drawQueueNodes(node.site()).getFirst();
+      return switch (context.random.nextInt(3)) {
+        case 0 -> () -> faults.cutFromQueue(storageNode, reachable, duration);
+        case 1 -> () -> faults.cutFromReplicas(storageNode, duration);
+        default -> () -> faults.cutFromSites(storageNode, duration);
+      };
+    }
+    // A queue node may exit when its disk is full, so only a storage node's is filled.
+    return switch (context.random.nextInt(node instanceof StorageNodeConfig ? 4 : 3)) {
+      case 0 -> () -> context.getSuspensions().suspendNode(node, duration);
+      case 1 -> () -> faults.limitDisk(node, duration);
+      case 2 -> () -> faults.hangDisk(node, duration);
+      default -> () -> faults.fillDisk(node, duration);
     };
   }
 

@@ -1,10 +1,12 @@
 package io.lineal.check.fault;
 
+import io.lineal.check.sandbox.Sandbox.Feature;
 import io.lineal.check.verify.HistoryChecker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A named schedule of faults. A scenario repeats its round until the run's duration has passed. */
@@ -75,9 +77,23 @@ public enum Scenario {
       PartialScenarios::cutFromSites),
   CUT_FROM_STANDBY("Cuts a leader from its standby (root)", PartialScenarios::cutFromStandby),
   SLOW_QUEUE_NODE(
-      "Limits a queue node's disk to 20 IOPS, then kills another (root)",
+      "Kills a queue node while another is far behind and limited to 20 IOPS (root)",
       PartialScenarios::requireSlowQueueNode),
-  RANDOM("Overlapping random faults of nodes, disks, links and sites", RandomScenario::runRound);
+  REUSED_ADDRESS(
+      "Lets a queue node answer at a dead one's address too, and kills the third (root)",
+      AddressScenarios::reuseAddress),
+  NEW_ADDRESS(
+      "Moves nodes to new addresses while their old connections stay silent (root)",
+      AddressScenarios::moveNodes),
+  SUSPENDED_LEADER(
+      "Freezes a leader and its monotonic clock until it is replaced (root)",
+      Suspensions::suspendLeader),
+  SUSPENDED_CLIENT(
+      "Freezes a client and its monotonic clock after its replies are lost (root)",
+      Suspensions::suspendClient),
+  RANDOM(
+      "Overlapping random faults of nodes, disks, links, clocks and sites",
+      RandomScenario::runRound);
 
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration MAX_OVERRUN = Duration.ofMinutes(5);
@@ -118,9 +134,18 @@ public enum Scenario {
     return description;
   }
 
-  /** Returns true if the faults need root, because they act on devices and packets. */
-  public boolean needsSandbox() {
-    return hasBoundedOutage();
+  /** Returns what the faults need of a sandbox. Without any feature, a run needs no root. */
+  public Set<Feature> getSandboxFeatures() {
+    return switch (this) {
+      case FULL_DISK, SLOW_DISK, HUNG_DISK, SLOW_QUEUE_NODE -> Set.of(Feature.DISKS);
+      case CUT_FROM_QUEUE, CUT_FROM_SITES, CUT_FROM_STANDBY, REUSED_ADDRESS ->
+          Set.of(Feature.FIREWALL);
+      case NEW_ADDRESS -> Set.of(Feature.FIREWALL, Feature.HOST_NAMES);
+      case SUSPENDED_LEADER -> Set.of(Feature.SUSPENSIONS);
+      case SUSPENDED_CLIENT -> Set.of(Feature.FIREWALL, Feature.SUSPENSIONS);
+      case RANDOM -> Set.of(Feature.DISKS, Feature.FIREWALL, Feature.SUSPENSIONS);
+      default -> Set.of();
+    };
   }
 
   /** Returns true if the run checks P22, with more probes and with data beyond the cache. */
@@ -132,7 +157,8 @@ public enum Scenario {
           CUT_FROM_QUEUE,
           CUT_FROM_SITES,
           CUT_FROM_STANDBY,
-          SLOW_QUEUE_NODE ->
+          SLOW_QUEUE_NODE,
+          NEW_ADDRESS ->
           true;
       default -> false;
     };

@@ -40,6 +40,14 @@ public record Fault(
     CUT_FROM_SITES,
     /** A queue node's disk is slow, and then another queue node is killed. */
     SLOW_QUEUE_NODE,
+    /** A node's host vanishes without closing its connections, and the node returns elsewhere. */
+    NEW_ADDRESS,
+    KILL_AFTER_MOVE,
+    REUSE_ADDRESS,
+    /** The interval lies within the time in which most of a site's queue nodes are dead. */
+    NO_QUEUE_MAJORITY,
+    SUSPEND_NODE,
+    SUSPEND_CLIENT,
     /** The time from the end of a node's fault until it has all its work again. */
     REJOIN,
     /** The whole run against a cluster whose faults another program injects. */
@@ -55,6 +63,8 @@ public record Fault(
             CUT_FROM_REPLICAS,
             CUT_FROM_SITES,
             SLOW_QUEUE_NODE,
+            NEW_ADDRESS,
+            KILL_AFTER_MOVE,
             REJOIN ->
             true;
         default -> false;

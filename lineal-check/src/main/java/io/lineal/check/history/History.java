@@ -9,6 +9,7 @@ import io.lineal.verify.PartitionReport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,19 @@ public record History(
   public void write(Path file) throws IOException {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       MAPPER.writeValue(output, this);
+    }
+  }
+
+  /** Returns {@code value}, a part of a history, as one line of JSON. */
+  public static String formatLine(Object value) {
+    return MAPPER.valueToTree(value).toString();
+  }
+
+  public static <T> T parseLine(String line, Class<T> type) {
+    try {
+      return MAPPER.readValue(line, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

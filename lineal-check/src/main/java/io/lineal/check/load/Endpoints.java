@@ -49,8 +49,7 @@ public final class Endpoints implements AutoCloseable {
     relay = new FaultyRelay(relayConnector, connector, seed);
     try {
       for (SiteConfig site : config.sites()) {
-        List<String> seeds =
-            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
+        List<String> seeds = listSeeds(site);
         directClients.add(connectClient(connector, seeds));
         relayedClients.add(
             connectClient(relayConnector, seeds.stream().map(relay::getRelayAddress).toList()));
@@ -158,7 +157,11 @@ public final class Endpoints implements AutoCloseable {
     relay.close();
   }
 
-  private static LinealClient connectClient(Connector connector, List<String> seeds) {
+  static List<String> listSeeds(SiteConfig site) {
+    return site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList();
+  }
+
+  static LinealClient connectClient(Connector connector, List<String> seeds) {
     return connector.createClientBuilder().seeds(seeds).connectTimeout(CONNECT_TIMEOUT).connect();
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** Gives each node an ext4 file system on a loop device, and makes those disks fail. */
 public final class Disks {
@@ -21,13 +22,17 @@ public final class Disks {
   private final Path directory;
   private final IoCgroup cgroup;
 
-  Disks(Path directory, IoCgroup cgroup) {
-    this.directory = directory;
-    this.cgroup = cgroup;
+  Disks(Path sandboxDirectory, List<NodeConfig> nodes) throws IOException {
+    directory = sandboxDirectory.resolve("disks");
+    cgroup = IoCgroup.forSandbox(sandboxDirectory).orElseThrow();
+    cgroup.createAndJoin();
+    for (NodeConfig node : nodes) {
+      mountDisk(node);
+    }
   }
 
   /** The data directory is a subdirectory of the disk, so that it has only the node's files. */
-  void mountDisk(NodeConfig node) throws IOException {
+  private void mountDisk(NodeConfig node) throws IOException {
     Path mountPoint = Files.createDirectories(getMountPoint(node));
     Path image = directory.resolve(node.name() + ".img");
     runProgram("truncate", "--size", DISK_SIZE, image);

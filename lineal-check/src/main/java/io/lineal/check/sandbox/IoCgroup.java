@@ -36,6 +36,10 @@ record IoCgroup(Path directory) {
         : Optional.empty();
   }
 
+  static Optional<IoCgroup> forSandbox(Path sandboxDirectory) throws IOException {
+    return findRoot().map(root -> new IoCgroup(root.resolve(sandboxDirectory.getFileName())));
+  }
+
   /** Creates the cgroup and moves this process into it. Its later children inherit that. */
   void createAndJoin() throws IOException {
     Files.createDirectory(directory);

@@ -14,8 +14,8 @@ import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -25,9 +25,7 @@ import java.util.function.Consumer;
  * do when this process is killed.
  */
 public final class SandboxProcess implements Closeable {
-  private static final List<String> PROGRAMS =
-      List.of("unshare", "setpriv", "ip", "nft", "mkfs.ext4", "mount", "mountpoint", "fallocate");
-  private static final List<String> UNSHARE_COMMAND =
+  static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc");
 
   private final Path directory;
@@ -42,21 +40,6 @@ public final class SandboxProcess implements Closeable {
             .start();
   }
 
-  /** Returns what a sandbox needs and this machine or user lacks. */
-  public static List<String> findMissingFacilities() throws IOException {
-    List<String> missing = new ArrayList<>();
-    PROGRAMS.stream()
-        .filter(name -> !Programs.isInstalled(name))
-        .forEach(name -> missing.add("the program '%s' in PATH".formatted(name)));
-    if (!Files.isWritable(Path.of("/dev/loop-control"))) {
-      missing.add("root, with write access to /dev/loop-control");
-    }
-    if (IoCgroup.findRoot().isEmpty()) {
-      missing.add("root, with write access to a cgroup hierarchy that has the I/O controller");
-    }
-    return missing;
-  }
-
   public static SandboxProcess create() throws IOException {
     return new SandboxProcess(Files.createTempDirectory("lineal-sandbox-").toRealPath());
   }
@@ -65,12 +48,11 @@ public final class SandboxProcess implements Closeable {
   public static void main(String[] arguments) throws IOException {
     System.in.transferTo(OutputStream.nullOutputStream());
     Path directory = Path.of(arguments[0]);
-    getCgroup(directory).delete();
+    Optional<IoCgroup> cgroup = IoCgroup.forSandbox(directory);
+    if (cgroup.isPresent()) {
+      cgroup.get().delete();
+    }
     FileTrees.deleteTree(directory);
-  }
-
-  static IoCgroup getCgroup(Path directory) throws IOException {
-    return new IoCgroup(IoCgroup.findRoot().orElseThrow().resolve(directory.getFileName()));
   }
 
   /** Returns the directory that this process and the sandbox share. */

@@ -36,6 +36,7 @@ public final class HistoryChecker {
     audit.checkReplicas();
     sites.checkAvailability();
     new IsolationCheck(history, violations::add).checkCuts();
+    new MajorityCheck(history, violations::add).checkWrites();
     new OutageCheck(history, violations::add).checkGaps();
     new RestartCheck(history, violations::add).checkCalls();
     MastershipCheck mastership = new MastershipCheck(history, violations::add);

@@ -4,7 +4,6 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -24,7 +23,7 @@ final class TunnelConnector {
 
   private record Endpoint(String host, int port) {}
 
-  private record Target(int site, InetSocketAddress address) {}
+  private record Target(int site, Address address) {}
 
   private final Map<String, Integer> siteByName = new HashMap<>();
   private final Supplier<ClusterConfig> configSource;
@@ -46,10 +45,12 @@ final class TunnelConnector {
     Map<Endpoint, Target> targets = new HashMap<>();
     for (var node : config.getStorageNodes()) {
       for (Address address : node.getAddresses()) {
-        Target target = new Target(node.site(), address.toSocketAddress());
-        String literal = target.address().getAddress().getHostAddress();
-        targets.put(new Endpoint(address.host(), address.port()), target);
-        targets.put(new Endpoint(literal, address.port()), target);
+        String literal = address.toSocketAddress().getAddress().getHostAddress();
+        for (String host : List.of(address.host(), literal)) {
+          targets.put(
+              new Endpoint(host, address.port()),
+              new Target(node.site(), new Address(host, address.port())));
+        }
       }
     }
     return targets;
@@ -92,7 +93,7 @@ final class TunnelConnector {
   private static void connectServer(SocketChannel server, Target target, SocksHandshake handshake)
       throws IOException {
     try {
-      server.socket().connect(target.address(), CONNECT_TIMEOUT_MILLIS);
+      server.socket().connect(target.address().toSocketAddress(), CONNECT_TIMEOUT_MILLIS);
     } catch (IOException e) {
       handshake.writeReply(SocksHandshake.CONNECTION_REFUSED);
       throw e;
