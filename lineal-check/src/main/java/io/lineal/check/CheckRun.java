@@ -10,6 +10,7 @@ import io.lineal.check.load.AccessProbe;
 import io.lineal.check.load.Auditor;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.load.HashWorkload;
 import io.lineal.check.load.OutageProbes;
 import io.lineal.check.load.Recorder;
 import io.lineal.check.load.RequiredWrites;
@@ -63,12 +64,14 @@ public final class CheckRun implements AutoCloseable {
   private final Endpoints endpoints;
   private final StatusMonitor monitor;
   private final FaultLog log;
+  private final HashWorkload hashes;
   private @Nullable OutageProbes outageProbes;
 
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
     this.config = config;
     this.options = options;
     endpoints = new Endpoints(config, options.seed());
+    hashes = new HashWorkload(endpoints, recorder, runId);
     monitor = new StatusMonitor(config, endpoints);
     log = new FaultLog(recorder, options.progress());
   }
@@ -178,7 +181,7 @@ public final class CheckRun implements AutoCloseable {
   }
 
   private void runWorkload(Concurrently.Step faults) throws InterruptedException {
-    Workload workload = new Workload(endpoints, recorder, runId, options.seed());
+    Workload workload = new Workload(endpoints, recorder, runId, hashes, options.seed());
     workload.startTasks(
         options.backgroundRate(),
         Math.clamp(Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
@@ -234,6 +237,7 @@ public final class CheckRun implements AutoCloseable {
       RequiredWrites writes = new RequiredWrites(endpoints, recorder, runId);
       writes.writeHotKeys();
       writes.writeTravelKey();
+      hashes.readKeys();
     }
   }
 

@@ -65,7 +65,8 @@ final class CheckCommandTest {
             1,
             Response.createForRead(0, 0, Map.of()));
     Path file = directory.resolve(CheckRun.HISTORY_FILE);
-    new History(History.FORMAT_VERSION, List.of(), Set.of(), List.of(), List.of(staleRead))
+    new History(
+            History.FORMAT_VERSION, List.of(), Set.of(), List.of(), List.of(staleRead), List.of())
         .write(file);
     CommandResult result = runCommand("check", "--history", file);
     assertThat(result.exitCode()).isOne();

@@ -4,9 +4,9 @@ import io.lineal.check.history.Fault.Kind;
 import io.lineal.check.load.ClientProcess;
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Concurrently.Step;
-import io.lineal.check.sandbox.Firewall;
 import io.lineal.check.sandbox.Sandbox;
 import io.lineal.config.NodeConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -88,15 +88,17 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
 
   private void loseRepliesAndSuspend(ClientProcess client, CountDownLatch repliesDropped)
       throws IOException, InterruptedException {
-    Firewall firewall = sandbox.getFirewall();
+    Closeable dropRule = sandbox.getFirewall().dropReplies(CLIENT_NAME);
+    repliesDropped.countDown();
+    Thread.sleep(COMMIT_DELAY);
+    // Both rules end before the client resumes, so that it can connect again at once.
     Step resetConnections =
-        () -> firewall.rejectReplies(CLIENT_NAME, () -> Thread.sleep(CLIENT_DURATION));
-    firewall.dropReplies(
-        CLIENT_NAME,
         () -> {
-          repliesDropped.countDown();
-          Thread.sleep(COMMIT_DELAY);
-          sandbox.getSuspender().suspendProcess(CLIENT_NAME, client.getPid(), resetConnections);
-        });
+          try (Closeable _ = sandbox.getFirewall().rejectReplies(CLIENT_NAME)) {
+            dropRule.close();
+            Thread.sleep(CLIENT_DURATION);
+          }
+        };
+    sandbox.getSuspender().suspendProcess(CLIENT_NAME, client.getPid(), resetConnections);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Locale;
  * @param id unique and positive
  * @param sessionId 0 if the call carried no session token
  * @param node the storage node that was addressed, or empty if the Java client chose it
+ * @param batchId the ID of the first call of its pipeline or multi-read, or 0
  */
 public record Call(
     long id,
@@ -19,7 +20,20 @@ public record Call(
     Request request,
     long startNanos,
     long endNanos,
-    Response response) {
+    Response response,
+    long batchId) {
+  public Call(
+      long id,
+      long sessionId,
+      Protocol protocol,
+      int site,
+      String node,
+      Request request,
+      long startNanos,
+      long endNanos,
+      Response response) {
+    this(id, sessionId, protocol, site, node, request, startNanos, endNanos, response, 0);
+  }
 
   /** {@code RELAYED} is the Java client behind a relay that drops, delays and disconnects. */
   public enum Protocol {
@@ -60,12 +74,21 @@ public record Call(
 
   /** C6: a failed condition and a write that changes nothing are {@code LATEST} reads too. */
   public boolean isLatestRead() {
-    return hasVersion() && request.level() == Request.Level.LATEST && !isAcknowledgedWrite();
+    return hasVersion() && request.isLinearizable() && !isAcknowledgedWrite();
   }
 
   public Call withResult(Request newRequest, Response newResponse) {
     return new Call(
-        id, sessionId, protocol, site, node, newRequest, startNanos, endNanos, newResponse);
+        id,
+        sessionId,
+        protocol,
+        site,
+        node,
+        newRequest,
+        startNanos,
+        endNanos,
+        newResponse,
+        batchId);
   }
 
   @Override
@@ -79,7 +102,7 @@ public record Call(
         site,
         protocol,
         node.isEmpty() ? "" : " " + node,
-        sessionId == 0 ? "" : " session " + sessionId,
+        (sessionId == 0 ? "" : " session " + sessionId) + (batchId == 0 ? "" : " batch " + batchId),
         request,
         response);
   }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -29,8 +30,9 @@ public record History(
     List<Fault> faults,
     Set<Integer> copiedSites,
     List<PartitionReport> audits,
-    List<Call> calls) {
-  public static final int FORMAT_VERSION = 1;
+    List<Call> calls,
+    List<HashCall> hashCalls) {
+  public static final int FORMAT_VERSION = 2;
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -40,13 +42,18 @@ public record History(
           .visibility(PropertyAccessor.CREATOR, Visibility.ANY)
           .build();
 
+  public History {
+    // Format 1 has no hash commands.
+    hashCalls = Objects.requireNonNullElse(hashCalls, List.of());
+  }
+
   public static History read(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
       History history = MAPPER.readValue(input, History.class);
-      if (history.format != FORMAT_VERSION) {
+      if (history.format < 1 || history.format > FORMAT_VERSION) {
         throw new IOException(
             String.format(
-                Locale.ROOT, "format is %d; expected %d", history.format, FORMAT_VERSION));
+                Locale.ROOT, "format is %d; expected 1 to %d", history.format, FORMAT_VERSION));
       }
       return history;
     } catch (IOException e) {

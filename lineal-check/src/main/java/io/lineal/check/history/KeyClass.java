@@ -4,6 +4,8 @@ package io.lineal.check.history;
 public enum KeyClass {
   /** Read and written from all sites, with every operation. */
   HOT,
+  /** Read and written from all sites for a short time, with Redis hash commands. */
+  HASH,
   /** Created by concurrent inserts at several sites. */
   INSERT,
   /** One per site and partition, written continuously to measure outages. */

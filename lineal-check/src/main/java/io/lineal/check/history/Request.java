@@ -42,6 +42,8 @@ public record Request(
 
   /** {@code REPLICA} reads one node's copy. {@code AUDIT} does so after replication has ended. */
   public enum Level {
+    /** The read names no level. A history has it only if the token did not list the key. */
+    DEFAULT,
     ANY,
     MONOTONIC,
     LATEST,
@@ -84,6 +86,22 @@ public record Request(
   public Request withSiteCount(int value) {
     return new Request(
         operation, key, level, minVersion, condition, setFields, removedFields, value, targetSite);
+  }
+
+  /**
+   * Returns this request with the guarantees that it gets from a token that lists {@code version}.
+   */
+  public Request withListedVersion(long version) {
+    if (version == 0 || (level != Level.ANY && level != Level.DEFAULT)) {
+      return this;
+    }
+    return createRead(
+        key, level == Level.ANY ? level : Level.MONOTONIC, Math.max(minVersion, version));
+  }
+
+  /** Returns true if the result can be no older than any earlier one, at any site. */
+  public boolean isLinearizable() {
+    return level == Level.LATEST || level == Level.DEFAULT;
   }
 
   public boolean isRead() {

@@ -3,6 +3,7 @@ package io.lineal.check.load;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.client.SessionToken;
 import org.jspecify.annotations.Nullable;
 
 /** One public interface at one site. Implementations are thread-safe and never repeat a write. */
@@ -14,6 +15,10 @@ interface Endpoint {
 
     Cookie(long sessionId) {
       this.sessionId = sessionId;
+    }
+
+    SessionToken parseToken() {
+      return token == null ? SessionToken.createEmpty(0) : SessionToken.parse(token);
     }
   }
 

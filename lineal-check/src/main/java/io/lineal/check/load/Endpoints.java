@@ -80,7 +80,7 @@ public final class Endpoints implements AutoCloseable {
     return config;
   }
 
-  Endpoint getJavaEndpoint(int site) {
+  JavaEndpoint getJavaEndpoint(int site) {
     return new JavaEndpoint(getClient(site), Protocol.JAVA, null);
   }
 
@@ -89,21 +89,42 @@ public final class Endpoints implements AutoCloseable {
   }
 
   /** The Java client uses only the site of {@code node}, and chooses the node itself. */
-  Endpoint getEndpoint(Protocol protocol, StorageNodeConfig node) {
+  BatchEndpoint getEndpoint(Protocol protocol, StorageNodeConfig node) {
     return switch (protocol) {
       case JAVA -> getJavaEndpoint(node.site());
       case RELAYED -> new JavaEndpoint(relayedClients.get(node.site()), protocol, null);
       case HTTP -> new HttpEndpoint(connector, httpClient, node);
-      case REDIS -> redisEndpoints.computeIfAbsent(node, _ -> new RedisEndpoint(connector, node));
+      case REDIS -> getRedisEndpoint(node);
     };
   }
 
-  Endpoint drawEndpoint(RandomGenerator random, Protocol protocol, String key) {
+  BatchEndpoint drawEndpoint(RandomGenerator random, Protocol protocol, String key) {
+    return protocol == Protocol.REDIS
+        ? drawRedisEndpoint(random, key)
+        : getEndpoint(protocol, drawNode(random));
+  }
+
+  /** Returns the key's leader at some site, because any other node answers with a redirect. */
+  RedisEndpoint drawRedisEndpoint(RandomGenerator random, String key) {
+    StorageNodeConfig node = drawNode(random);
+    return getRedisEndpoint(findLeader(node.site(), key).orElse(node));
+  }
+
+  /** The relay would close the connection during most multi-reads, so none passes through it. */
+  BatchEndpoint.MultiReader drawMultiReader(RandomGenerator random) {
+    StorageNodeConfig node = drawNode(random);
+    return random.nextBoolean()
+        ? getJavaEndpoint(node.site())
+        : new HttpEndpoint(connector, httpClient, node);
+  }
+
+  private StorageNodeConfig drawNode(RandomGenerator random) {
     List<StorageNodeConfig> nodes = config.getStorageNodes();
-    StorageNodeConfig node = nodes.get(random.nextInt(nodes.size()));
-    // Any other node answers a Redis command with a redirect.
-    return getEndpoint(
-        protocol, protocol == Protocol.REDIS ? findLeader(node.site(), key).orElse(node) : node);
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private RedisEndpoint getRedisEndpoint(StorageNodeConfig node) {
+    return redisEndpoints.computeIfAbsent(node, _ -> new RedisEndpoint(connector, node));
   }
 
   /**

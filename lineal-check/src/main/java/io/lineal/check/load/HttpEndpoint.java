@@ -16,9 +16,13 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * no moves, and deletes only with {@link Request#IF_PRESENT}.
  */
 record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig node)
-    implements Endpoint {
+    implements BatchEndpoint.MultiReader {
   /** Longer than a freeze, so that a resumed node's replies are checked. */
   static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -37,19 +41,60 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
   public Response sendRequest(long callId, Request request, Cookie cookie)
       throws InterruptedException {
     try {
-      HttpRequest.Builder builder =
-          request.isRead() ? createRead(request) : createWrite(callId, request);
-      if (cookie.token != null) {
-        builder.header(SESSION_HEADER, cookie.token);
-      }
       HttpResponse<byte[]> reply =
-          client.send(builder.timeout(REPLY_TIMEOUT).build(), BodyHandlers.ofByteArray());
-      reply.headers().firstValue(SESSION_HEADER).ifPresent(token -> cookie.token = token);
+          sendWithToken(createRequest(request, createBody(callId, request)), cookie);
       return parseReply(reply.statusCode(), MAPPER.readTree(reply.body()));
-    } catch (ConnectException | HttpConnectTimeoutException e) {
-      return Response.createFailure(Outcome.REFUSED, "not connected");
     } catch (IOException e) {
-      return Response.createFailure(Outcome.NO_REPLY, e.getClass().getSimpleName());
+      return convertFailure(e);
+    }
+  }
+
+  @Override
+  public List<Response> sendPipeline(long firstCallId, List<Request> requests) {
+    List<Response> responses = new ArrayList<>();
+    try (HttpPipeline pipeline =
+        new HttpPipeline(connector, node.getHttpAddress(), REPLY_TIMEOUT)) {
+      for (int index = 0; index < requests.size(); index++) {
+        byte[] body = createBody(firstCallId + index, requests.get(index));
+        pipeline.addRequest(createRequest(requests.get(index), body).build(), body);
+      }
+      pipeline.sendRequests();
+      HttpPipeline.Reply reply;
+      do {
+        reply = pipeline.readReply();
+        responses.add(parseReply(reply.status(), MAPPER.readTree(reply.body())));
+      } while (responses.size() < requests.size() && !reply.isLast());
+    } catch (IOException e) {
+      responses.addAll(Collections.nCopies(requests.size() - responses.size(), convertFailure(e)));
+    }
+    return responses;
+  }
+
+  @Override
+  public List<Response> sendMultiRead(List<String> keys, Request.Level level, Cookie cookie)
+      throws InterruptedException {
+    try {
+      HttpRequest.Builder request =
+          connector
+              .createHttpRequest(
+                  node.getHttpAddress(), "/v1/multi-get?" + formatLevel(level) + "encoding=utf8")
+              .POST(BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(Map.of("keys", keys))));
+      HttpResponse<byte[]> reply = sendWithToken(request, cookie);
+      JsonNode body = MAPPER.readTree(reply.body());
+      if (reply.statusCode() != 200) {
+        return Collections.nCopies(keys.size(), parseReply(reply.statusCode(), body));
+      }
+      JsonNode records = body.required("records");
+      return IntStream.range(0, keys.size())
+          .mapToObj(records::required)
+          .map(
+              record ->
+                  record.has("error")
+                      ? parseReply(503, record.get("error"))
+                      : parseReply(200, record))
+          .toList();
+    } catch (IOException e) {
+      return Collections.nCopies(keys.size(), convertFailure(e));
     }
   }
 
@@ -68,22 +113,47 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
     return node.name();
   }
 
-  private HttpRequest.Builder createRead(Request request) {
-    return createBuilder(
-        request,
-        String.format(
-            Locale.ROOT,
-            "consistency=%s&min_version=%d",
-            request.level().name().toLowerCase(Locale.ROOT),
-            request.minVersion()));
+  private HttpResponse<byte[]> sendWithToken(HttpRequest.Builder request, Cookie cookie)
+      throws IOException, InterruptedException {
+    if (cookie.token != null) {
+      request.header(SESSION_HEADER, cookie.token);
+    }
+    HttpResponse<byte[]> reply =
+        client.send(request.timeout(REPLY_TIMEOUT).build(), BodyHandlers.ofByteArray());
+    reply.headers().firstValue(SESSION_HEADER).ifPresent(token -> cookie.token = token);
+    return reply;
   }
 
-  private HttpRequest.Builder createWrite(long callId, Request request) throws IOException {
-    Map<String, @Nullable String> body =
+  private static Response convertFailure(IOException failure) {
+    return failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException
+        ? Response.createFailure(Outcome.REFUSED, "not connected")
+        : Response.createFailure(Outcome.NO_REPLY, failure.getClass().getSimpleName());
+  }
+
+  /**
+   * Returns the first parameter of a query with its separator, or nothing for the default level.
+   */
+  private static String formatLevel(Request.Level level) {
+    return level == Request.Level.DEFAULT
+        ? ""
+        : "consistency=" + level.name().toLowerCase(Locale.ROOT) + "&";
+  }
+
+  private static byte[] createBody(long callId, Request request) throws IOException {
+    Map<String, @Nullable String> fields =
         new HashMap<>(FieldValues.createValues(callId, request.setFields()));
-    request.removedFields().forEach(field -> body.put(field, null));
-    HttpRequest.BodyPublisher publisher =
-        BodyPublishers.ofByteArray(MAPPER.writeValueAsBytes(body));
+    request.removedFields().forEach(field -> fields.put(field, null));
+    return request.isRead() ? new byte[0] : MAPPER.writeValueAsBytes(fields);
+  }
+
+  private HttpRequest.Builder createRequest(Request request, byte[] body) {
+    return request.isRead()
+        ? createBuilder(
+            request, formatLevel(request.level()) + "min_version=" + request.minVersion())
+        : createWrite(request, BodyPublishers.ofByteArray(body));
+  }
+
+  private HttpRequest.Builder createWrite(Request request, HttpRequest.BodyPublisher publisher) {
     HttpRequest.Builder builder = createBuilder(request, "sites=" + request.siteCount());
     if (request.condition() == Request.IF_ABSENT) {
       builder.header("If-None-Match", "*");

@@ -6,17 +6,22 @@ import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
+import io.lineal.client.ReadResult;
+import io.lineal.client.RecordOperations;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
 import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
-import io.lineal.client.WriteResult;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,30 +31,41 @@ import org.jspecify.annotations.Nullable;
  * @param node the node that {@code REPLICA} reads address, or null
  */
 record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable StorageNodeConfig node)
-    implements Endpoint {
+    implements BatchEndpoint.MultiReader {
   @Override
   public Response sendRequest(long callId, Request request, Cookie cookie) {
-    Session session =
-        cookie.token == null ? client.createSession() : client.restoreSession(cookie.token);
-    try {
-      if (request.isRead()) {
-        return convertRecord(readRecord(session, request));
-      }
-      WriteResult result = session.write(request.key(), createWrite(callId, request));
-      return Response.createForWrite(
-          result.changed() ? Outcome.OK : Outcome.UNCHANGED, result.version(), result.masterSite());
-    } catch (ConditionFailedException e) {
-      return Response.createForWrite(Outcome.CONDITION_FAILED, e.getVersion(), e.getMasterSite());
-    } catch (RefusedException e) {
-      if (e.getStatus() == Status.FORBIDDEN) {
-        throw new AccessDeniedException(e.toString());
-      }
-      return Response.createFailure(Outcome.REFUSED, e.getStatus().name());
-    } catch (UnknownOutcomeException e) {
-      return Response.createFailure(Outcome.UNKNOWN, "");
-    } finally {
-      cookie.token = session.getToken().encode();
+    Session session = restoreSession(cookie);
+    Response response = awaitResponse(startRequest(session, callId, request));
+    cookie.token = session.getToken().encode();
+    return response;
+  }
+
+  /** The reads bypass the session, whose token the earlier writes may change at any moment. */
+  @Override
+  public List<Response> sendPipeline(long firstCallId, List<Request> requests) {
+    Session session = client.createSession();
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (Request request : requests) {
+      responses.add(
+          startRequest(
+              request.isRead() ? client : session, firstCallId + responses.size(), request));
     }
+    return responses.stream().map(JavaEndpoint::awaitResponse).toList();
+  }
+
+  @Override
+  public List<Response> sendMultiRead(List<String> keys, Request.Level level, Cookie cookie) {
+    Session session = restoreSession(cookie);
+    List<ReadResult> results =
+        session.getAll(keys.stream().map(Key::of).toList(), convertLevel(level));
+    cookie.token = session.getToken().encode();
+    return results.stream()
+        .map(
+            result ->
+                result.failure() == null
+                    ? convertRecord(result.getOrThrow())
+                    : convertFailure(result.failure()))
+        .toList();
   }
 
   @Override
@@ -72,21 +88,58 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
         record.getVersion(), record.getMasterSite(), FieldValues.parseValues(record.toMap()));
   }
 
-  private VersionedRecord readRecord(Session session, Request request) {
-    if (node != null) {
-      try {
-        return client.getAdmin().getFromNodeAsync(node.id(), Key.of(request.key())).join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof RefusedException refusal ? refusal : e;
-      }
+  private Session restoreSession(Cookie cookie) {
+    return cookie.token == null ? client.createSession() : client.restoreSession(cookie.token);
+  }
+
+  private CompletableFuture<Response> startRequest(
+      RecordOperations operations, long callId, Request request) {
+    Key key = Key.of(request.key());
+    if (!request.isRead()) {
+      return operations
+          .writeAsync(key, createWrite(callId, request))
+          .thenApply(
+              result ->
+                  Response.createForWrite(
+                      result.changed() ? Outcome.OK : Outcome.UNCHANGED,
+                      result.version(),
+                      result.masterSite()));
     }
-    ReadOptions options =
-        switch (request.level()) {
-          case ANY, REPLICA, AUDIT -> ReadOptions.ANY;
-          case MONOTONIC -> ReadOptions.MONOTONIC;
-          case LATEST -> ReadOptions.LATEST;
-        };
-    return session.get(request.key(), options.withMinVersion(request.minVersion()));
+    CompletableFuture<VersionedRecord> record =
+        node == null
+            ? operations.getAsync(
+                key, convertLevel(request.level()).withMinVersion(request.minVersion()))
+            : client.getAdmin().getFromNodeAsync(node.id(), key);
+    return record.thenApply(JavaEndpoint::convertRecord);
+  }
+
+  private static Response awaitResponse(CompletableFuture<Response> response) {
+    try {
+      return response.join();
+    } catch (CompletionException e) {
+      return convertFailure(LinealException.unwrap(e));
+    }
+  }
+
+  private static Response convertFailure(Throwable failure) {
+    return switch (failure) {
+      case ConditionFailedException e ->
+          Response.createForWrite(Outcome.CONDITION_FAILED, e.getVersion(), e.getMasterSite());
+      case RefusedException e when e.getStatus() == Status.FORBIDDEN ->
+          throw new AccessDeniedException(e.toString());
+      case RefusedException e -> Response.createFailure(Outcome.REFUSED, e.getStatus().name());
+      case UnknownOutcomeException _ -> Response.createFailure(Outcome.UNKNOWN, "");
+      default -> throw new IllegalStateException("unexpected failure: " + failure, failure);
+    };
+  }
+
+  private static ReadOptions convertLevel(Request.Level level) {
+    return switch (level) {
+      case DEFAULT -> ReadOptions.DEFAULT;
+      case ANY, REPLICA, AUDIT -> ReadOptions.ANY;
+      case MONOTONIC -> ReadOptions.MONOTONIC;
+      case LATEST -> ReadOptions.LATEST;
+    };
   }
 
   private static Write createWrite(long callId, Request request) {

@@ -2,9 +2,12 @@ package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
+import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.client.SessionToken;
+import io.lineal.protocol.Key;
 import io.lineal.verify.PartitionReport;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +23,7 @@ public final class Recorder {
   private final long originNanos = System.nanoTime();
   private final AtomicLong lastId = new AtomicLong();
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
+  private final Queue<HashCall> hashCalls = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
 
@@ -41,7 +45,12 @@ public final class Recorder {
 
   public History createHistory(Set<Integer> copiedSites, List<PartitionReport> audits) {
     return new History(
-        History.FORMAT_VERSION, getFaults(), copiedSites, audits, List.copyOf(calls));
+        History.FORMAT_VERSION,
+        getFaults(),
+        copiedSites,
+        audits,
+        List.copyOf(calls),
+        List.copyOf(hashCalls));
   }
 
   long createId() {
@@ -63,6 +72,7 @@ public final class Recorder {
   Call sendUnrecorded(Endpoint endpoint, Request request, Endpoint.Cookie cookie)
       throws InterruptedException {
     long id = createId();
+    Request recorded = applyToken(request, cookie.parseToken());
     long startNanos = getElapsedNanos();
     Response response = endpoint.sendRequest(id, request, cookie);
     return new Call(
@@ -71,10 +81,41 @@ public final class Recorder {
         endpoint.getProtocol(),
         endpoint.getSite(),
         endpoint.getNode(),
-        request,
+        recorded,
         startNanos,
         getElapsedNanos(),
         response);
+  }
+
+  void sendPipeline(BatchEndpoint endpoint, List<Request> requests) {
+    long firstId = lastId.getAndAdd(requests.size()) + 1;
+    long startNanos = getElapsedNanos();
+    addBatch(firstId, 0, endpoint, requests, startNanos, endpoint.sendPipeline(firstId, requests));
+  }
+
+  /** Records one call for each key. */
+  void sendMultiRead(
+      BatchEndpoint.MultiReader endpoint,
+      List<String> keys,
+      Request.Level level,
+      Endpoint.Cookie cookie)
+      throws InterruptedException {
+    SessionToken token = cookie.parseToken();
+    List<Request> reads =
+        keys.stream().map(key -> applyToken(Request.createRead(key, level, 0), token)).toList();
+    long firstId = lastId.getAndAdd(keys.size()) + 1;
+    long startNanos = getElapsedNanos();
+    addBatch(
+        firstId,
+        cookie.sessionId,
+        endpoint,
+        reads,
+        startNanos,
+        endpoint.sendMultiRead(keys, level, cookie));
+  }
+
+  void addHashCall(HashCall call) {
+    hashCalls.add(call);
   }
 
   void addCall(Call call) {
@@ -89,5 +130,33 @@ public final class Recorder {
 
   Set<String> getKeys() {
     return newestVersions.keySet();
+  }
+
+  private void addBatch(
+      long firstId,
+      long sessionId,
+      Endpoint endpoint,
+      List<Request> requests,
+      long startNanos,
+      List<Response> responses) {
+    long endNanos = getElapsedNanos();
+    for (int index = 0; index < responses.size(); index++) {
+      addCall(
+          new Call(
+              firstId + index,
+              sessionId,
+              endpoint.getProtocol(),
+              endpoint.getSite(),
+              endpoint.getNode(),
+              requests.get(index),
+              startNanos,
+              endNanos,
+              responses.get(index),
+              firstId));
+    }
+  }
+
+  private static Request applyToken(Request request, SessionToken token) {
+    return request.withListedVersion(token.getVersion(Key.of(request.key())));
   }
 }

@@ -18,8 +18,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** {@code RECORD.GET} and {@code RECORD.SET} at one node. A redirect counts as a refusal. */
-final class RedisEndpoint implements Endpoint, AutoCloseable {
+/** The Redis port of one node. A redirect counts as a refusal. */
+final class RedisEndpoint implements BatchEndpoint, AutoCloseable {
   /** Shorter than any restart, so that no connection to an earlier process is used. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMillis(500);
 
@@ -34,6 +34,23 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
 
   @Override
   public Response sendRequest(long callId, Request request, Cookie cookie) {
+    return sendPipeline(callId, List.of(request)).getFirst();
+  }
+
+  @Override
+  public List<Response> sendPipeline(long firstCallId, List<Request> requests) {
+    List<List<String>> commands = new ArrayList<>();
+    for (Request request : requests) {
+      commands.add(
+          request.isRead()
+              ? createRead(request)
+              : createWrite(firstCallId + commands.size(), request));
+    }
+    return sendCommands(commands).stream().map(RedisEndpoint::parseReply).toList();
+  }
+
+  /** Returns each command's reply, or a {@link Response} for an error or a failed connection. */
+  List<Object> sendCommands(List<List<String>> commands) {
     RespConnection connection = takeIdleConnection();
     try {
       connection =
@@ -41,19 +58,31 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
               ? connection
               : new RespConnection(connector, node.getRespAddress(), HttpEndpoint.REPLY_TIMEOUT);
     } catch (IOException e) {
-      return Response.createFailure(Outcome.REFUSED, "not connected");
+      return Collections.nCopies(
+          commands.size(), Response.createFailure(Outcome.REFUSED, "not connected"));
     }
+    List<Object> replies = new ArrayList<>();
     try {
-      Object reply =
-          connection.sendCommand(
-              request.isRead() ? createRead(request) : createWrite(callId, request));
+      connection.sendCommands(commands);
+      while (replies.size() < commands.size()) {
+        replies.add(connection.readReply());
+      }
       idleConnections.add(connection);
-      return parseReply(reply);
     } catch (IOException e) {
       connection.close();
       close();
-      return Response.createFailure(Outcome.NO_REPLY, e.getClass().getSimpleName());
+      replies.addAll(
+          Collections.nCopies(
+              commands.size() - replies.size(),
+              Response.createFailure(Outcome.NO_REPLY, e.getClass().getSimpleName())));
     }
+    return replies.stream()
+        .map(
+            reply ->
+                reply instanceof RespConnection.ErrorReply(String text)
+                    ? parseError(text.split(" ", 2))
+                    : reply)
+        .toList();
   }
 
   @Override
@@ -89,6 +118,9 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
   }
 
   private static List<String> createRead(Request request) {
+    if (request.level() == Request.Level.DEFAULT) {
+      return List.of("RECORD.GET", request.key());
+    }
     return request.minVersion() > 0
         ? List.of("RECORD.GET", request.key(), "ATLEAST", Long.toString(request.minVersion()))
         : List.of("RECORD.GET", request.key(), request.level().name());
@@ -109,7 +141,7 @@ final class RedisEndpoint implements Endpoint, AutoCloseable {
     return switch (reply) {
       case Long version -> Response.createForWrite(Outcome.OK, version, -1);
       case List<?> record -> parseRecord((Long) record.getFirst(), (List<?>) record.getLast());
-      case RespConnection.ErrorReply(String text) -> parseError(text.split(" ", 2));
+      case Response failure -> failure;
       default -> throw new IllegalStateException("unexpected Redis reply: " + reply);
     };
   }

@@ -9,7 +9,8 @@ import java.util.random.RandomGenerator;
 /** Draws requests for hot keys, limited to what each interface reports unambiguously. */
 record RequestGenerator(RandomGenerator random, int siteCount) {
   private static final List<String> FIELDS = List.of("password", "privacy", "email");
-  private static final List<Level> LEVELS = List.of(Level.ANY, Level.MONOTONIC, Level.LATEST);
+  private static final List<Level> LEVELS =
+      List.of(Level.DEFAULT, Level.ANY, Level.MONOTONIC, Level.LATEST);
 
   /** {@code newestVersion} is the highest version of {@code key} that any site has returned. */
   Request createRequest(Protocol protocol, String key, long newestVersion) {
@@ -23,13 +24,17 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
     return siteCount > 1 && random.nextInt(8) == 0 ? write.withSiteCount(2) : write;
   }
 
+  Level drawLevel() {
+    return LEVELS.get(random.nextInt(LEVELS.size()));
+  }
+
   private Request createRead(String key, long newestVersion) {
     int percentile = random.nextInt(100);
     if (percentile < 25) {
       return Request.createRead(
           key, Level.ANY, percentile == 0 ? Request.UNREACHED_VERSION : newestVersion);
     }
-    return Request.createRead(key, LEVELS.get(random.nextInt(LEVELS.size())), 0);
+    return Request.createRead(key, drawLevel(), 0);
   }
 
   private Request createWrite(Protocol protocol, String key, long newestVersion) {

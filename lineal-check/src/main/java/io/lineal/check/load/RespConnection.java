@@ -2,11 +2,10 @@ package io.lineal.check.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.check.history.HashCall;
 import io.lineal.config.Address;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -27,10 +26,11 @@ final class RespConnection implements Closeable {
     try {
       socket.setSoTimeout((int) timeout.toMillis());
       input = new BufferedInputStream(socket.getInputStream());
-      if (!connector.getToken().isEmpty()
-          && sendCommand(List.of("AUTH", connector.getToken()))
-              instanceof ErrorReply(String text)) {
-        throw new IllegalStateException("unexpected Redis reply to AUTH: " + text);
+      if (!connector.getToken().isEmpty()) {
+        sendCommands(List.of(List.of("AUTH", connector.getToken())));
+        if (readReply() instanceof ErrorReply(String text)) {
+          throw new IllegalStateException("unexpected Redis reply to AUTH: " + text);
+        }
       }
     } catch (IOException | IllegalStateException e) {
       close();
@@ -38,16 +38,16 @@ final class RespConnection implements Closeable {
     }
   }
 
-  /** Returns a string, a long, a list of those, or an {@link ErrorReply}. Words must be ASCII. */
-  Object sendCommand(List<String> words) throws IOException {
-    StringBuilder command = new StringBuilder("*" + words.size() + "\r\n");
-    words.forEach(
-        word ->
-            command.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
-    socket.getOutputStream().write(command.toString().getBytes(UTF_8));
-    Object reply = readReply();
-    lastReplyNanos = System.nanoTime();
-    return reply;
+  /** Sends all commands in one packet. Words must be ASCII. */
+  void sendCommands(List<List<String>> commands) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (List<String> words : commands) {
+      text.append('*').append(words.size()).append("\r\n");
+      words.forEach(
+          word ->
+              text.append('$').append(word.length()).append("\r\n").append(word).append("\r\n"));
+    }
+    socket.getOutputStream().write(text.toString().getBytes(UTF_8));
   }
 
   Duration getIdleTime() {
@@ -59,14 +59,17 @@ final class RespConnection implements Closeable {
     Sockets.closeQuietly(socket);
   }
 
-  private Object readReply() throws IOException {
-    String line = readLine();
+  /** Returns a string, a long, a list of those, or an {@link ErrorReply}. */
+  Object readReply() throws IOException {
+    String line = Sockets.readLine(input);
+    lastReplyNanos = System.nanoTime();
     String text = line.substring(1);
     return switch (line.charAt(0)) {
       case '+' -> text;
       case '-' -> new ErrorReply(text);
       case ':' -> Long.parseLong(text);
-      case '$' -> readLine(); // The values of this check contain no line break.
+      // The values of this check contain no line break.
+      case '$' -> text.equals("-1") ? HashCall.NIL : Sockets.readLine(input);
       case '*' -> readArray(Integer.parseInt(text));
       default -> throw new IllegalStateException("unexpected Redis reply: " + line);
     };
@@ -78,16 +81,5 @@ final class RespConnection implements Closeable {
       elements.add(readReply());
     }
     return elements;
-  }
-
-  private String readLine() throws IOException {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    for (int next = input.read(); next != '\n'; next = input.read()) {
-      if (next < 0) {
-        throw new EOFException("the node closed the connection");
-      }
-      line.write(next);
-    }
-    return line.toString(UTF_8).stripTrailing();
   }
 }

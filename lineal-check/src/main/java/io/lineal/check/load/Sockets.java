@@ -1,11 +1,27 @@
 package io.lineal.check.load;
 
-import java.io.Closeable;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Socket operations that the relay and the Redis client share. */
+import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Socket operations that the relay and the blocking clients share. */
 final class Sockets {
   private Sockets() {}
+
+  static String readLine(InputStream input) throws IOException {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    for (int next = input.read(); next != '\n'; next = input.read()) {
+      if (next < 0) {
+        throw new EOFException("the node closed the connection");
+      }
+      line.write(next);
+    }
+    return line.toString(UTF_8).stripTrailing();
+  }
 
   static void closeQuietly(Closeable socket) {
     try {

@@ -19,6 +19,7 @@ public final class Workload {
   private static final int HOTTEST_KEY_COUNT = 8;
   private static final int BACKGROUND_KEYS_PER_SITE = 4000;
   private static final int VISITS_PER_SESSION = 160;
+  private static final int VISITS_PER_MULTI_READ = 50;
   private static final int MAX_CALLS_PER_VISIT = 8;
   private static final long INSERT_INTERVAL_NANOS = 200_000_000;
 
@@ -27,9 +28,14 @@ public final class Workload {
   private final String runId;
   private final ClusterConfig config;
   private final TaskScheduler scheduler;
+  private final BatchWorkload batches;
+  private final HashWorkload hashes;
   private final int siteCount;
 
-  public Workload(Endpoints endpoints, Recorder recorder, String runId, long seed) {
+  public Workload(
+      Endpoints endpoints, Recorder recorder, String runId, HashWorkload hashes, long seed) {
+    this.hashes = hashes;
+    batches = new BatchWorkload(endpoints, recorder, runId);
     this.endpoints = endpoints;
     this.recorder = recorder;
     this.runId = runId;
@@ -51,6 +57,10 @@ public final class Workload {
         (int) (100 * scale),
         random -> visitKey(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
     scheduler.scheduleLowPriorityTask(30 * scale, 100, this::insertRecord);
+    scheduler.scheduleLowPriorityTask(
+        8 * scale, 20, random -> batches.sendMultiRead(random, new Endpoint.Cookie(0)));
+    scheduler.scheduleLowPriorityTask(20 * scale, 50, batches::sendPipeline);
+    scheduler.scheduleLowPriorityTask(50 * scale, 100, hashes::sendRandomCommand);
     for (StorageNodeConfig node : config.getStorageNodes()) {
       scheduler.scheduleLowPriorityTask(
           60 * scale, (int) (400 * scale), random -> readAtNode(random, node));
@@ -86,6 +96,9 @@ public final class Workload {
     for (int visit = 0; visit < VISITS_PER_SESSION && !scheduler.isStopped(); visit++) {
       key = random.nextInt(4) == 0 ? key : drawHotKey(runId, random);
       visitKey(random, key, cookie);
+      if (random.nextInt(VISITS_PER_MULTI_READ) == 0) {
+        batches.sendMultiRead(random, cookie);
+      }
     }
   }
 

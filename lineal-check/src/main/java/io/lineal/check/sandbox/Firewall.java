@@ -7,6 +7,7 @@ import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +31,6 @@ public final class Firewall {
 
   /** A sender notices a drop in the output hook, but not one in the input hook. */
   private static final String DROP_HOOK = "type filter hook input priority 0";
-
-  private static final String RESET_HOOK = "type filter hook input priority -1";
 
   private final ClusterConfig config;
   private final Map<String, Integer> groupIds = new ConcurrentHashMap<>();
@@ -73,15 +72,15 @@ public final class Firewall {
         step);
   }
 
-  /** Drops the packets to the client process {@code name}. Those that it sends arrive. */
-  public void dropReplies(String name, Step step) throws IOException, InterruptedException {
-    runWithTable(DROP_HOOK, List.of(matchSource(name) + " ct direction reply drop"), step);
+  /** Drops the packets to the client process {@code name} until the result is closed. */
+  public Closeable dropReplies(String name) throws IOException {
+    return addTable(DROP_HOOK, List.of(matchSource(name) + " ct direction reply drop"));
   }
 
-  /** Resets the server's end of a connection of {@code name} when it next sends a packet. */
-  public void rejectReplies(String name, Step step) throws IOException, InterruptedException {
-    runWithTable(
-        RESET_HOOK, List.of(matchSource(name) + " ct direction reply reject with tcp reset"), step);
+  /** The same, but also resets the server's end of a connection when that next sends a packet. */
+  public Closeable rejectReplies(String name) throws IOException {
+    return addTable(
+        DROP_HOOK, List.of(matchSource(name) + " ct direction reply reject with tcp reset"));
   }
 
   /** Makes {@code successor} answer new connections to the addresses of {@code node}. */
@@ -135,20 +134,17 @@ public final class Firewall {
 
   private void runWithTable(String hook, List<String> rules, Step step)
       throws IOException, InterruptedException {
-    String table = addTable(hook, rules);
-    try {
+    try (Closeable _ = addTable(hook, rules)) {
       step.run();
-    } finally {
-      runProgram("nft", "delete table ip " + table);
     }
   }
 
-  private String addTable(String hook, List<String> rules) throws IOException {
+  private Closeable addTable(String hook, List<String> rules) throws IOException {
     String table = "lineal_" + tableCount.incrementAndGet();
     runProgram(
         "nft",
         "table ip %s { chain rules { %s; %s; }; }"
             .formatted(table, hook, String.join("; ", rules)));
-    return table;
+    return () -> runProgram("nft", "delete table ip " + table);
   }
 }

@@ -3,7 +3,9 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.Response;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,12 +32,14 @@ public final class HistoryChecker {
       new VersionCheck(timeline, violations::add).checkKey();
       new ContentCheck(timeline, violations::add).checkKey();
       new OrderCheck(timeline, violations::add).checkKey();
+      new PipelineCheck(timeline, violations::add).checkKey();
       new ConditionCheck(timeline, violations::add).checkKey();
       audit.checkKey(timeline);
     }
     audit.checkReplicas();
     sites.checkAvailability();
     new IsolationCheck(history, violations::add).checkCuts();
+    new HashCheck(history, violations::add).checkKeys();
     new MajorityCheck(history, violations::add).checkWrites();
     new OutageCheck(history, violations::add).checkGaps();
     new RestartCheck(history, violations::add).checkCalls();
@@ -51,10 +55,30 @@ public final class HistoryChecker {
   public static boolean hasEnoughWrites(List<Call> calls) {
     Map<Call.Protocol, Long> writeCounts =
         calls.stream()
+            .filter(call -> call.batchId() == 0)
             .filter(call -> !call.request().isRead() && KeyClass.HOT.containsKey(call.getKey()))
             .collect(Collectors.groupingBy(Call::protocol, Collectors.counting()));
     return Stream.of(Call.Protocol.values())
         .allMatch(protocol -> writeCounts.getOrDefault(protocol, 0L) >= MIN_SENT_WRITE_COUNT);
+  }
+
+  public static Map<String, Long> countBatchesAndHashCommands(History history) {
+    Map<Boolean, Long> batchCounts =
+        history.calls().stream()
+            .filter(call -> call.batchId() != 0 && call.hasVersion())
+            .collect(
+                Collectors.groupingBy(
+                    Call::batchId, Collectors.mapping(Call::getKey, Collectors.toSet())))
+            .values()
+            .stream()
+            .collect(Collectors.partitioningBy(keys -> keys.size() > 1, Collectors.counting()));
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("successful_multi_reads", batchCounts.getOrDefault(true, 0L));
+    counts.put("successful_pipelines", batchCounts.getOrDefault(false, 0L));
+    counts.put(
+        "successful_hash_commands",
+        history.hashCalls().stream().filter(call -> call.outcome() == Response.Outcome.OK).count());
+    return counts;
   }
 
   /** Returns the reasons why the absence of violations in {@code history} would prove nothing. */
@@ -63,6 +87,7 @@ public final class HistoryChecker {
     for (Call.Protocol protocol : Call.Protocol.values()) {
       List<Call> calls =
           history.calls().stream()
+              .filter(call -> call.batchId() == 0)
               .filter(
                   call -> call.protocol() == protocol && KeyClass.HOT.containsKey(call.getKey()))
               .toList();
@@ -80,6 +105,13 @@ public final class HistoryChecker {
                 calls.size()));
       }
     }
+    countBatchesAndHashCommands(history)
+        .forEach(
+            (name, count) -> {
+              if (count == 0 && history.format() > 1) {
+                problems.add("the run has no " + name.replace('_', ' '));
+              }
+            });
     if (history.faults().isEmpty()) {
       problems.add("no fault was injected");
     }

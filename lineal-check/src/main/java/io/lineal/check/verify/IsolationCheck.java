@@ -32,7 +32,7 @@ final class IsolationCheck {
       calls.stream()
           .filter(
               call -> call.protocol() != Call.Protocol.RELAYED && isSiteHealthy(call.site(), cut))
-          .collect(Collectors.groupingBy(Call::site))
+          .collect(Collectors.groupingBy(call -> List.of(call.site(), call.batchId() != 0)))
           .values()
           .forEach(this::checkAvailability);
     }
@@ -89,7 +89,6 @@ final class IsolationCheck {
   private static boolean needsOnlyLocalCopy(Call call) {
     Request request = call.request();
     return (request.level() == Request.Level.ANY || request.level() == Request.Level.REPLICA)
-        && request.minVersion() == 0
-        && call.sessionId() == 0;
+        && request.minVersion() == 0;
   }
 }

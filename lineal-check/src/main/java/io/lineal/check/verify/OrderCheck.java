@@ -26,7 +26,7 @@ final class OrderCheck {
   void checkKey() {
     checkOrder(
         "P6",
-        "a LATEST read is older than an earlier result",
+        "a LATEST or default read is older than an earlier result",
         calls,
         filterCalls(calls, Call::isLatestRead));
     checkOrder(

@@ -100,7 +100,7 @@ final class Timeline {
         minVersion = Math.max(minVersion, other.getVersion() + 1);
       } else if (hasDeadline
           && other.startNanos() > write.endNanos()
-          && other.request().level() == Request.Level.LATEST) {
+          && other.request().isLinearizable()) {
         maxVersion =
             Math.min(maxVersion, other.getVersion() - (other.isAcknowledgedWrite() ? 1 : 0));
       }

@@ -3,6 +3,7 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.Fault;
+import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
@@ -26,6 +27,9 @@ final class HistoryBuilder {
   private final List<Fault> faults = new ArrayList<>();
   private final List<PartitionReport> audits = new ArrayList<>();
   private final Set<Integer> copiedSites = new HashSet<>();
+  private final List<HashCall> hashCalls = new ArrayList<>();
+  private Protocol protocol = Protocol.JAVA;
+  private long batchId;
   private int site;
   private long sessionId;
   private long nowNanos;
@@ -44,6 +48,26 @@ final class HistoryBuilder {
     return this;
   }
 
+  /** The following calls start and end together. */
+  HistoryBuilder startBatch(Protocol value) {
+    protocol = value;
+    batchId = calls.size() + 1;
+    return this;
+  }
+
+  HistoryBuilder endBatch() {
+    batchId = 0;
+    return advanceClock(1000);
+  }
+
+  /** {@code command} has no key. */
+  HistoryBuilder addHashCall(String command, Outcome outcome, String reply) {
+    List<String> words = new ArrayList<>(List.of(command.split(" ", -1)));
+    words.add(1, KeyClass.HASH.createKey("run", 0));
+    hashCalls.add(new HashCall(site, words, nowNanos, nowNanos + SECOND / 2, outcome, reply));
+    return advanceClock(1000);
+  }
+
   HistoryBuilder advanceClock(long millis) {
     nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
     return this;
@@ -54,14 +78,15 @@ final class HistoryBuilder {
         new Call(
             calls.size() + 1,
             sessionId,
-            Protocol.JAVA,
+            protocol,
             site,
             "node-" + site,
             request,
             nowNanos,
             nowNanos + SECOND / 2,
-            response));
-    nowNanos += SECOND;
+            response,
+            batchId));
+    nowNanos += batchId == 0 ? SECOND : 0;
     return this;
   }
 
@@ -108,7 +133,7 @@ final class HistoryBuilder {
   }
 
   History build() {
-    return new History(History.FORMAT_VERSION, faults, copiedSites, audits, calls);
+    return new History(History.FORMAT_VERSION, faults, copiedSites, audits, calls, hashCalls);
   }
 
   List<String> findViolatedProperties() {
