@@ -2,13 +2,16 @@ package io.lineal.cli;
 
 import static io.lineal.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.check.CheckRun;
+import io.lineal.check.fault.Scenario;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.History;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.check.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,6 +46,27 @@ final class CheckCommandTest {
     JsonNode counts = result.parseJson().path("counts");
     assertThat(counts.path("faults").asLong()).isPositive();
     assertThat(counts.path("moves").asLong()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reused-address", "suspended-leader"})
+  void sandboxScenarioPasses(String scenario) throws IOException {
+    assumeThat(Sandbox.findMissingFacilities(Scenario.parse(scenario).getSandboxFeatures()))
+        .isEmpty();
+    CommandResult result =
+        runCommand(
+            "check",
+            "--scenario",
+            scenario,
+            "--sites",
+            1,
+            "--duration",
+            1,
+            "--rate",
+            100,
+            "--output-directory",
+            "target/check");
+    assertThat(result.exitCode()).as(result.output() + result.errors()).isZero();
   }
 
   @Test

@@ -94,7 +94,7 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
     // Both rules end before the client resumes, so that it can connect again at once.
     Step resetConnections =
         () -> {
-          try (Closeable _ = sandbox.getFirewall().rejectReplies(CLIENT_NAME)) {
+          try (Closeable _ = sandbox.getFirewall().resetConnections(CLIENT_NAME)) {
             dropRule.close();
             Thread.sleep(CLIENT_DURATION);
           }

@@ -77,10 +77,10 @@ public final class Firewall {
     return addTable(DROP_HOOK, List.of(matchSource(name) + " ct direction reply drop"));
   }
 
-  /** The same, but also resets the server's end of a connection when that next sends a packet. */
-  public Closeable rejectReplies(String name) throws IOException {
+  /** Answers each packet of that process's connections with a reset, in either direction. */
+  public Closeable resetConnections(String name) throws IOException {
     return addTable(
-        DROP_HOOK, List.of(matchSource(name) + " ct direction reply reject with tcp reset"));
+        DROP_HOOK, List.of(matchSource(name) + " tcp flags & rst == 0 reject with tcp reset"));
   }
 
   /** Makes {@code successor} answer new connections to the addresses of {@code node}. */

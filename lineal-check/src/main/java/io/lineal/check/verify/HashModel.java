@@ -3,17 +3,17 @@ package io.lineal.check.verify;
 import io.lineal.check.history.HashCall;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A Redis hash, as the sequential specification of the hash commands. */
-record HashModel(SortedMap<String, String> fields) {
-  static final HashModel EMPTY = new HashModel(Collections.emptySortedMap());
+record HashModel(NavigableMap<String, String> fields) {
+  static final HashModel EMPTY = new HashModel(Collections.emptyNavigableMap());
 
   /** Returns the hash after the command {@code words}. */
   HashModel applyCommand(List<String> words) {
-    SortedMap<String, String> next = new TreeMap<>(fields);
+    NavigableMap<String, String> next = new TreeMap<>(fields);
     List<String> arguments = words.subList(2, words.size());
     switch (words.getFirst()) {
       case "HSET", "HMSET" -> {

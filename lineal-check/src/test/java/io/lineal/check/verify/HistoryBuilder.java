@@ -51,7 +51,7 @@ final class HistoryBuilder {
   /** The following calls start and end together. */
   HistoryBuilder startBatch(Protocol value) {
     protocol = value;
-    batchId = calls.size() + 1;
+    batchId = calls.size() + 1L;
     return this;
   }
 
