@@ -31,6 +31,12 @@ The two clocks have different origins, so code that mixes them fails in its firs
   reading per socket read, which replaces one per request. A write reads the clock again after its ID was looked up: a pause between
   the deadline check and that lookup could expire the ID, with SIGSTOP too.
 
+## On real processes
+
+A preloaded library stopped a leader's `CLOCK_MONOTONIC` during SIGSTOP. Its standby took over and changed a password, and eight
+`MONOTONIC` reads waited in the old leader's sockets. In five rounds 0.1.0 gave the old password in 8 of 40 reads, and this design
+in none. After steps of both nodes' wall clocks by +1 h, -1 h, +5 s and +2 h, all 28 HTTP requests succeeded.
+
 ## When every clock stops
 
 The client has one more witness. If two readings of a server's clock are further apart than its own clock allows, a write with an unresolved
