@@ -14,6 +14,10 @@
       <artifactId>lineal-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-files</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
 import io.lineal.protocol.Limits;
+import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
 import io.lineal.transfer.Importer;
 import io.lineal.transfer.JsonLinesReader;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "import",
     defaultValueProvider = ImportCommand.Defaults.class,
     description =
-        "Insert records from JSON Lines or CSV. Keys that exist or were deleted are skipped.")
+        "Insert records from JSON, JSON Lines, CSV or TSV. Keys that exist or were deleted are skipped.")
 final class ImportCommand extends TransferCommand implements Importer.Listener {
   /** A full window can wait for seconds at a cold cluster, and a retry would add to its load. */
   static final class Defaults implements IDefaultValueProvider {
@@ -45,6 +46,14 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
       defaultValue = Row.KEY,
       description = "The column or property that holds the key. Default: ${DEFAULT-VALUE}.")
   private String keyColumn;
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "MODE",
+      defaultValue = "auto",
+      description =
+          "In CSV and TSV: whether quotes enclose cells (enclose) or are part of the values (literal). Default: enclose, unless that is ambiguous.")
+  private CsvDialect.Quotes quotes;
 
   @Option(
       names = "--master-site",
@@ -97,18 +106,20 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
       importer.importRows(createReader(input));
       return true;
     } catch (IOException e) {
-      printMessage("lineal: " + fileName + ": " + e.getMessage());
+      printMessage("lineal: " + fileName + ": " + escapeText(String.valueOf(e.getMessage())));
       return false;
     }
   }
 
   private RowReader createReader(InputStream input) throws IOException {
     if (getFormat() == Format.JSONL) {
-      return new JsonLinesReader(input, keyColumn);
+      return JsonLinesReader.open(input, keyColumn);
     }
-    return getFormat() == Format.CSV && delimiter == null
-        ? CsvReader.createWithAnyDelimiter(input, keyColumn)
-        : new CsvReader(input, keyColumn, getDelimiter());
+    return CsvReader.open(
+        input,
+        keyColumn,
+        getFormat() == Format.CSV ? delimiter : Character.valueOf(getDelimiter()),
+        quotes);
   }
 
   private static String formatProgress(Importer.Progress progress) {

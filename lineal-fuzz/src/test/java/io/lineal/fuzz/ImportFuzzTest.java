@@ -3,6 +3,7 @@ package io.lineal.fuzz;
 import static io.lineal.fuzz.Samples.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.transfer.CsvDialect.Quotes;
 import io.lineal.transfer.CsvReader;
 import io.lineal.transfer.JsonLinesReader;
 import io.lineal.transfer.Row;
@@ -32,6 +33,16 @@ final class ImportFuzzTest {
                 .map(Samples::encodeText)
                 .toList())
         .runTarget(20_000, input -> readJsonLines(new ByteArrayInputStream(input)));
+  }
+
+  @Test
+  void jsonArrayElementLargerThanTheHeapIsRefused() throws IOException {
+    for (String[] parts :
+        new String[][] {{"[{\"a\":\"", "x"}, {"[{\"a\":[", "1,"}, {"[{\"a\":", "["}}) {
+      assertThat(
+              readRows(JsonLinesReader.open(createStream(parts[0], parts[1], HEAP_BYTES), Row.KEY)))
+          .isFalse();
+    }
   }
 
   @Test
@@ -89,7 +100,7 @@ final class ImportFuzzTest {
 
   private static boolean readCsv(InputStream input) {
     try {
-      return readRows(new CsvReader(input, Row.KEY, ','));
+      return readRows(CsvReader.open(input, Row.KEY, ',', Quotes.AUTO));
     } catch (IOException _) {
       return false;
     }

@@ -1,161 +1,175 @@
 package io.lineal.transfer;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.dataformat.csv.CsvFactory;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
-import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import io.lineal.protocol.Limits;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.lineal.transfer.CsvDialect.Quotes;
 import java.io.ByteArrayInputStream;
-import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 import java.io.SequenceInputStream;
-import java.util.ArrayList;
+import java.io.StringReader;
+import java.nio.charset.Charset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV whose first row names the columns. An empty cell is an absent field. */
+/** Reads CSV or TSV whose first row names the columns. An empty cell is an absent field. */
 public final class CsvReader implements RowReader {
-  /** Base64 takes four characters for three bytes, and a row has a key beside its fields. */
-  private static final int MAX_ROW_LENGTH = 2 * Limits.MAX_RECORD_BYTES;
+  private static final int PREFIX_BYTES = 1 << 16;
 
-  private static final String DELIMITERS = ",;\t";
-  private static final int HEADER_PREFIX_BYTES = 1 << 16;
-
-  private static final CsvFactory CSV =
-      CsvFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build())
-          .build();
-
-  private final CsvParser parser;
+  private final CellReader cellReader;
+  private final CsvDialect dialect;
   private final String keyColumn;
+  private final List<String> headerCells;
   private final List<String> header;
-  private long lineNumber;
 
-  /** Reads the header, and throws if it is missing or has no column named {@code keyColumn}. */
-  public CsvReader(InputStream input, String keyColumn, char delimiter) throws IOException {
+  /** A file with an encoding column, such as an export, means every character as it stands. */
+  private final boolean exact;
+
+  private CsvReader(Reader input, CsvDialect dialect, String keyColumn) throws IOException {
+    this.cellReader = new CellReader(input, dialect);
+    this.dialect = dialect;
     this.keyColumn = keyColumn;
-    this.parser = CSV.createParser(input);
-    parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
-    List<String> cells = readNonBlankCells();
-    this.header = cells == null ? List.of() : cells.stream().map(String::strip).toList();
-    checkHeader(delimiter);
-    if (cells != null
-        && cells.size() > 1
-        && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "))) {
-      throw new IOException(
-          "line "
-              + lineNumber
-              + ": a space follows each delimiter, and would become part of each value");
+    this.headerCells = Objects.requireNonNull(cellReader.readCells());
+    this.header = headerCells.stream().map(String::strip).toList();
+    this.exact = header.stream().anyMatch(name -> Row.isSameColumn(name, Row.ENCODING));
+    checkEncoding(header);
+    List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
+    if (names.stream().distinct().count() < names.size()) {
+      throw new IOException("line " + getLineNumber() + ": the header has a duplicate column name");
     }
   }
 
-  /** Uses the comma, semicolon or tab: the first that makes {@code keyColumn} a column. */
-  public static CsvReader createWithAnyDelimiter(InputStream input, String keyColumn)
+  /**
+   * Reads the header, and throws if it is missing or has no column named {@code keyColumn}.
+   *
+   * @param delimiter null to detect it
+   */
+  public static CsvReader open(
+      InputStream input, String keyColumn, @Nullable Character delimiter, Quotes quotes)
       throws IOException {
-    byte[] prefix = input.readNBytes(HEADER_PREFIX_BYTES);
-    int delimiter =
-        DELIMITERS
-            .chars()
-            .filter(candidate -> hasValidHeader(prefix, keyColumn, (char) candidate))
-            .findFirst()
-            .orElse(',');
-    return new CsvReader(
-        new SequenceInputStream(new ByteArrayInputStream(prefix), input),
-        keyColumn,
-        (char) delimiter);
-  }
-
-  private static boolean hasValidHeader(byte[] prefix, String keyColumn, char delimiter) {
-    try {
-      var _ = new CsvReader(new ByteArrayInputStream(prefix), keyColumn, delimiter);
-      return true;
-    } catch (IOException invalidHeader) {
-      return false;
+    byte[] prefixBytes = input.readNBytes(PREFIX_BYTES);
+    // Excel's "Unicode Text" is TSV in UTF-16.
+    Charset charset = TextInput.hasUtf16Mark(prefixBytes) ? UTF_16 : UTF_8;
+    if (charset.equals(UTF_8)) {
+      TextInput.checkNotUtf16(prefixBytes);
     }
+    String prefix = new String(prefixBytes, charset);
+    String text = prefix.startsWith(TextInput.BYTE_ORDER_MARK) ? prefix.substring(1) : prefix;
+    CsvDialect dialect = CsvDialect.detect(text, keyColumn, delimiter, quotes);
+    String rows = CsvDialect.SEPARATOR_LINE.matcher(text).replaceFirst("");
+    new CsvReader(new StringReader(rows), dialect, keyColumn).checkQuotesOfPrefix();
+
+    Reader reader =
+        TextInput.createReader(
+            new SequenceInputStream(new ByteArrayInputStream(prefixBytes), input), charset);
+    var _ = reader.skip(prefix.length() - rows.length());
+    return new CsvReader(reader, dialect, keyColumn);
   }
 
   @Override
   public @Nullable Row readRow() throws IOException {
-    List<String> cells = readNonBlankCells();
+    List<String> cells = cellReader.readCells();
     if (cells == null) {
       return null;
     }
+    checkEncoding(cells);
+    checkQuotes(cells);
     if (cells.size() != header.size()) {
       throw new IllegalArgumentException(
           "the row has " + cells.size() + " cells; the header has " + header.size());
     }
+    if (!exact && cells.equals(headerCells)) {
+      throw new IllegalArgumentException("the row repeats the header");
+    }
     Map<String, String> columns = new LinkedHashMap<>();
     for (int index = 0; index < cells.size(); index++) {
-      if (cells.get(index).isEmpty()) {
-        continue;
+      if (!cells.get(index).isEmpty()) {
+        checkCell(index, cells.get(index));
+        columns.put(header.get(index), cells.get(index));
       }
-      if (header.get(index).isEmpty()) {
-        throw new IllegalArgumentException("column " + (index + 1) + " has a value but no name");
-      }
-      columns.put(header.get(index), cells.get(index));
     }
-    return Row.fromColumns(columns, keyColumn);
+    Row row = Row.fromColumns(columns, keyColumn);
+    if (!exact) {
+      row.checkKeyIsTrimmed();
+    }
+    return row;
   }
 
   @Override
   public long getLineNumber() {
-    return lineNumber;
+    return cellReader.getLineNumber();
   }
 
-  private void checkHeader(char delimiter) throws IOException {
-    if (header.stream().noneMatch(column -> Row.isSameColumn(column, keyColumn))) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "line %d: expected a header with a column '%s', delimited by '%c'; see --key-column and --delimiter",
-              Math.max(lineNumber, 1),
-              keyColumn,
-              delimiter));
+  private void checkCell(int index, String cell) {
+    if (header.get(index).isEmpty()) {
+      throw new IllegalArgumentException("column " + (index + 1) + " has a value but no name");
     }
-    List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
-    if (names.stream().distinct().count() < names.size()) {
-      throw new IOException("line " + lineNumber + ": the header has a duplicate column name");
+    if (cell.startsWith(" ") && headerCells.get(index).startsWith(" ")) {
+      throw new IllegalArgumentException(
+          "column "
+              + (index + 1)
+              + " starts with a space here and in the header, but other columns do not; pad all or none");
     }
   }
 
-  private @Nullable List<String> readNonBlankCells() throws IOException {
-    try {
-      while (parser.nextToken() == JsonToken.START_ARRAY) {
-        List<String> cells = readCells();
-        if (!cells.stream().allMatch(String::isBlank)) {
-          return cells;
-        }
-      }
-      return null;
-    } catch (CharConversionException e) {
-      throw new IOException(
-          "the input is not UTF-8, at or after line " + Math.max(lineNumber, 1), e);
-    } catch (JsonProcessingException e) {
-      throw new IOException(
-          "line " + lineNumber + ": a quote is unbalanced or misplaced, or a cell is too long", e);
-    }
-  }
-
-  private List<String> readCells() throws IOException {
-    lineNumber = parser.currentLocation().getLineNr();
-    List<String> cells = new ArrayList<>();
-    long rowLength = 0;
-    while (parser.nextToken() == JsonToken.VALUE_STRING) {
-      String cell = parser.getText();
-      rowLength += cell.length() + 1;
-      if (rowLength > MAX_ROW_LENGTH) {
+  private void checkEncoding(List<String> cells) throws IOException {
+    for (String cell : cells) {
+      if (TextInput.isMalformed(cell)) {
         throw new IOException(
-            "line " + lineNumber + ": the row is longer than " + MAX_ROW_LENGTH + " characters");
+            "line " + getLineNumber() + ": the row is not UTF-8; save the file as UTF-8");
       }
-      cells.add(cell);
     }
-    return cells;
+  }
+
+  /** An import cannot overwrite, so rows that lost their quotes should not be inserted first. */
+  private void checkQuotesOfPrefix() throws IOException {
+    for (List<String> cells = readCellsOfPrefix(); cells != null; cells = readCellsOfPrefix()) {
+      checkQuotes(cells);
+    }
+  }
+
+  private @Nullable List<String> readCellsOfPrefix() {
+    try {
+      return cellReader.readCells();
+    } catch (IOException truncated) {
+      return null;
+    }
+  }
+
+  /**
+   * A value that starts with a quote and a later one that ends with a quote make one valid cell of
+   * all rows between them. The first and the last line of that cell then complete whole rows.
+   */
+  private void checkQuotes(List<String> cells) throws IOException {
+    if (dialect.quotes() != Quotes.AUTO || exact) {
+      return;
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      String cell = cells.get(index);
+      if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+        continue;
+      }
+      String[] lines = cell.split("\r\n|\r|\n", -1);
+      if (index + 1 + countDelimiters(lines[0]) == header.size()
+          && countDelimiters(lines[lines.length - 1]) + cells.size() - index == header.size()) {
+        throw new IOException(
+            String.format(
+                Locale.ROOT,
+                "line %d: the quote in column %d joins %d lines that are also valid as separate rows; pass --quotes literal if quotes are part of the values, or else --quotes enclose",
+                getLineNumber(),
+                index + 1,
+                lines.length));
+      }
+    }
+  }
+
+  private long countDelimiters(String line) {
+    return line.chars().filter(character -> character == dialect.delimiter()).count();
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
+import io.lineal.files.DurableFiles;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.io.ByteArrayOutputStream;
@@ -91,7 +92,7 @@ public final class Exporter {
       channel.truncate(checkpoint.byteCount()).position(checkpoint.byteCount());
       exportWithCheckpoints(checkpoint.next(), channel, checkpointFile);
     }
-    Files.move(partialFile, file, ATOMIC_MOVE);
+    DurableFiles.move(partialFile, file);
     Files.delete(checkpointFile);
     return recordCount;
   }

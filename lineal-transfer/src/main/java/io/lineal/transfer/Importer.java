@@ -43,6 +43,7 @@ public final class Importer {
   private long skippedCount;
   private long rejectedCount;
   private long resumeLine;
+  private boolean rowsShareLines;
 
   public Importer(LinealClient client, Settings settings, Listener listener) {
     this.client = client;
@@ -58,6 +59,7 @@ public final class Importer {
    * @throws IOException if the import stops early; {@link #getProgress} tells where to resume
    */
   public void importRows(RowReader reader) throws IOException {
+    rowsShareLines = reader.mayShareLines();
     try {
       boolean hasMoreRows = true;
       while (hasMoreRows) {
@@ -112,7 +114,7 @@ public final class Importer {
     } else {
       skippedCount++;
     }
-    resumeLine = lineNumber + 1;
+    resumeLine = rowsShareLines ? lineNumber : lineNumber + 1;
     listener.onProgress(getProgress());
   }
 }

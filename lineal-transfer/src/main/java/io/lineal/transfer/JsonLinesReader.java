@@ -2,36 +2,28 @@ package io.lineal.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import io.lineal.protocol.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.io.SequenceInputStream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one JSON object per line: either flat, or with the fields in an object named {@code
- * fields}. Numbers and booleans keep their spelling, and null is an absent field. Lines are split
- * before they are parsed, so that a syntax error affects one row only.
+ * Reads one JSON object per line; see {@link JsonRows}. Lines are split before they are parsed, so
+ * that a syntax error affects one row only.
  */
 public final class JsonLinesReader implements RowReader {
-  static final String FIELDS = "fields";
-  static final String VERSION = "version";
+  static final int MAX_LINE_BYTES = JsonRows.MAX_ROW_LENGTH;
 
-  /** An escape sequence takes six bytes for one. */
-  static final int MAX_LINE_BYTES = 7 * Limits.MAX_RECORD_BYTES;
+  private static final int PREFIX_BYTES = 256;
 
-  /** The fields, the key, the version, the master site and the encoding. */
-  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 4;
+  /** An array, or an object whose members are on lines of their own. */
+  private static final Pattern DOCUMENT_START =
+      Pattern.compile("\uFEFF?\\s*(\\[|\\{[ \\t]*[\r\n])");
 
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-  private static final JsonFactory JSON = new JsonFactory();
 
   private final InputStream input;
   private final String keyColumn;
@@ -46,12 +38,29 @@ public final class JsonLinesReader implements RowReader {
     this.keyColumn = keyColumn;
   }
 
+  /** Returns a reader for JSON Lines, or for a JSON document if {@code input} starts like one. */
+  public static RowReader open(InputStream input, String keyColumn) throws IOException {
+    byte[] prefix = input.readNBytes(PREFIX_BYTES);
+    TextInput.checkNotUtf16(prefix);
+    String text = new String(prefix, UTF_8);
+    int start =
+        text.startsWith(TextInput.BYTE_ORDER_MARK)
+            ? TextInput.BYTE_ORDER_MARK.getBytes(UTF_8).length
+            : 0;
+    InputStream whole =
+        new SequenceInputStream(
+            new ByteArrayInputStream(prefix, start, prefix.length - start), input);
+    return DOCUMENT_START.matcher(text).lookingAt()
+        ? new JsonDocumentReader(whole, keyColumn)
+        : new JsonLinesReader(whole, keyColumn);
+  }
+
   @Override
   public @Nullable Row readRow() throws IOException {
     while (readLine()) {
       String text = decodeLine();
       if (!text.isBlank()) {
-        return parseRow(text);
+        return JsonRows.parseRow(text, keyColumn);
       }
     }
     return null;
@@ -105,74 +114,6 @@ public final class JsonLinesReader implements RowReader {
     if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !Encoding.isUtf8(line.toByteArray())) {
       throw new IllegalArgumentException("the line is not UTF-8");
     }
-    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
-  }
-
-  private Row parseRow(String text) throws IOException {
-    try (JsonParser parser = JSON.createParser(text)) {
-      if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw new IllegalArgumentException("expected one JSON object per line");
-      }
-      Row row = parseObject(parser);
-      if (parser.nextToken() != null) {
-        throw new IllegalArgumentException("text follows the JSON object");
-      }
-      return row;
-    } catch (JsonProcessingException e) {
-      // Jackson's message quotes the input, which may be a field value.
-      String column =
-          e.getLocation() == null ? "" : " near column " + e.getLocation().getColumnNr();
-      throw new IllegalArgumentException(
-          "invalid JSON" + column + "; expected one object per line", e);
-    }
-  }
-
-  private Row parseObject(JsonParser parser) throws IOException {
-    Map<String, String> columns = new LinkedHashMap<>();
-    Map<String, String> nestedFields = null;
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      if (parser.nextToken() == JsonToken.START_OBJECT
-          && name.equalsIgnoreCase(FIELDS)
-          && nestedFields == null) {
-        nestedFields = parseFields(parser);
-      } else {
-        addScalar(parser, name, columns);
-      }
-    }
-    Row row = Row.fromColumns(columns, keyColumn);
-    if (nestedFields == null) {
-      return row;
-    }
-    for (String name : row.fields().keySet()) {
-      if (!name.equalsIgnoreCase(VERSION)) {
-        throw new IllegalArgumentException("'" + name + "' is outside the 'fields' object");
-      }
-    }
-    return new Row(row.key(), nestedFields, row.masterSite(), row.encoding());
-  }
-
-  private static Map<String, String> parseFields(JsonParser parser) throws IOException {
-    Map<String, String> fields = new LinkedHashMap<>();
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      parser.nextToken();
-      addScalar(parser, name, fields);
-    }
-    return fields;
-  }
-
-  private static void addScalar(JsonParser parser, String name, Map<String, String> target)
-      throws IOException {
-    if (!parser.currentToken().isScalarValue()) {
-      throw new IllegalArgumentException(
-          "'" + name + "' is an object or array; expected a string, number, boolean or null");
-    }
-    if (parser.currentToken() != JsonToken.VALUE_NULL
-        && target.put(name, parser.getText()) != null) {
-      throw new IllegalArgumentException("'" + name + "' occurs more than once");
-    }
-    if (target.size() > MAX_MEMBER_COUNT) {
-      throw new IllegalArgumentException(
-          "the row has more than " + Limits.MAX_FIELD_COUNT + " fields");
-    }
+    return text.startsWith(TextInput.BYTE_ORDER_MARK) ? text.substring(1) : text;
   }
 }

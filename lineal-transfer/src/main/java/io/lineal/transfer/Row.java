@@ -51,14 +51,14 @@ public record Row(
   public Map<String, Object> toJson(long version) {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put(KEY, key);
-    json.put(JsonLinesReader.VERSION, version);
+    json.put(JsonRows.VERSION, version);
     if (masterSite != null) {
       json.put(MASTER_SITE, masterSite);
     }
     if (encoding != Encoding.TEXT) {
       json.put(ENCODING, encoding.getLabel());
     }
-    json.put(JsonLinesReader.FIELDS, fields);
+    json.put(JsonRows.FIELDS, fields);
     return json;
   }
 
@@ -66,6 +66,23 @@ public record Row(
   static boolean isSameColumn(String first, String second) {
     return first.length() == second.length()
         && first.replace(' ', '_').equalsIgnoreCase(second.replace(' ', '_'));
+  }
+
+  /** Such a key looks like the intended one, but no read finds its record. */
+  void checkKeyIsTrimmed() {
+    if (!key.isEmpty()
+        && (isInvisible(key.charAt(0)) || isInvisible(key.charAt(key.length() - 1)))) {
+      throw new IllegalArgumentException(
+          "the key starts or ends with a space or another invisible character; remove it, or set "
+              + ENCODING
+              + " to text to keep it");
+    }
+  }
+
+  private static boolean isInvisible(char character) {
+    return Character.isSpaceChar(character)
+        || Character.isISOControl(character)
+        || Character.getType(character) == Character.FORMAT;
   }
 
   Key decodeKey() {

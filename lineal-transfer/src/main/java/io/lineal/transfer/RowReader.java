@@ -15,4 +15,9 @@ public interface RowReader {
 
   /** Returns the number, from 1, of the line on which the last row read, valid or not, starts. */
   long getLineNumber();
+
+  /** Returns true if several rows may start on one line. */
+  default boolean mayShareLines() {
+    return false;
+  }
 }

@@ -1,10 +1,13 @@
 package io.lineal.transfer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.transfer.CsvDialect.Quotes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Map;
@@ -33,6 +36,12 @@ final class ImporterTest implements Importer.Listener {
         "\"key\";master_site;name;age\nu1;east;Zoë;1.50\n",
         "name\tkey\tmaster_site\tage\nZoë\tu1\teast\t1.50\n",
         "key,master_site,name,age,\nu1,east,Zoë,1.50,\n",
+        "key, master_site, name, age\nu1, east, \"Zoë\", 1.50\n",
+        "\"key\", \"master_site\", \"name\", \"age\", \"note\"\nu1  , east, Zoë , 1.50, \n",
+        "\uFEFFsep=:\r\nkey:master_site:name:age\r\nu1:east:Zoë:1.50\r\n",
+        "key|master_site|name|age\nu1|east|Zoë|1.50\n",
+        "\uFEFF[{\"key\":\"u1\",\"master_site\":\"east\",\"name\":\"Zoë\",\"age\":1.50}]",
+        "{\r\n \"key\": \"u1\",\r\n \"master_site\": \"east\", \"name\": \"Zoë\", \"age\": 1.50\r\n}\r\n",
         "{\"key\":\"u1\",\"master_site\":\"east\",\"name\":\"Zoë\",\"age\":1.50,\"note\":null}\n",
         "\uFEFF\r\n{\"Key\":\"u1\",\"version\":9,\"master_site\":\"east\",\"fields\":{\"name\":\"Zo\\u00eb\",\"age\":\"1.50\"}}\r\n\r\n"
       })
@@ -60,7 +69,7 @@ final class ImporterTest implements Importer.Listener {
         {"key":"a","password":secret}
 
         {"password":"secret"}
-        {"key":"b","tags":["secret"]}
+        {"key":["secret"]}
         {"key":"c","master_site":"north"}
         {"key":"d","password":"secret\\ud800"}
         {"key":"e","name":"%s"}
@@ -90,12 +99,86 @@ final class ImporterTest implements Importer.Listener {
 
   @Test
   void unreadableCsvStopsImport() {
-    assertThatThrownBy(() -> importText("key, name\na, b\n", 1))
-        .hasMessageContainingAll("line 1", "space");
-    assertThatThrownBy(() -> importText("key|name\na|b\n", 1))
+
+    assertThatThrownBy(() -> importText("key:name\na:b\n", 1))
         .hasMessageContainingAll("line 1", "--delimiter");
     assertThatThrownBy(() -> importText("key,name\na,b\nc,\"open\n", 1))
         .hasMessageContainingAll("line 3", "quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\t", ","})
+  void strayQuotesThatJoinRowsStopImportBeforeAnyWrite(String delimiter) throws IOException {
+    String text =
+        "key,nick,bio\nt1,\"Ace\",x\nt2,\"Big Al,pizza\nt3,Bob,plain\nt4,6ft 2\",tall\nt5,Dee,ok\n"
+            .replace(",", delimiter);
+
+    assertThatThrownBy(() -> importText(text, 1))
+        .hasMessageContainingAll("line 3", "column 2", "--quotes");
+
+    assertThat(importRows(openCsv(text.getBytes(UTF_8), Quotes.LITERAL), 1).importedCount())
+        .isEqualTo(5);
+    assertThat(client.get("t1").getString("nick")).isEqualTo("\"Ace\"");
+    assertThat(client.get("t4").getString("nick")).isEqualTo("6ft 2\"");
+  }
+
+  @Test
+  void strayQuotesLateInTheFileStopImportUnlessQuotesAreSaidToEnclose() throws IOException {
+    String text = "key,bio\n" + "\n".repeat(70_000) + "a,\"one\nb,two\"\n";
+
+    assertThatThrownBy(() -> importText(text, 1)).hasMessageContainingAll("line 70002", "--quotes");
+
+    importRows(openCsv(text.getBytes(UTF_8), Quotes.ENCLOSE), 1);
+    assertThat(client.get("a").getString("bio")).isEqualTo("one\nb,two");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key,name\nvalid,a\nb ,b\n",
+        "key,name\nvalid,a\n\u00A0b,b\n",
+        "key,name\nvalid,a\n\uFEFFb,b\n",
+        "key,name\nvalid,a\nkey,name\n",
+        "key, name,age\nvalid,a,1\nb, b,2\n",
+        "sep=;\nkey;name\n b;b\nvalid;a\n",
+        "{\"key\":\"valid\"}\n\n{\"key\":\"b \"}\n",
+        "[\n{\"key\":\"valid\"},\n{\"key\":\"\\tb\"}]"
+      })
+  void straySpacesAndRepeatedHeadersAreReported(String text) throws IOException {
+    assertThat(importText(text, 1).importedCount()).isOne();
+    assertThat(rejections).containsOnlyKeys(3L);
+  }
+
+  @Test
+  void nestedValuesAreStoredAsCompactJson() throws IOException {
+    importText("{\"key\": \"a\", \"tags\": [\"x\", 1.50, null], \"home\": {\"city\": {}}}", 1);
+
+    assertThat(client.get("a").toMap())
+        .isEqualTo(Map.of("tags", "[\"x\",1.50,null]", "home", "{\"city\":{}}"));
+  }
+
+  @Test
+  void truncatedArrayStopsImportAndResumesAtTheLineOfItsLastRow() throws IOException {
+    assertThatThrownBy(() -> importText("[{\"key\":\"a\"},\n{\"key\":\"b\"}", 1))
+        .hasMessageContainingAll("line 2", "truncated");
+
+    assertThat(importText("[{\"key\":\"a\"}, 7, {\"key\":\"c\"}]", 1))
+        .isEqualTo(new Importer.Progress(1, 1, 1, 1));
+  }
+
+  @Test
+  void otherEncodingsAreReadOrNamed() throws IOException {
+    String text = "key\tname\na\tAda\nb\tZoë\n";
+
+    assertThatThrownBy(() -> importRows(openCsv(text.getBytes(ISO_8859_1), Quotes.AUTO), 1))
+        .hasMessageContainingAll("line 3", "not UTF-8");
+    assertThatThrownBy(() -> openCsv(text.getBytes(UTF_16LE), Quotes.AUTO))
+        .hasMessageContaining("UTF-16");
+    assertThatThrownBy(
+            () -> JsonLinesReader.open(new ByteArrayInputStream("{}".getBytes(UTF_16)), Row.KEY))
+        .hasMessageContaining("UTF-16");
+    importRows(openCsv(text.getBytes(UTF_16), Quotes.AUTO), 1);
+    assertThat(client.get("b").getString("name")).isEqualTo("Zoë");
   }
 
   @Test
@@ -120,11 +203,20 @@ final class ImporterTest implements Importer.Listener {
 
   private Importer.Progress importText(String text, long startLine) throws IOException {
     ByteArrayInputStream input = new ByteArrayInputStream(text.getBytes(UTF_8));
-    Importer importer = new Importer(client, new Importer.Settings(0, startLine, 100), this);
-    importer.importRows(
+    return importRows(
         text.contains("{")
-            ? new JsonLinesReader(input, Row.KEY)
-            : CsvReader.createWithAnyDelimiter(input, Row.KEY));
+            ? JsonLinesReader.open(input, Row.KEY)
+            : CsvReader.open(input, Row.KEY, null, Quotes.AUTO),
+        startLine);
+  }
+
+  private static CsvReader openCsv(byte[] bytes, Quotes quotes) throws IOException {
+    return CsvReader.open(new ByteArrayInputStream(bytes), Row.KEY, null, quotes);
+  }
+
+  private Importer.Progress importRows(RowReader reader, long startLine) throws IOException {
+    Importer importer = new Importer(client, new Importer.Settings(0, startLine, 100), this);
+    importer.importRows(reader);
     return importer.getProgress();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.Write;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.transfer.CsvDialect.Quotes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -51,7 +52,10 @@ final class RowFormatsTest {
       throws IOException {
     byte[] fields = new FieldsBuilder().set("name".getBytes(UTF_8), value).build();
     RowFormatter formatter = new CsvFormatter(List.of("name", "absent"), ',');
-    assertRestored(new CsvReader(exportRecord(key, fields, formatter), Row.KEY, ','), key, fields);
+    assertRestored(
+        CsvReader.open(exportRecord(key, fields, formatter), Row.KEY, ',', Quotes.AUTO),
+        key,
+        fields);
   }
 
   @Property(seed = "4")
@@ -60,7 +64,7 @@ final class RowFormatsTest {
       throws IOException {
     byte[] fields = new FieldsBuilder().set("name".getBytes(UTF_8), value).build();
     InputStream file = exportRecord(key, fields, new CsvFormatter(List.of("name"), ','));
-    Row row = Objects.requireNonNull(new CsvReader(file, Row.KEY, ',').readRow());
+    Row row = Objects.requireNonNull(CsvReader.open(file, Row.KEY, ',', Quotes.AUTO).readRow());
     assertThat(List.of(row.key(), row.fields().getOrDefault("name", "")))
         .allSatisfy(cell -> assertThat(cell).doesNotContainPattern("^\\s*[=+@-]"));
   }
@@ -68,7 +72,7 @@ final class RowFormatsTest {
   @Example
   void rowWithoutAnEncodingKeepsItsApostrophes() throws IOException {
     InputStream file = prependText("key,name\n", "'a,'t Hart".getBytes(UTF_8));
-    Row row = Objects.requireNonNull(new CsvReader(file, Row.KEY, ',').readRow());
+    Row row = Objects.requireNonNull(CsvReader.open(file, Row.KEY, ',', Quotes.AUTO).readRow());
     assertThat(row.decodeKey()).isEqualTo(Key.of("'a"));
     assertThat(row.encodeFields())
         .isEqualTo(
@@ -79,7 +83,7 @@ final class RowFormatsTest {
   void arbitraryInputEndsWithDeclaredErrorsOnly(@ForAll("generateBytes") byte[] bytes) {
     try {
       readAllRows(new JsonLinesReader(prependText("{\"key\":", bytes), Row.KEY));
-      readAllRows(new CsvReader(prependText("key,name\n", bytes), Row.KEY, ','));
+      readAllRows(CsvReader.open(prependText("key,name\n", bytes), Row.KEY, ',', Quotes.AUTO));
     } catch (IOException e) {
       assertThat(e).hasMessageContaining("line ");
     }
