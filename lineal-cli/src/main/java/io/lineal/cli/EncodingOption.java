@@ -21,11 +21,6 @@ final class EncodingOption {
   }
 
   byte[] decodeArgument(String text, String label) {
-    // The JVM substitutes U+FFFD for argument bytes that the locale cannot decode.
-    if (text.indexOf('\uFFFD') >= 0) {
-      throw new IllegalArgumentException(
-          label + " is not valid in this locale; use a UTF-8 locale or --base64");
-    }
     return (base64 ? Encoding.BASE64 : Encoding.TEXT).decode(text, label);
   }
 

@@ -1,11 +1,17 @@
 package io.lineal.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.config.Address;
 import io.lineal.config.Units;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,8 +56,43 @@ import picocli.CommandLine.TypeConversionException;
 public final class Lineal {
   private Lineal() {}
 
-  public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+  public static void main(String[] arguments) throws IOException {
+    System.exit(runCommand(new Lineal(), arguments));
+  }
+
+  /** Runs {@code command} as the process's main program, with UTF-8 text in any locale. */
+  public static int runCommand(Object command, String[] arguments) throws IOException {
+    Utf8Locale.restartIfNeeded();
+    Locale.setDefault(Locale.ROOT); // For the libraries; the build forbids its use in Lineal.
+    PrintWriter output = createWriter(FileDescriptor.out);
+    PrintWriter errors = createWriter(FileDescriptor.err);
+    for (int index = 0; index < arguments.length; index++) {
+      if (!isDecodedExactly(arguments[index])) {
+        errors.printf(
+            Locale.ROOT,
+            Utf8Locale.isActive()
+                ? "lineal: argument %d is not UTF-8; for binary keys and values, use --base64%n"
+                : "lineal: argument %d is not ASCII, and the locale C.UTF-8 is not installed%n",
+            index + 1);
+        return ExitCode.USAGE;
+      }
+    }
+    int exitCode = createCommandLine(command).setOut(output).setErr(errors).execute(arguments);
+    errors.flush();
+    if (output.checkError() && exitCode == ExitCode.OK) {
+      errors.println("lineal: cannot write to standard output");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
+  }
+
+  /** The JVM substitutes U+FFFD for the bytes that it cannot decode. */
+  private static boolean isDecodedExactly(String argument) {
+    return argument.indexOf('\uFFFD') < 0;
+  }
+
+  private static PrintWriter createWriter(FileDescriptor stream) {
+    return new PrintWriter(new FileOutputStream(stream), /* autoFlush= */ true, UTF_8);
   }
 
   static CommandLine createCommandLine() {

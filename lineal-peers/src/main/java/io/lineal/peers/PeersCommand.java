@@ -72,8 +72,7 @@ public final class PeersCommand implements Callable<Integer> {
   @SuppressWarnings("UnusedVariable") // Picocli reads it.
   private boolean help;
 
-  public static void main(String[] arguments) {
-    System.exit(Lineal.createCommandLine(new PeersCommand()).execute(arguments));
+  public static void main(String[] arguments) throws IOException { System.exit(Lineal.runCommand(new PeersCommand(), arguments));
   }
 
   @Override
