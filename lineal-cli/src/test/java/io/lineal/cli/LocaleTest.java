@@ -49,6 +49,7 @@ final class LocaleTest {
     String script =
         """
         mv lineal.toml año.toml
+        lineal certs create --config año.toml
         lineal identity add --config año.toml web --rights WRITE,ADMIN --exclude-fields contraseña
         lineal identity list --config año.toml
         grep -r contraseña sécurité/identities.toml
@@ -66,7 +67,7 @@ final class LocaleTest {
 
   @Test
   void outputThatCannotBeWrittenIsAFailure() throws Exception {
-    runScript("lineal identity add --config lineal.toml web >/dev/full")
+    runScript("lineal --version >/dev/full")
         .assertFailure(1, "cannot write to standard output");
   }
 
