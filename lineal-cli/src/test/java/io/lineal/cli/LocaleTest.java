@@ -67,8 +67,7 @@ final class LocaleTest {
 
   @Test
   void outputThatCannotBeWrittenIsAFailure() throws Exception {
-    runScript("lineal --version >/dev/full")
-        .assertFailure(1, "cannot write to standard output");
+    runScript("lineal --version >/dev/full").assertFailure(1, "cannot write to standard output");
   }
 
   /** A script carries the exact bytes, whatever the locale of the test's own JVM. */
