@@ -72,7 +72,8 @@ public final class PeersCommand implements Callable<Integer> {
   @SuppressWarnings("UnusedVariable") // Picocli reads it.
   private boolean help;
 
-  public static void main(String[] arguments) throws IOException { System.exit(Lineal.runCommand(new PeersCommand(), arguments));
+  public static void main(String[] arguments) throws IOException {
+    System.exit(Lineal.runCommand(new PeersCommand(), arguments));
   }
 
   @Override
