@@ -128,7 +128,7 @@ final class IdentityFile {
 
   private static Instant parseInstant(String text) {
     try {
-      return OffsetDateTime.parse(text).toInstant();
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant(); // TOML allows both.
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
           "expected a time such as 2030-01-31T12:00:00Z, but found '%s'".formatted(text), e);

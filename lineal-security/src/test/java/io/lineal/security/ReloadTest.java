@@ -48,7 +48,7 @@ final class ReloadTest {
     Authenticator authenticator = new Authenticator(writeIdentity(""));
     Principal principal = authenticator.authenticate(token);
 
-    writeIdentity("expires = '2001-01-01T00:00:00Z'");
+    writeIdentity("expires = 2001-01-01 00:00:00Z");
     authenticator.reloadIdentities();
 
     assertThatThrownBy(principal::getPolicy).isInstanceOf(AuthenticationException.class);

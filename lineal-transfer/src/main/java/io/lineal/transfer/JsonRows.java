@@ -44,7 +44,8 @@ final class JsonRows {
       }
       Row row = parseObject(parser, keyColumn);
       if (parser.nextToken() != null) {
-        throw new IllegalArgumentException("text follows the JSON object");
+        throw new IllegalArgumentException(
+            "text follows the JSON object; expected one object per line, and LF or CRLF after it");
       }
       return row;
     } catch (JsonProcessingException e) {
