@@ -145,7 +145,8 @@ class HealthScenarioTest extends ScriptedScenario {
           () -> cluster.getNodes(0).stream().anyMatch(node -> !node.getStatus().healthy());
 
       assertThat(
-              environment.loop.runUntil(isAnyImpaired, 4 * SECOND + changeCount * 50 * MILLISECOND))
+              environment.loop.runUntil(
+                  isAnyImpaired, 4 * SECOND + changeCount * 50L * MILLISECOND))
           .isFalse();
     }
   }
