@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param leaseDuration R2; a leader logs it, so the nodes of a site may differ
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
+ * @param memoryLimits the memory for requests and for messages in flight
  * @param copyBytesPerSecond X6: the rate at which a leader sends checkpoint copies to other sites
  * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
  * @param maxLogBytes S4: the log size at which writes are refused
@@ -31,6 +32,7 @@ public record ReplicaSettings(
     Duration leaseDuration,
     Duration appendInterval,
     long historyBytes,
+    MemoryLimits memoryLimits,
     long copyBytesPerSecond,
     long retentionBytes,
     long maxLogBytes,

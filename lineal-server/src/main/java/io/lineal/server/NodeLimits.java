@@ -31,6 +31,11 @@ record NodeLimits(long heapBytes, long maxFileCount) {
     return Math.min(MAX_SHARD_BUFFER_BYTES, heapBytes / 2 / shardCount);
   }
 
+  /** Returns the heap for the requests and messages of all replicas, without their histories. */
+  long getReplicaMemoryBytes() {
+    return heapBytes / 3;
+  }
+
   /** Returns the limits of the HTTP port, and those of the Redis port. */
   ConnectionLimits getFrontendLimits() {
     ConnectionLimits maximum = ConnectionLimits.DEFAULT;

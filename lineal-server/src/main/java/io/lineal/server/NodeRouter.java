@@ -101,7 +101,8 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
             DiskReaders.create(stores, shards),
             queue,
             isWarm,
-            latencies);
+            latencies,
+            NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
     this.clientsByShard =

@@ -1,5 +1,6 @@
 package io.lineal.simulator;
 
+import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -16,14 +17,39 @@ record Configuration(
     Duration suspicionTimeout,
     Duration leaseDuration,
     long historyBytes,
+    long memoryBytes,
     long retentionBytes,
     long maxLogBytes,
-    FaultRates rates) {
+    FaultRates rates,
+    long copyBytesPerSecond) {
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(4);
   private static final Duration FEED_RETENTION = Duration.ofMinutes(2);
 
   /** Delays a page of a few tiny records by some milliseconds. */
   private static final long COPY_BYTES_PER_SECOND = 50_000;
+
+  Configuration(
+      List<Integer> replicaCounts,
+      boolean importsByValue,
+      Duration suspicionTimeout,
+      Duration leaseDuration,
+      long historyBytes,
+      long memoryBytes,
+      long retentionBytes,
+      long maxLogBytes,
+      FaultRates rates) {
+    this(
+        replicaCounts,
+        importsByValue,
+        suspicionTimeout,
+        leaseDuration,
+        historyBytes,
+        memoryBytes,
+        retentionBytes,
+        maxLogBytes,
+        rates,
+        COPY_BYTES_PER_SECOND);
+  }
 
   static Configuration draw(Environment environment) {
     int siteCount = environment.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 3, 4, 5));
@@ -38,6 +64,7 @@ record Configuration(
         Duration.ofMillis(environment.drawElement(List.of(120, 250, 250))),
         Duration.ofMillis(environment.drawElement(List.of(150, 150, 600))),
         environment.drawElement(List.of(1000L, 5000L, 1L << 20)),
+        environment.drawBoolean(0.15) ? environment.drawElement(List.of(4000L, 40_000L)) : 1L << 30,
         retentionBytes,
         environment.drawBoolean(0.1) ? Math.max(4 * retentionBytes, 8000) : 1L << 30,
         FaultRates.draw(environment));
@@ -67,7 +94,8 @@ record Configuration(
         nodeLease,
         APPEND_INTERVAL,
         historyBytes,
-        COPY_BYTES_PER_SECOND,
+        new MemoryLimits(memoryBytes),
+        copyBytesPerSecond,
         retentionBytes,
         maxLogBytes,
         FEED_RETENTION,

@@ -36,6 +36,8 @@ final class Node {
   private Duration leaseDuration;
   private boolean stopping;
   private long warmNanos;
+  private long nanosPerChange;
+  private long timedChangeCount;
 
   Node(Cluster cluster, int id, int site) {
     this.cluster = cluster;
@@ -61,7 +63,11 @@ final class Node {
             disk,
             device,
             this::checkStoredRecord);
-    process.setOnTaskEnd(store::endTask);
+    process.setOnTaskEnd(
+        () -> {
+          store.endTask();
+          spendApplyTime();
+        });
     Replica started =
         new PartitionReplica(
             cluster.configuration.createSettings(
@@ -178,6 +184,19 @@ final class Node {
     warmNanos = environment.loop.getNanos() + durationNanos;
   }
 
+  /** Makes each change of a record occupy the node's thread for {@code nanos}. */
+  void setApplyTime(long nanos) {
+    nanosPerChange = nanos;
+  }
+
+  private void spendApplyTime() {
+    long busyNanos = (disk.getChangeCount() - timedChangeCount) * nanosPerChange;
+    timedChangeCount = disk.getChangeCount();
+    if (busyNanos > 0) {
+      process.occupyThread(busyNanos);
+    }
+  }
+
   /** Takes effect at the next start. */
   void setLeaseDuration(Duration duration) {
     leaseDuration = duration;
@@ -207,6 +226,11 @@ final class Node {
       if (node < cluster.nodes.size()) {
         cluster.network.send(Node.this, cluster.network.getNode(node), lane, message);
       }
+    }
+
+    @Override
+    public boolean hasCapacity(int node, Lane lane) {
+      return cluster.network.hasCapacity();
     }
 
     @Override

@@ -38,16 +38,20 @@ abstract class ScriptedScenario {
 
   ScriptedScenario(
       boolean importsByValue, long retentionBytes, long maxLogBytes, FaultRates rates) {
-    Configuration configuration =
+    this(
         new Configuration(
             List.of(2, 2, 2),
             importsByValue,
             /* suspicionTimeout= */ Duration.ofMillis(250),
             /* leaseDuration= */ Duration.ofMillis(150),
             /* historyBytes= */ 4000,
+            /* memoryBytes= */ 1L << 30,
             retentionBytes,
             maxLogBytes,
-            rates);
+            rates));
+  }
+
+  ScriptedScenario(Configuration configuration) {
     cluster = new Cluster(environment, configuration);
     client = new Client(cluster);
     liveness = new LivenessChecker(cluster, client);
@@ -60,8 +64,11 @@ abstract class ScriptedScenario {
 
   /** Sends one attempt of an update to the leader, which neither delays nor loses the reply. */
   void submitUpdate(int site, Key key, Consumer<Reply> onReply) {
-    Write write =
-        createWrite(key, Operation.UPDATE, encodeField("name"), WriteRequest.AUTOMATIC_MASTER);
+    submitUpdate(site, key, encodeField("name"), onReply);
+  }
+
+  void submitUpdate(int site, Key key, byte[] fields, Consumer<Reply> onReply) {
+    Write write = createWrite(key, Operation.UPDATE, fields, WriteRequest.AUTOMATIC_MASTER);
     cluster.replyChecker.submitWrite(cluster.selectLeader(site), write, onReply);
   }
 
@@ -121,6 +128,10 @@ abstract class ScriptedScenario {
 
   void waitUntil(BooleanSupplier condition) {
     assertThat(environment.loop.runUntil(condition, TIMEOUT + SECOND)).isTrue();
+  }
+
+  static byte[] encodeLargeField(int byteCount) {
+    return new FieldsBuilder().set("large".getBytes(UTF_8), new byte[byteCount]).build();
   }
 
   static byte[] encodeField(String name) {

@@ -21,6 +21,7 @@ final class SimulatedNetwork {
   private final List<Cut> cuts = new ArrayList<>();
   private final long[][] siteLatencies;
   private final int[] siteGenerations;
+  private final Map<Integer, SharedLink> linksByTargetSite = new HashMap<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
 
   /** {@code nodes} is indexed by node ID, and may be filled after this call. */
@@ -51,9 +52,14 @@ final class SimulatedNetwork {
     if (environment.drawFault(rates.messageLoss())) {
       return;
     }
+    SharedLink link = source.site == target.site ? null : linksByTargetSite.get(target.site);
+    long queueNanos = link == null ? 0 : link.enqueueMessage(message.length);
     long nanos = environment.loop.getNanos();
     long arrivalNanos =
-        nanos + siteLatencies[source.site][target.site] + environment.random.nextLong(MILLISECOND);
+        nanos
+            + queueNanos
+            + siteLatencies[source.site][target.site]
+            + environment.random.nextLong(MILLISECOND);
     boolean isDelayed = environment.drawFault(rates.messageDelay());
     if (isDelayed) {
       arrivalNanos += environment.drawDuration(MILLISECOND, 2 * SECOND);
@@ -67,6 +73,22 @@ final class SimulatedNetwork {
     int generation = siteGenerations[source.site];
     environment.loop.schedule(
         arrivalNanos - nanos, () -> deliverMessage(source, target, generation, message));
+  }
+
+  /** P1: a connection that delays messages also reports a full send queue. */
+  boolean hasCapacity() {
+    return !environment.drawFault(rates.messageDelay());
+  }
+
+  /** Sends all traffic from other sites to {@code site} through one queue. */
+  SharedLink limitBandwidth(int site, long bytesPerSecond) {
+    SharedLink link = new SharedLink(environment.loop, bytesPerSecond);
+    linksByTargetSite.put(site, link);
+    return link;
+  }
+
+  void addLatency(int sourceSite, int targetSite, long nanos) {
+    siteLatencies[sourceSite][targetSite] += nanos;
   }
 
   /** Cuts the links whose (source, target) matches, and returns the action that heals them. */

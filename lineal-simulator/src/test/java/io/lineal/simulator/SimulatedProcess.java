@@ -145,6 +145,12 @@ final class SimulatedProcess implements Scheduler {
     alive = false;
   }
 
+  /** Ends the current task only after {@code nanos}, as if it had used that much CPU time. */
+  void occupyThread(long nanos) {
+    pause();
+    environment.loop.schedule(nanos, this::resume);
+  }
+
   void pause() {
     paused = true;
   }

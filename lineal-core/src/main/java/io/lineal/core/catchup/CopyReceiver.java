@@ -9,6 +9,7 @@ import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,22 +18,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a replica's checkpoint copies, one at a time. The partition is split into slot ranges
- * with one page in flight each, which fills a long link and bounds memory.
+ * with at most one page in flight each. The link (P4) and the memory (P1) limit their number.
  */
 public final class CopyReceiver {
   private static final long MIN_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int PAGE_TIMEOUT_FACTOR = 3;
+  private static final double EXCESS_DECAY = 0.9;
   private static final int NO_NODE = -1;
 
   private final Host host;
   private final List<Range> ranges = new ArrayList<>();
+
+  /** The ranges whose page has yet to be requested, or requested again, oldest first. */
+  private final ArrayDeque<Range> unrequested = new ArrayDeque<>();
+
   private @Nullable Copy copy;
   private @Nullable CopyProgress committedProgress;
   private long nextPageId = 1;
   private long startNanos;
   private double startProgress;
   private long lastPageLatencyNanos;
+
+  /** How far recent pages exceeded their requested size, since a record is never split. */
+  private int excessBytes;
+
+  private boolean hasReceivedPage;
 
   /** What to copy, and where it goes. */
   public interface Copy {
@@ -46,6 +57,14 @@ public final class CopyReceiver {
 
     /** Returns the nodes that can serve a page now. */
     List<Integer> getSourceNodes();
+
+    /**
+     * Returns the size of the page to request from {@code node} now, or 0 if its link is full.
+     *
+     * @param inFlightBytes the expected size of the pages that {@code node} has yet to deliver
+     * @param excessBytes the expected size of this page beyond the result
+     */
+    int reservePage(int node, long inFlightBytes, int excessBytes);
 
     /**
      * Takes a run of record copies, after which every slot of their range above {@code reachedSlot}
@@ -64,6 +83,10 @@ public final class CopyReceiver {
     private int sourceNode = NO_NODE;
     private long sentNanos;
     private long timeoutNanos;
+    private int requestedBytes;
+
+    /** The expected size of the requested page, then its size until it is consumed. */
+    private int heldBytes;
 
     private Range(int firstSlot, int endSlot) {
       this.position = ScanPosition.atSlot(firstSlot);
@@ -120,23 +143,27 @@ public final class CopyReceiver {
     slots.forEach(range -> ranges.add(new Range(range.firstSlot(), range.endSlot())));
     startNanos = host.getNanos();
     startProgress = getProgress();
-    ranges.forEach(range -> requestNextPage(newCopy, range));
+    hasReceivedPage = false;
+    ranges.forEach(this::enqueueNextPage);
+    sendRequests();
   }
 
   /** S3: abandons the copy. What it has delivered is valid without the rest. */
   public void cancel() {
     copy = null;
     ranges.clear();
+    unrequested.clear();
   }
 
   public void tick() {
     for (Range range : ranges) {
-      if (copy != null
-          && range.awaitingPage
-          && host.hasReached(range.sentNanos + range.timeoutNanos)) {
-        sendRequest(copy, range, Math.min(2 * range.timeoutNanos, MAX_PAGE_TIMEOUT_NANOS));
+      if (range.sourceNode != NO_NODE && host.hasReached(range.sentNanos + range.timeoutNanos)) {
+        range.sourceNode = NO_NODE;
+        range.heldBytes = 0;
+        unrequested.add(range);
       }
     }
+    sendRequests();
   }
 
   public void handlePage(CopyPage page) {
@@ -153,6 +180,11 @@ public final class CopyReceiver {
     }
     range.awaitingPage = false;
     range.sourceNode = NO_NODE;
+    range.heldBytes = page.copies().length;
+    unrequested.remove(range); // The page may arrive after its timeout.
+    excessBytes =
+        Math.max(range.heldBytes - range.requestedBytes, (int) (excessBytes * EXCESS_DECAY));
+    hasReceivedPage = true;
     lastPageLatencyNanos = host.getNanos() - range.sentNanos;
     host.metrics().copiedBytes += page.copies().length;
     for (ChangeReader copies = new ChangeReader(page.copies(), 0);
@@ -163,6 +195,7 @@ public final class CopyReceiver {
     ScanPosition next = page.next();
     int reachedSlot = next == null ? range.endSlot : next.slot();
     current.consume(page.copies(), reachedSlot, () -> continueRange(current, range, next));
+    sendRequests();
   }
 
   private void continueRange(Copy current, Range range, @Nullable ScanPosition next) {
@@ -171,7 +204,8 @@ public final class CopyReceiver {
     }
     if (next != null) {
       range.position = next;
-      requestNextPage(current, range);
+      enqueueNextPage(range);
+      sendRequests();
       return;
     }
     ranges.remove(range);
@@ -180,40 +214,77 @@ public final class CopyReceiver {
       host.metrics().completedCopies++;
       current.finish();
     }
+    sendRequests();
   }
 
-  private void requestNextPage(Copy current, Range range) {
+  private void enqueueNextPage(Range range) {
     range.pageId = nextPageId++;
     range.awaitingPage = true;
-    sendRequest(current, range, 0);
+    range.timeoutNanos = 0;
+    range.heldBytes = 0;
+    unrequested.add(range);
   }
 
-  private void sendRequest(Copy current, Range range, long minTimeoutNanos) {
-    // A slow source so gets fewer pages, and a page that timed out tends to go to another.
-    range.sourceNode =
-        current.getSourceNodes().stream()
-            .min(Comparator.comparingLong(this::countAwaitedPages))
-            .orElse(NO_NODE);
-    range.sentNanos = host.getNanos();
-    range.timeoutNanos = 0;
-    if (range.sourceNode != NO_NODE) {
-      long expectedNanos = Math.max(PAGE_TIMEOUT_FACTOR * lastPageLatencyNanos, minTimeoutNanos);
-      range.timeoutNanos =
-          Math.clamp(expectedNanos, MIN_PAGE_TIMEOUT_NANOS, MAX_PAGE_TIMEOUT_NANOS);
-      host.send(
-          range.sourceNode,
-          new CopyRequest(
-              host.settings().incarnation(),
-              range.pageId,
-              current.getBase(),
-              current.getTarget(),
-              current.getMinPosition(),
-              range.position,
-              range.endSlot));
+  private void sendRequests() {
+    while (copy != null
+        && !unrequested.isEmpty()
+        && hasMemory()
+        && tryRequestPage(copy, unrequested.getFirst())) {
+      unrequested.removeFirst();
     }
   }
 
-  private long countAwaitedPages(int node) {
-    return ranges.stream().filter(range -> range.sourceNode == node).count();
+  private boolean hasMemory() {
+    return ranges.stream().mapToLong(range -> range.heldBytes).sum()
+        < host.settings().memoryLimits().getCopyBytes();
+  }
+
+  private boolean tryRequestPage(Copy current, Range range) {
+    // A slow source so gets fewer pages, and a page that timed out tends to go to another.
+    List<Integer> nodes =
+        current.getSourceNodes().stream()
+            .sorted(Comparator.comparingLong(this::countInFlightBytes))
+            .toList();
+    for (int node : nodes) {
+      long inFlightBytes = countInFlightBytes(node);
+      // The first page shows whether the records are larger than the pages.
+      int pageBytes =
+          hasReceivedPage || inFlightBytes == 0
+              ? current.reservePage(node, inFlightBytes, excessBytes)
+              : 0;
+      if (pageBytes > 0) {
+        sendRequest(current, range, node, pageBytes);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendRequest(Copy current, Range range, int node, int pageBytes) {
+    long expectedNanos =
+        Math.max(PAGE_TIMEOUT_FACTOR * lastPageLatencyNanos, 2 * range.timeoutNanos);
+    range.timeoutNanos = Math.clamp(expectedNanos, MIN_PAGE_TIMEOUT_NANOS, MAX_PAGE_TIMEOUT_NANOS);
+    range.sourceNode = node;
+    range.sentNanos = host.getNanos();
+    range.requestedBytes = pageBytes;
+    range.heldBytes = pageBytes + excessBytes;
+    host.send(
+        node,
+        new CopyRequest(
+            host.settings().incarnation(),
+            range.pageId,
+            current.getBase(),
+            current.getTarget(),
+            current.getMinPosition(),
+            range.position,
+            range.endSlot,
+            pageBytes));
+  }
+
+  private long countInFlightBytes(int node) {
+    return ranges.stream()
+        .filter(range -> range.sourceNode == node)
+        .mapToLong(range -> range.heldBytes)
+        .sum();
   }
 }

@@ -22,18 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves record copies and the pages of checkpoint copies, from a leader. */
 public final class CopySource {
-  private static final int REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
-  private static final int REMOTE_PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES + REMOTE_SCAN_BYTES;
-
-  // A standby has one page in flight, so its copy needs larger ones.
-  private static final int LOCAL_SCAN_BYTES = 128 << 10;
-  private static final int LOCAL_PAGE_BYTES = 512 << 10;
+  private static final int MAX_REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
+  private static final int MAX_LOCAL_SCAN_BYTES = 128 << 10;
+  private static final int MIN_SCANS_PER_PAGE = 3;
 
   private static final int MAX_CONCURRENT_PAGES = 192;
 
   // X6: each scan in progress adds its time to every request that the thread serves meanwhile.
   private static final int MAX_CONCURRENT_SCANS = 2;
-  private static final long MAX_PAGE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_REMOTE_PAGE_NANOS = Duration.ofMillis(500).toNanos();
+  // B7: a standby applies its pushes only between pages.
+  private static final long MAX_LOCAL_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Partition partition;
   private final Host host;
@@ -113,14 +112,19 @@ public final class CopySource {
     private final int scanBytes;
     private final int pageBytes;
     private final ByteSink copies;
-    private final long deadlineNanos = host.getNanos() + MAX_PAGE_NANOS;
+    private final long deadlineNanos;
 
     private PageScan(int node, CopyRequest request) {
       this.node = node;
       this.request = request;
-      this.scanBytes = isLocal() ? LOCAL_SCAN_BYTES : REMOTE_SCAN_BYTES;
-      this.pageBytes = isLocal() ? LOCAL_PAGE_BYTES : REMOTE_PAGE_BYTES;
-      this.copies = new ByteSink(pageBytes);
+      this.pageBytes = request.pageBytes();
+      this.scanBytes =
+          Math.min(
+              pageBytes / MIN_SCANS_PER_PAGE,
+              isLocal() ? MAX_LOCAL_SCAN_BYTES : MAX_REMOTE_SCAN_BYTES);
+      this.copies = new ByteSink(0);
+      this.deadlineNanos =
+          host.getNanos() + (isLocal() ? MAX_LOCAL_PAGE_NANOS : MAX_REMOTE_PAGE_NANOS);
     }
 
     /**
@@ -150,6 +154,7 @@ public final class CopySource {
     }
 
     private void addRecords(ScanPosition from, ScanPage page) {
+      copies.ensureCapacity(pageBytes); // Only now, since many pages can wait for their first scan.
       ScanPosition reached = from;
       for (ScanPage.Entry entry : page.entries()) {
         if (entry.key().getSlot() >= request.endSlot()) {

@@ -27,7 +27,7 @@ public final class Appender implements PartitionLog.Listener {
   private static final int TARGET_ENTRY_BYTES = 512 << 10;
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
   private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
-  private static final int MAX_PENDING_BYTES = 16 << 20;
+
   private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() * 2 / 3;
 
   /** Adds at most this to the replication lag, whose limit is 100 ms. */
@@ -59,7 +59,9 @@ public final class Appender implements PartitionLog.Listener {
   private int importBytes;
   private long nextPosition;
   private long loggedBytes;
-  private long pendingBytes;
+  private long addedBytes;
+  private long writeAllowanceBytes = Long.MAX_VALUE;
+  private long importAllowanceBytes = Long.MAX_VALUE;
   private long pendingImportBytes;
   private long uncommittedBytes;
   private long lastSealNanos;
@@ -133,16 +135,43 @@ public final class Appender implements PartitionLog.Listener {
     countItem(/* isAwaited= */ true);
   }
 
-  public boolean hasCapacity() {
-    return pendingBytes < MAX_PENDING_BYTES;
+  public boolean hasWriteCapacity() {
+    return writeAllowanceBytes > 0;
   }
 
   public boolean hasImportCapacity() {
-    return pendingImportBytes < MAX_PENDING_IMPORT_BYTES;
+    return pendingImportBytes < MAX_PENDING_IMPORT_BYTES && importAllowanceBytes > 0;
   }
 
   public boolean hasCatchUpCapacity() {
-    return pendingImportBytes < MAX_PENDING_CATCH_UP_BYTES;
+    return pendingImportBytes < MAX_PENDING_CATCH_UP_BYTES && importAllowanceBytes > 0;
+  }
+
+  /** S6: a request waits for such a copy, so it need not wait for the share of the imports. */
+  public boolean hasRecordCopyCapacity() {
+    return hasWriteCapacity()
+        && pendingImportBytes
+            < MAX_PENDING_IMPORT_BYTES + host.settings().memoryLimits().getCopyBytes();
+  }
+
+  /** Returns the size of all changes that have been added. */
+  long getAddedBytes() {
+    return addedBytes;
+  }
+
+  /** Returns the size of the appended entries up to {@code position} that are not applied yet. */
+  long countUnappliedBytes(long position) {
+    long byteCount = 0;
+    for (Batch batch : unapplied) {
+      byteCount += batch.position <= position ? batch.entry.bytes().length : 0;
+    }
+    return byteCount;
+  }
+
+  /** P3: limits further changes. Writes and imports get half each, so that neither starves. */
+  void setAllowance(long byteCount) {
+    writeAllowanceBytes = byteCount / 2;
+    importAllowanceBytes = byteCount / 2;
   }
 
   /** X7: keeps entries short, because the live writes in one wait until all of it is applied. */
@@ -177,6 +206,7 @@ public final class Appender implements PartitionLog.Listener {
     addChange(mutation, /* logged= */ true);
     countItem(/* isAwaited= */ true);
     appended.set(mutation.getOrigin(), mutation.getSequence());
+    writeAllowanceBytes -= mutation.getLength();
     callbacks.add(onApplied);
   }
 
@@ -222,6 +252,7 @@ public final class Appender implements PartitionLog.Listener {
     addChange(change, logged);
     importBytes += change.getLength();
     pendingImportBytes += change.getLength();
+    importAllowanceBytes -= change.getLength();
   }
 
   private void addChange(Change change, boolean logged) {
@@ -232,7 +263,7 @@ public final class Appender implements PartitionLog.Listener {
     if (logged) {
       change.write(loggedChanges);
     }
-    pendingBytes += change.getLength();
+    addedBytes += change.getLength();
   }
 
   private void countItem(boolean isAwaited) {
@@ -353,7 +384,7 @@ public final class Appender implements PartitionLog.Listener {
       return;
     }
     Batch batch = unapplied.removeFirst();
-    pendingBytes -= batch.entry.bytes().length - batch.entry.changesOffset();
+
     pendingImportBytes -= batch.importBytes;
     batch.callbacks.forEach(Runnable::run);
     listener.onApplied();

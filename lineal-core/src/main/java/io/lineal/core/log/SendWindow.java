@@ -28,10 +28,13 @@ public final class SendWindow {
     unacknowledgedBytes += byteCount;
   }
 
-  public void acknowledge(long number) {
+  /** Returns the size of the messages that {@code number} acknowledges for the first time. */
+  public long acknowledge(long number) {
+    long previousBytes = unacknowledgedBytes;
     while (!unacknowledged.isEmpty() && unacknowledged.getFirst().lastNumber() <= number) {
       unacknowledgedBytes -= unacknowledged.removeFirst().byteCount();
     }
+    return previousBytes - unacknowledgedBytes;
   }
 
   public void clear() {

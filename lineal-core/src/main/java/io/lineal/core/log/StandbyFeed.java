@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Pushes a leader's entries to one standby, and tracks that standby's progress. */
 public final class StandbyFeed {
-  private static final long WINDOW_BYTES = 12 << 20;
+
   private static final long MAX_BACKLOG_BYTES = 4 << 20;
   private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_SYNCHRONIZED_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long THROTTLE_SILENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long THROTTLE_PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
   private static final long MAX_PROMPT_LAG_ENTRIES = 8;
   private static final long UNKNOWN = -1;
@@ -26,7 +28,8 @@ public final class StandbyFeed {
   private final Appender appender;
   private final long epoch;
   private final int node;
-  private final SendWindow window = new SendWindow(WINDOW_BYTES);
+  private final SendWindow window;
+  private final StandbyThrottle throttle;
   private final SendPacer pacer;
   private @Nullable StandbyStatus status;
   private long statusNanos;
@@ -42,6 +45,8 @@ public final class StandbyFeed {
     this.appender = appender;
     this.epoch = epoch;
     this.node = node;
+    this.window = new SendWindow(host.settings().memoryLimits().getPushBytes());
+    this.throttle = new StandbyThrottle(host);
     this.pacer = new SendPacer(host.scheduler(), this::resumePushing);
     this.statusNanos = host.getNanos();
   }
@@ -119,6 +124,30 @@ public final class StandbyFeed {
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
+  /** P3: returns the {@link Appender#getAddedBytes} that this standby lets the leader reach. */
+  long updateAllowedBytes() {
+    if (!isAdvancing()) {
+      throttle.deactivate();
+    }
+    return throttle.getAllowedBytes();
+  }
+
+  /** P3: a standby that is frozen, dead or stalled slows no write. */
+  private boolean isAdvancing() {
+    return !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
+        && !host.hasReached(progressNanos + THROTTLE_PROGRESS_TIMEOUT_NANOS);
+  }
+
+  private void updateThrottle(StandbyStatus latest, long appliedBytes) {
+    throttle.measureLag(latest.appliedPosition(), state.getPosition());
+    // A standby applies no entry before its leader has.
+    long backlogBytes =
+        window.getUnacknowledgedBytes()
+            - appender.countUnappliedBytes(pushedPosition)
+            + state.getHistory().countBytesFrom(pushedPosition + 1);
+    throttle.update(backlogBytes, latest.copying(), appliedBytes, appender.getAddedBytes());
+  }
+
   public long getCheckpointPosition() {
     return status == null ? 0 : status.checkpointPosition();
   }
@@ -142,7 +171,7 @@ public final class StandbyFeed {
     prompt =
         latest.warm() && state.getPosition() - latest.appliedPosition() <= MAX_PROMPT_LAG_ENTRIES;
     statusNanos = host.getNanos();
-    window.acknowledge(latest.appliedPosition());
+    updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
   }
 

@@ -47,12 +47,23 @@ public final class Standbys {
       feeds.values().forEach(StandbyFeed::confirmReadyPosition);
     }
     sendHeartbeats();
+    limitAppends();
   }
 
   public void handleStatus(int node, StandbyStatus status) {
     if (status.epoch() == epoch) {
       getFeed(node).handleStatus(status);
+      limitAppends();
     }
+  }
+
+  /** P3: the slowest standby that is advancing sets the rate of appends. */
+  private void limitAppends() {
+    long allowedBytes = Long.MAX_VALUE;
+    for (StandbyFeed feed : feeds.values()) {
+      allowedBytes = Math.min(allowedBytes, feed.updateAllowedBytes());
+    }
+    appender.setAllowance(allowedBytes - appender.getAddedBytes());
   }
 
   public void pushEntries() {

@@ -110,6 +110,7 @@ public sealed interface Message {
    * @param receiving true if the sender has recently heard from the receiver's site
    * @param predecessors W1: {@link Progress#predecessors} of {@code cursor}
    * @param appended the sequences that the sender has imported, committed or not
+   * @param received P4: the sequences that have arrived at the sender, imported or not
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
@@ -127,14 +128,25 @@ public sealed interface Message {
       SequenceVector cursor,
       SequenceVector predecessors,
       SequenceVector appended,
+      SequenceVector received,
       SequenceVector checkpointed,
       SequenceVector generations,
       boolean catchingUp,
       boolean needsCheckpoint,
       boolean needsWatermark,
       Membership membership,
-      long lastCommitMillis)
+      long lastCommitMillis,
+      RoundTripProbe probe)
       implements Message {}
+
+  /**
+   * P4: the part of a {@link SiteStatus} that measures the round trip.
+   *
+   * @param sentNanos the sender's monotonic clock
+   * @param echoEpoch the leader whose probe is echoed, or 0
+   * @param echoNanos the {@code sentNanos} of that probe, plus the time since it arrived
+   */
+  record RoundTripProbe(long sentNanos, long echoEpoch, long echoNanos) {}
 
   /**
    * X1: consecutive mutations of {@code origin}. Empty if the source no longer has the next (S1).
@@ -179,6 +191,8 @@ public sealed interface Message {
   /**
    * S2: asks for the records from {@code from} up to {@code endSlot} that {@code base} does not
    * cover. Only a source that has reached {@code target} and {@code minPosition} answers.
+   *
+   * @param pageBytes the size at which the page ends
    */
   record CopyRequest(
       long receiverIncarnation,
@@ -187,7 +201,8 @@ public sealed interface Message {
       SequenceVector target,
       long minPosition,
       ScanPosition from,
-      int endSlot)
+      int endSlot,
+      int pageBytes)
       implements Message {}
 
   /**

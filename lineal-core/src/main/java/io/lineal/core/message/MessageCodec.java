@@ -23,6 +23,7 @@ import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
+import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
@@ -250,12 +251,15 @@ public final class MessageCodec {
     status.cursor().write(output);
     status.predecessors().write(output);
     status.appended().write(output);
+    status.received().write(output);
     status.checkpointed().write(output);
     status.generations().write(output);
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
     output.putBoolean(status.needsWatermark());
     status.membership().write(output);
     output.putLong(status.lastCommitMillis());
+    RoundTripProbe probe = status.probe();
+    output.putLong(probe.sentNanos()).putLong(probe.echoEpoch()).putLong(probe.echoNanos());
   }
 
   private static SiteStatus readSiteStatus(ByteBuffer input) {
@@ -270,11 +274,13 @@ public final class MessageCodec {
         SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),
+        SequenceVector.read(input),
         readBoolean(input),
         readBoolean(input),
         readBoolean(input),
         Membership.read(input),
-        input.getLong());
+        input.getLong(),
+        new RoundTripProbe(input.getLong(), input.getLong(), input.getLong()));
   }
 
   private static void writeForward(ByteSink output, Forward forward) {
@@ -333,7 +339,7 @@ public final class MessageCodec {
     request.base().write(output);
     request.target().write(output);
     writePosition(output.putLong(request.minPosition()), request.from());
-    output.putInt(request.endSlot());
+    output.putInt(request.endSlot()).putInt(request.pageBytes());
   }
 
   private static CopyRequest readCopyRequest(ByteBuffer input) {
@@ -344,6 +350,7 @@ public final class MessageCodec {
         SequenceVector.read(input),
         input.getLong(),
         readPosition(input),
+        input.getInt(),
         input.getInt());
   }
 

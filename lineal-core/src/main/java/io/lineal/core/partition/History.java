@@ -59,6 +59,14 @@ public final class History {
     return entry.finish();
   }
 
+  /**
+   * Returns the size of the entries from {@code position} on, or 0 if it does not hold that one.
+   */
+  public long countBytesFrom(long position) {
+    long span = entries.find(position);
+    return span == SpanIndex.NOT_FOUND ? 0 : bytes.getEndOffset() - entries.getStartOffset(span);
+  }
+
   public int getEntryCount() {
     return entries.size();
   }

@@ -14,6 +14,8 @@ import java.util.List;
 public record Host(
     ReplicaSettings settings, Scheduler scheduler, Transport transport, Metrics metrics) {
 
+  private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
+
   public int getSite() {
     return settings.site();
   }
@@ -43,15 +45,26 @@ public record Host(
   }
 
   public void send(int node, Message message) {
+    byte[] bytes = MessageCodec.encode(message);
     Lane lane =
         switch (message) {
           case Message.StreamBatch _ -> Lane.STREAM;
           // A heartbeat or a handover that overtook pushes would make the standby fetch them again.
           case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
           case Message.CopyPage _, Message.MutationPage _ -> Lane.COPY;
+          case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
           default -> Lane.CONTROL;
         };
-    transport.send(node, lane, MessageCodec.encode(message));
+    transport.send(node, lane, bytes);
+  }
+
+  /** Returns true if a forwarded request or a reply of about {@code byteCount} may be sent now. */
+  public boolean hasCallCapacity(int node, int byteCount) {
+    return transport.hasCapacity(node, selectCallLane(byteCount));
+  }
+
+  private static Lane selectCallLane(int byteCount) {
+    return byteCount > MAX_SMALL_CALL_BYTES ? Lane.LARGE_CALL : Lane.CONTROL;
   }
 
   /** Returns this site's replica nodes, preferred leader first. */

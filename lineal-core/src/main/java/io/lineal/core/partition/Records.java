@@ -70,6 +70,10 @@ public final class Records {
     return RecordFormat.getVersion(peekHeader(handle), 0);
   }
 
+  public int getLength(long handle) {
+    return handle == RecordStore.ABSENT ? HEADER_BYTES : store.getLength(handle);
+  }
+
   /** Returns the whole record, in an array that the caller may keep but not modify. */
   public byte[] copyRecord(long handle) {
     if (handle == RecordStore.ABSENT) {

@@ -33,7 +33,7 @@ final class Exporter {
     for (int origin = 0; origin < partition.host().settings().siteCount(); origin++) {
       OutboundStream stream = streamsByOrigin.get(origin);
       if (stream != null && stream.isCurrent()) {
-        stream.acknowledge(status.appended().get(origin));
+        stream.acknowledge(status.received().get(origin), status.appended().get(origin));
         continue;
       }
       if (stream != null) {

@@ -71,6 +71,14 @@ final class Importer {
     return generations;
   }
 
+  /** Returns the last sequence of each origin that has arrived in its current subscription. */
+  SequenceVector getReceived() {
+    SequenceVector received = new SequenceVector(host.settings().siteCount());
+    streams.forEach(
+        stream -> received.set(stream.getOrigin().getSite(), stream.getReceivedSequence()));
+    return received;
+  }
+
   boolean isBehind(int streamIndex) {
     return streams.get(streamIndex).isBehind();
   }

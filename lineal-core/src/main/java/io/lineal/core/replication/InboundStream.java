@@ -15,6 +15,8 @@ final class InboundStream {
   private static final long MIN_STALL_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_STALL_TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
 
+  private static final int STALL_TIMEOUT_FACTOR = 4;
+
   private final Host host;
   private final Appender appender;
   private final RemoteSite origin;
@@ -52,6 +54,10 @@ final class InboundStream {
 
   long getAppendedSequence() {
     return appender.getAppended().get(origin.getSite());
+  }
+
+  long getReceivedSequence() {
+    return Math.max(receivedSequence, getAppendedSequence());
   }
 
   /** S1: returns true if the source covers the next mutation but no longer holds it. */
@@ -122,6 +128,7 @@ final class InboundStream {
   }
 
   void handleBatch(StreamBatch batch) {
+    long waitNanos = host.getNanos() - activityNanos;
     activityNanos = host.getNanos();
     if (batch.generation() != generation) {
       return;
@@ -134,7 +141,10 @@ final class InboundStream {
     } else if (batch.lastSequence() > receivedSequence) {
       batches.add(mutations);
       receivedSequence = batch.lastSequence();
-      stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+      // P4: on a slow link, large records arrive seconds apart. A restart would discard the next.
+      stallTimeoutNanos =
+          Math.clamp(
+              STALL_TIMEOUT_FACTOR * waitNanos, MIN_STALL_TIMEOUT_NANOS, MAX_STALL_TIMEOUT_NANOS);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.Progress;
 import io.lineal.core.log.LogReplay;
 import io.lineal.core.log.SendPacer;
@@ -24,7 +26,6 @@ import org.slf4j.LoggerFactory;
 final class OutboundStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundStream.class);
 
-  private static final int WINDOW_BYTES = 8 << 20;
   private static final int BATCH_BYTES =
       Transport.CATCH_UP_MESSAGE_BYTES / 2; // Its buffer doubles.
   private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -37,9 +38,19 @@ final class OutboundStream {
   private final int origin;
   private final long subscriberEpoch;
   private final long generation;
-  private final SendWindow window = new SendWindow(WINDOW_BYTES);
+
+  /** P1: the batches that the subscriber has not appended, and so may hold in memory. */
+  private final SendWindow window;
+
+  /** P4: the batches that have not arrived. The subscriber's congestion window limits them. */
+  private final SendWindow inFlight = new SendWindow(Long.MAX_VALUE);
+
   private final SendPacer pacer;
   private final LiveShare liveShare;
+
+  /** The rest of a run that was too large for one batch. */
+  private ChangeReader remainder = new ChangeReader(Bytes.EMPTY, 0);
+
   private long nextSequence;
   private long acknowledgedSequence;
   private long progressNanos;
@@ -59,6 +70,8 @@ final class OutboundStream {
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;
+    this.window =
+        new SendWindow(host.settings().memoryLimits().getStreamBytes(host.settings().siteCount()));
     this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
     this.liveShare = new LiveShare(host);
     this.subscriberEpoch = subscriber.getEpoch();
@@ -84,7 +97,8 @@ final class OutboundStream {
     closed = true;
   }
 
-  void acknowledge(long sequence) {
+  void acknowledge(long receivedSequence, long sequence) {
+    inFlight.acknowledge(receivedSequence);
     if (sequence > acknowledgedSequence || sequence + 1 >= nextSequence) {
       progressNanos = host.getNanos();
     }
@@ -94,13 +108,16 @@ final class OutboundStream {
   }
 
   void sendMutations() {
-    while (!closed && !readingLog && hasUnsentMutations() && window.isOpen() && pacer.isOpen()) {
+    while (!closed && !readingLog && hasUnsentMutations() && isWindowOpen() && pacer.isOpen()) {
+      if (remainder.hasNext()) {
+        pacer.add(sendFromRemainder());
+        continue;
+      }
       ByteSink mutations = new ByteSink(0);
       long endSequence =
           state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
       if (endSequence > nextSequence) {
-        sendBatch(endSequence, mutations);
-        pacer.add(mutations.size());
+        pacer.add(sendRun(endSequence, mutations));
       } else if (origin == host.getSite()) {
         startLogRead();
       } else {
@@ -108,7 +125,12 @@ final class OutboundStream {
       }
     }
     // The end of a turn alone delays a mutation by no more than one task.
-    backlogged = hasUnsentMutations() && (pacer.isOpen() || !window.isOpen());
+    backlogged = hasUnsentMutations() && (pacer.isOpen() || !isWindowOpen());
+  }
+
+  private boolean isWindowOpen() {
+    return window.isOpen()
+        && subscriber.getStreamFlow().requestCapacity(inFlight.getUnacknowledgedBytes());
   }
 
   private boolean hasUnsentMutations() {
@@ -121,10 +143,37 @@ final class OutboundStream {
     return (origin == host.getSite() ? progress.required() : progress.cursor()).get(origin);
   }
 
+  /** Sends the run or its first part, and returns the size of that. */
+  private int sendRun(long endSequence, ByteSink mutations) {
+    if (mutations.size() <= subscriber.getStreamFlow().getMessageBytes()) {
+      sendBatch(endSequence, mutations);
+      return mutations.size();
+    }
+    remainder = new ChangeReader(mutations.finish(), 0);
+    return sendFromRemainder();
+  }
+
+  private int sendFromRemainder() {
+    int maxBytes = Math.min(subscriber.getStreamFlow().getMessageBytes(), BATCH_BYTES);
+    ByteSink mutations = new ByteSink(maxBytes);
+    long endSequence = nextSequence;
+    while (remainder.hasNext() && mutations.size() < maxBytes) {
+      Change mutation = remainder.next();
+      if (mutation.getSequence() == endSequence) { // A run of the history may start earlier.
+        mutation.write(mutations);
+        endSequence++;
+      }
+    }
+    sendBatch(endSequence, mutations);
+    return mutations.size();
+  }
+
   private void sendBatch(long endSequence, ByteSink mutations) {
     subscriber.send(
         new StreamBatch(origin, subscriberEpoch, generation, endSequence - 1, mutations.finish()));
     window.add(endSequence - 1, mutations.size());
+    subscriber.getStreamFlow().recordMessage(mutations.size(), inFlight.getUnacknowledgedBytes());
+    inFlight.add(endSequence - 1, mutations.size());
     nextSequence = endSequence;
   }
 
@@ -159,7 +208,7 @@ final class OutboundStream {
     if (run == null) {
       reportUnavailable();
     } else if (run.endSequence() > nextSequence) {
-      sendBatch(run.endSequence(), run.mutations());
+      sendRun(run.endSequence(), run.mutations());
     }
     sendMutations();
   }

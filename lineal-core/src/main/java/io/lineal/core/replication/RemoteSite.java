@@ -4,6 +4,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message;
+import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
 import java.time.Duration;
@@ -18,6 +19,10 @@ public final class RemoteSite {
   private static final int UNKNOWN_NODE = -1;
 
   private final Host host;
+  private final CongestionWindow window;
+  private final RoundTripMeter roundTripMeter;
+  private final BulkFlow streamFlow;
+  private final BulkFlow copyFlow;
   private SiteStatus status;
   private int leaderNode = UNKNOWN_NODE;
   private long statusNanos;
@@ -27,6 +32,10 @@ public final class RemoteSite {
   RemoteSite(Host host, int site) {
     SequenceVector zero = new SequenceVector(host.settings().siteCount());
     this.host = host;
+    this.window = new CongestionWindow(host::getNanos, host.settings().partitionCount());
+    this.roundTripMeter = new RoundTripMeter(host, window);
+    this.streamFlow = new BulkFlow(host::getNanos, window);
+    this.copyFlow = new BulkFlow(host::getNanos, window);
     this.status =
         new SiteStatus(
             site,
@@ -39,11 +48,13 @@ public final class RemoteSite {
             zero,
             zero,
             zero,
+            zero,
             false,
             false,
             false,
             Membership.createInitial(host.settings().partition(), host.settings().siteCount()),
-            0);
+            0,
+            new RoundTripProbe(0, 0, 0));
     this.statusNanos = host.getNanos();
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;
@@ -104,6 +115,33 @@ public final class RemoteSite {
   /** Sends {@code message} to the site's leader, which must be known. */
   public void send(Message message) {
     host.send(leaderNode, message);
+  }
+
+  /** P1: see {@link Host#hasCallCapacity}. The site's leader must be known. */
+  public boolean hasCallCapacity(int byteCount) {
+    return host.hasCallCapacity(leaderNode, byteCount);
+  }
+
+  /** Returns the flow of the batches that are sent to the site. */
+  BulkFlow getStreamFlow() {
+    return streamFlow;
+  }
+
+  /** Returns the flow of the pages that are requested from the site. */
+  BulkFlow getCopyFlow() {
+    return copyFlow;
+  }
+
+  RoundTripMeter getRoundTripMeter() {
+    return roundTripMeter;
+  }
+
+  void tick() {
+    if (isReachable()) {
+      window.tick();
+    } else {
+      window.reset();
+    }
   }
 
   SiteStatus getStatus() {

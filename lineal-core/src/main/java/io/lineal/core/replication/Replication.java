@@ -144,6 +144,7 @@ public final class Replication {
   }
 
   public void tick() {
+    sites.forEach(RemoteSite::tick);
     exchange.tick();
     tickRebuilder();
     importer.tick();
@@ -174,6 +175,7 @@ public final class Replication {
     RemoteSite site = getSite(status.site());
     boolean newLeader = status.epoch() > site.getEpoch();
     if (site.update(node, status)) {
+      site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
       exporters.get(getIndex(status.site())).updateStreams();
       if (isCheckpointAwaited(site)) {
         partition.checkpointer().requestCheckpoint();
@@ -234,13 +236,15 @@ public final class Replication {
             partition.state().getProgress().cursor(),
             partition.state().getProgress().predecessors(),
             appender.getAppended(),
+            importer.getReceived(),
             partition.checkpointer().getCheckpoint().cursor(),
             importer.getGenerations(site),
             copyReceiver.isActive() || !partition.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
             watermarkClock.isRequestedLocally(),
             partition.state().getMembership(),
-            partition.state().getLastCommitTimeMillis(site.getSite())));
+            partition.state().getLastCommitTimeMillis(site.getSite()),
+            site.getRoundTripMeter().createProbe()));
   }
 
   /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */

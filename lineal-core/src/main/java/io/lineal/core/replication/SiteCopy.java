@@ -4,11 +4,14 @@ import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
+import io.lineal.core.spi.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /** S2, S3: a checkpoint copy from other sites, which passes through this site's log. */
 final class SiteCopy implements CopyReceiver.Copy {
+  private static final int MAX_PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES * 3 / 2;
+
   private final Appender appender;
   private final List<RemoteSite> sites;
   private final SequenceVector base;
@@ -55,6 +58,22 @@ final class SiteCopy implements CopyReceiver.Copy {
   @Override
   public List<Integer> getSourceNodes() {
     return getSources().stream().map(RemoteSite::getLeaderNode).toList();
+  }
+
+  @Override
+  public int reservePage(int node, long inFlightBytes, int excessBytes) {
+    BulkFlow flow =
+        sites.stream()
+            .filter(site -> site.getLeaderNode() == node)
+            .findAny()
+            .orElseThrow()
+            .getCopyFlow();
+    if (!flow.requestCapacity(inFlightBytes)) {
+      return 0;
+    }
+    int pageBytes = Math.min(flow.getMessageBytes(), MAX_PAGE_BYTES);
+    flow.recordMessage(pageBytes + (long) excessBytes, inFlightBytes);
+    return pageBytes;
   }
 
   @Override

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Call {
   static final int NO_SITE = -1;
 
+  /** The objects of a call, its responders and its entries in collections. */
+  static final int OVERHEAD_BYTES = 512;
+
   final Request request;
   final Responder responder;
 
@@ -19,8 +22,11 @@ final class Call {
 
   boolean finished;
 
-  /** True while a commit or a cache load is pending, whose callback resumes the call. */
+  /** True while a commit, a cache load or a {@link CallQueue} holds the call, and resumes it. */
   boolean suspended;
+
+  /** True while {@link PendingCalls} counts the call's memory. */
+  boolean charged;
 
   /** True while the call is listed among the waiters for its key. */
   boolean watchingKey;
@@ -77,8 +83,9 @@ final class Call {
     return request.key();
   }
 
-  int getPayloadBytes() {
-    return getKey().getBytes().length
+  int getMemoryBytes() {
+    return OVERHEAD_BYTES
+        + getKey().getBytes().length
         + (request instanceof WriteRequest write ? write.fields().length : 0);
   }
 }

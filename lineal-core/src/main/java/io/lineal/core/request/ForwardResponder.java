@@ -27,6 +27,10 @@ record ForwardResponder(
         status == Status.OK
             && forward.request() instanceof ReadRequest read
             && read.level() == ReadLevel.LATEST;
+    if (isNewer && isLatestRead && !partition.host().hasCallCapacity(node, length)) {
+      respond(requestId, Status.OVERLOADED, 0, Bytes.EMPTY, 0);
+      return;
+    }
     // Copied first, because `record` may be a buffer that reading the store overwrites.
     byte[] result =
         Arrays.copyOf(
@@ -49,8 +53,11 @@ record ForwardResponder(
   private byte[] createCopy() {
     Key key = forward.request().key();
     long handle = partition.store().find(key);
-    Change copy =
-        handle < 0 ? null : copySource.createCopy(key, partition.records().copyRecord(handle));
+    if (handle < 0
+        || !partition.host().hasCallCapacity(node, partition.records().getLength(handle))) {
+      return Bytes.EMPTY;
+    }
+    Change copy = copySource.createCopy(key, partition.records().copyRecord(handle));
     return copy == null ? Bytes.EMPTY : copy.bytes();
   }
 }

@@ -9,6 +9,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Records;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -105,6 +106,12 @@ final class Forwarder {
     if (holdsWrites && call.request instanceof WriteRequest) {
       return;
     }
+    if (!master.hasCallCapacity(call.getMemoryBytes())) {
+      if (call.unresolvedAttempts == 0) {
+        calls.fail(call, Status.OVERLOADED);
+      }
+      return; // Otherwise an earlier attempt may still succeed, and the next tick tries again.
+    }
     attempt.site = site;
     attempt.epoch = master.getEpoch();
     attempt.routeVersion = routeVersion;
@@ -175,7 +182,7 @@ final class Forwarder {
   /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild. */
   private void importCopy(Change copy) {
     if (lease.isActive()
-        && appender.hasCapacity()
+        && appender.hasRecordCopyCapacity()
         && !appender.getMembership().isRetired(copy.getOrigin(), copy.getSequence())) {
       appender.addCopy(copy);
     }
@@ -193,7 +200,10 @@ final class Forwarder {
     }
     // R2, R3: the reply waits until this site has the version, so later reads here see it too.
     if (call.request instanceof WriteRequest) {
-      call.acknowledgement = reply;
+      // P1: the copy, which can be a whole record, is not part of the call's charge.
+      call.acknowledgement =
+          new ForwardReply(
+              epoch, reply.requestId(), Status.OK, reply.affectedCount(), record, Bytes.EMPTY);
     }
     awaitStream(attempt);
   }

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's unanswered calls: what each waits for, and the one reply that ends it. */
 final class PendingCalls {
-  private static final int MAX_CALL_COUNT = 50_000;
-  private static final long MAX_PAYLOAD_BYTES = 64 << 20;
 
   private final Partition partition;
   private final Appender appender;
@@ -31,25 +29,25 @@ final class PendingCalls {
   private final Set<Call> siteWatchers = new LinkedHashSet<>();
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
   private final LoadLimiter loadLimiter = new LoadLimiter();
-  private long payloadBytes;
+  private final CallBudget budget;
   private long nextForwardId;
 
   PendingCalls(Partition partition, Appender appender, Consumer<Call> router) {
     this.partition = partition;
     this.appender = appender;
     this.router = router;
+    this.budget = new CallBudget(partition.host().settings().memoryLimits());
     // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
     this.nextForwardId = partition.host().settings().incarnation();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */
   void submit(Call call) {
-    calls.add(call);
-    payloadBytes += call.getPayloadBytes();
-    if (calls.size() > MAX_CALL_COUNT || payloadBytes > MAX_PAYLOAD_BYTES) {
-      fail(call, Status.OVERLOADED);
-    } else {
+    if (budget.tryCharge(call)) {
+      calls.add(call);
       router.accept(call);
+    } else {
+      fail(call, Status.OVERLOADED);
     }
   }
 
@@ -123,8 +121,13 @@ final class PendingCalls {
   }
 
   void resume(Call call) {
-    call.suspended = false;
+    endSuspension(call);
     route(call);
+  }
+
+  void endSuspension(Call call) {
+    call.suspended = false;
+    budget.releaseIfUnused(call);
   }
 
   void route(Call call) {
@@ -196,7 +199,7 @@ final class PendingCalls {
     if (call.awaitedWrite != null) {
       siteWatchers.remove(call);
     }
-    payloadBytes -= call.getPayloadBytes();
+    budget.releaseIfUnused(call);
     if (call.forwarding != null) {
       callsByForwardId.remove(call.forwarding.requestId);
     }

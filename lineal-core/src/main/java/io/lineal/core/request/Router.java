@@ -37,6 +37,7 @@ public final class Router {
   private final Replication replication;
   private final CopySource copySource;
   private final PendingCalls calls;
+  private final RecordReplier replier;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
   private final Drainer drainer;
@@ -58,6 +59,7 @@ public final class Router {
     this.replication = replication;
     this.copySource = copySource;
     this.calls = new PendingCalls(partition, appender, this::routeCall);
+    this.replier = new RecordReplier(partition, calls);
     this.sequencer = new Sequencer(partition, appender, replication, calls);
     this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
     this.drainer = new Drainer(partition, epoch, appender, lease, replication, calls);
@@ -103,6 +105,12 @@ public final class Router {
 
   public void handleEntryApplied() {
     calls.routeNotified();
+    resumeWrites();
+  }
+
+  /** P2: orders the writes that have waited for capacity, as far as there is any now. */
+  public void resumeWrites() {
+    sequencer.resumeWrites();
   }
 
   public void handleSiteProgress() {
@@ -146,7 +154,7 @@ public final class Router {
     }
     long handle = partition.store().find(call.getKey());
     if (handle == RecordStore.NOT_CACHED) {
-      calls.awaitLoad(call);
+      loadRecord(call);
       return;
     }
     switch (call.request) {
@@ -155,11 +163,22 @@ public final class Router {
     }
   }
 
+  /** The disk read for a write that is then refused would slow the replicas further. */
+  private void loadRecord(Call call) {
+    if (call.request instanceof WriteRequest
+        && call.unresolvedAttempts == 0
+        && sequencer.isSaturated()) {
+      calls.fail(call, Status.OVERLOADED);
+    } else {
+      calls.awaitLoad(call);
+    }
+  }
+
   private void routeRead(Call call, ReadRequest read, long handle) {
     boolean hasVersion = records.getVersion(handle) >= read.minVersion();
     if (call.localCopyConfirmed
         || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
-      calls.replyWithRecord(call, handle);
+      replier.replyWithRecord(call, handle);
     } else if (read.level() != ReadLevel.LATEST && hasVersion) {
       serveLocally(call, read, handle);
     } else if (lease.isActive()) {
@@ -179,7 +198,7 @@ public final class Router {
       return;
     }
     if (isLevelMet(read)) {
-      calls.replyWithRecord(call, handle);
+      replier.replyWithRecord(call, handle);
     } else if (lease.isActive()) {
       calls.awaitBarrier(call);
     }
@@ -190,7 +209,7 @@ public final class Router {
     if (!call.confirmed) {
       calls.awaitBarrier(call);
     } else if (hasVersion) {
-      calls.replyWithRecord(call, handle);
+      replier.replyWithRecord(call, handle);
     } else {
       calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, 0, records.peekHeader(handle));
     }

@@ -16,6 +16,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ final class Sequencer {
   private final MovePolicy movePolicy;
   private final HotKeyLimiter hotKeyLimiter;
   private final Overlay overlay = new Overlay();
+  private final CallQueue waitingWrites;
+  private final long maxOrderedBytes;
+  private long orderedBytes;
 
   Sequencer(Partition partition, Appender appender, Replication replication, PendingCalls calls) {
     this.partition = partition;
@@ -41,11 +45,26 @@ final class Sequencer {
     this.calls = calls;
     this.movePolicy = new MovePolicy(host, replication);
     this.hotKeyLimiter = partition.state().getHotKeyLimiter();
+    this.waitingWrites = new CallQueue(host, calls, this::hasCapacity);
+    this.maxOrderedBytes = host.settings().memoryLimits().getOrderedBytes();
   }
 
   void tick() {
     movePolicy.tick();
     hotKeyLimiter.removeExpiredLimits();
+    resumeWrites();
+  }
+
+  void resumeWrites() {
+    waitingWrites.resumeCalls();
+  }
+
+  boolean isSaturated() {
+    return waitingWrites.isSaturated();
+  }
+
+  private boolean hasCapacity() {
+    return orderedBytes < maxOrderedBytes && appender.hasWriteCapacity();
   }
 
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
@@ -61,13 +80,38 @@ final class Sequencer {
       calls.awaitBarrier(call);
       return;
     }
-    byte[] previous = pending == null ? partition.records().copyRecord(handle) : pending;
+    byte[] header = pending == null ? partition.records().peekHeader(handle) : pending;
+    if (WriteEffect.isConditionMet(write, header)
+        && (awaitsLaggingSite(write) || !waitingWrites.admitOrEnqueue(call))) {
+      return;
+    }
+    byte[] previous = pending == null ? copyCommitted(write, handle) : pending;
     WriteEffect effect = WriteEffect.evaluate(write, previous);
     if (effect.status() == Status.OK) {
       admitWrite(call, write, previous, effect);
     } else {
       rejectWrite(call, write, handle);
     }
+  }
+
+  /** M5: an explicit move waits for a lagging site, which also paces bulk loads. */
+  private boolean awaitsLaggingSite(WriteRequest write) {
+    return movesExplicitly(write)
+        && canMoveTo(write.masterSite())
+        && replication.isLagging(write.masterSite());
+  }
+
+  private boolean movesExplicitly(WriteRequest write) {
+    return write.masterSite() != WriteRequest.AUTOMATIC_MASTER
+        && write.masterSite() != host.getSite();
+  }
+
+  /** Returns the committed record, or only its header if {@code write} does not need its fields. */
+  private byte[] copyCommitted(WriteRequest write, long handle) {
+    byte[] header = partition.records().peekHeader(handle);
+    return WriteEffect.needsFields(write, header)
+        ? partition.records().copyRecord(handle)
+        : header.clone();
   }
 
   /** M2: returns true if a move of the key, or of the insert record, has not committed yet. */
@@ -86,7 +130,7 @@ final class Sequencer {
   /** C6: a write that takes no version is a linearizable read of the committed record. */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
     if (call.confirmed) {
-      byte[] committed = partition.records().copyRecord(handle);
+      byte[] committed = copyCommitted(write, handle);
       Status status = WriteEffect.evaluate(write, committed).status();
       if (status != Status.OK) {
         calls.replyWithHeader(call, status, 0, committed);
@@ -97,13 +141,11 @@ final class Sequencer {
   }
 
   private void admitWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
-    boolean movesExplicitly =
-        write.masterSite() != WriteRequest.AUTOMATIC_MASTER && write.masterSite() != host.getSite();
+    boolean movesExplicitly = movesExplicitly(write);
     if (host.isExpired(write.deadlineNanos())) {
       // T1: during a pause since the router's check, the write's ID may have expired.
       calls.failExpired(call);
-    } else if (!appender.hasCapacity()
-        || overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
+    } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
     } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
@@ -111,8 +153,7 @@ final class Sequencer {
     } else if (!hasReachableSites(write.siteCount())
         || (movesExplicitly && !canMoveTo(write.masterSite()))) {
       calls.fail(call, Status.UNREACHABLE);
-    } else if (!movesExplicitly || !replication.isLagging(write.masterSite())) {
-      // M5: otherwise the call waits for the lagging site, which also paces bulk loads.
+    } else {
       orderWrite(call, write, previous, effect);
     }
   }
@@ -161,8 +202,14 @@ final class Sequencer {
             write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS));
     call.suspended = true;
     call.unresolvedAttempts++;
-    appender.addOwnMutation(
-        encodeMutation(write, previous, effect, carried), () -> handleCommit(call, write, effect));
+    Change mutation = encodeMutation(write, previous, effect, carried);
+    // P1: the overlay holds the whole record, and an entry can have two encodings.
+    long heldBytes = record.length + 2L * mutation.getLength();
+    orderedBytes += heldBytes;
+    Call.CommittedWrite result =
+        new Call.CommittedWrite(
+            Arrays.copyOf(record, RecordFormat.HEADER_BYTES), effect.affectedCount());
+    appender.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
   }
 
   private static boolean isInsert(byte[] previous) {
@@ -205,17 +252,20 @@ final class Sequencer {
         : Change.createImage(write.key(), record, metadata, carried);
   }
 
-  private void handleCommit(Call call, WriteRequest write, WriteEffect effect) {
+  private void handleCommit(
+      Call call, WriteRequest write, Call.CommittedWrite result, long heldBytes) {
     overlay.removeOldest(write.key());
+    orderedBytes -= heldBytes;
+    calls.endSuspension(call);
     host.metrics().commits++;
-    if (RecordFormat.getMasterSite(effect.record(), 0) != host.getSite()) {
+    if (RecordFormat.getMasterSite(result.header(), 0) != host.getSite()) {
       host.metrics().moves++;
     }
     if (write.siteCount() > 1) {
-      call.awaitedWrite = new Call.CommittedWrite(effect.record(), effect.affectedCount());
-      calls.resume(call);
+      call.awaitedWrite = result;
+      calls.route(call);
     } else {
-      calls.replyWithHeader(call, Status.OK, effect.affectedCount(), effect.record());
+      calls.replyWithHeader(call, Status.OK, result.affectedCount(), result.header());
     }
   }
 

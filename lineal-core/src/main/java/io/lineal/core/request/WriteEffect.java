@@ -5,6 +5,7 @@ import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -20,7 +21,7 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
   static WriteEffect evaluate(WriteRequest write, byte[] previous) {
     boolean present = RecordFormat.isPresent(previous, 0);
     long version = RecordFormat.getVersion(previous, 0);
-    if (!write.isConditionMet(version, present)) {
+    if (!isConditionMet(write, previous)) {
       return createRejection(Status.CONDITION_FAILED);
     }
     return switch (write.operation()) {
@@ -35,6 +36,17 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
               ? createRejection(Status.UNCHANGED)
               : new WriteEffect(Status.OK, previous.clone(), 0);
     };
+  }
+
+  static boolean isConditionMet(WriteRequest write, byte[] header) {
+    return write.isConditionMet(
+        RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0));
+  }
+
+  /** Returns false if {@link #evaluate} reads only the header of the previous record. */
+  static boolean needsFields(WriteRequest write, byte[] header) {
+    return (write.operation() == Operation.UPDATE || write.operation() == Operation.MOVE)
+        && isConditionMet(write, header);
   }
 
   boolean isPresent() {

@@ -28,6 +28,8 @@ final class Follower {
 
   private static final int ACKNOWLEDGEMENT_BYTES = 1 << 20;
   private static final int MAX_QUEUED_TARGETS = 1000;
+  // A copy has one page in flight, so its pages are larger than those between sites.
+  private static final int COPY_PAGE_BYTES = 512 << 10;
 
   private final RoleContext context;
   private final Partition partition;
@@ -94,13 +96,15 @@ final class Follower {
         && heartbeat.pushedPosition() != getReceivedPosition()) {
       generation++;
     }
-    if (copy != null) {
+    boolean isBeyondHistory = getReceivedPosition() + 1 < heartbeat.firstRetainedPosition();
+    // After a pause, the heartbeat that starts a copy can be so old that no push follows its
+    // target.
+    if (copy != null && (copy.hasConsumedPage || !isBeyondHistory)) {
       copy.offerTarget(heartbeat.applied());
       return;
     }
     boolean canAdopt = heartbeat.applied().position() >= applier.getSubmittedPosition();
-    if (canAdopt
-        && (lacksImports || getReceivedPosition() + 1 < heartbeat.firstRetainedPosition())) {
+    if (canAdopt && (lacksImports || isBeyondHistory)) {
       startCopy(heartbeat.applied());
     } else if (applier.getSubmittedPosition() >= heartbeat.applied().position()) {
       applier.afterSubmitted(() -> compareWithLeader(heartbeat));
@@ -199,11 +203,17 @@ final class Follower {
    * Pushed entries are applied only between pages, of which one is in flight. Every page is
    * therefore at least as new as the entries before it, and a delta lacks its base only if its page
    * is yet to be requested.
+   *
+   * <p>P3: the entries get no more time than the pages. If that is too little for them, the leader
+   * slows its writes, so the copy ends at any load.
    */
   private final class LeaderCopy implements CopyReceiver.Copy {
     private final SequenceVector base;
     private final ArrayDeque<Progress> nextTargets = new ArrayDeque<>();
     private Progress target;
+    private long phaseStartNanos = host.getNanos();
+    private long entryBudgetNanos;
+    private boolean hasConsumedPage;
 
     private LeaderCopy(SequenceVector base, Progress target) {
       this.base = base;
@@ -217,17 +227,40 @@ final class Follower {
       }
     }
 
+    /** Returns the time since the last page or run of entries was applied. */
+    private long endPhase() {
+      long startNanos = phaseStartNanos;
+      phaseStartNanos = host.getNanos();
+      return phaseStartNanos - startNanos;
+    }
+
+    private void applyEntries(int reachedSlot, Runnable onApplied) {
+      if (closed || entryBudgetNanos <= 0 || !hasReceivedNextTarget()) {
+        entryBudgetNanos = Math.min(entryBudgetNanos, 0);
+        onApplied.run();
+        return;
+      }
+      advanceTarget(reachedSlot);
+      applier.afterSubmitted(
+          () -> {
+            entryBudgetNanos -= endPhase();
+            applyEntries(reachedSlot, onApplied);
+          });
+    }
+
+    private boolean hasReceivedNextTarget() {
+      return !nextTargets.isEmpty() && nextTargets.getFirst().position() <= getReceivedPosition();
+    }
+
     private void advanceTarget(int reachedSlot) {
-      while (!nextTargets.isEmpty() && nextTargets.getFirst().position() <= getReceivedPosition()) {
-        Progress next = nextTargets.removeFirst();
-        List<LogEntry> entries = new ArrayList<>();
-        while (target.position() + entries.size() < next.position()) {
-          entries.add(uncommitted.removeFirst());
-        }
-        target = next; // Before an acknowledgement can report it.
-        for (LogEntry entry : entries) {
-          applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledgeEntry(entry));
-        }
+      Progress next = nextTargets.removeFirst();
+      List<LogEntry> entries = new ArrayList<>();
+      while (target.position() + entries.size() < next.position()) {
+        entries.add(uncommitted.removeFirst());
+      }
+      target = next; // Before an acknowledgement can report it.
+      for (LogEntry entry : entries) {
+        applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledgeEntry(entry));
       }
     }
 
@@ -264,10 +297,19 @@ final class Follower {
     }
 
     @Override
+    public int reservePage(int node, long inFlightBytes, int excessBytes) {
+      return COPY_PAGE_BYTES;
+    }
+
+    @Override
     public void consume(byte[] copies, int reachedSlot, Runnable onConsumed) {
-      applier.submitAhead(new ChangeReader(copies, 0), () -> {});
-      advanceTarget(reachedSlot);
-      applier.afterSubmitted(onConsumed);
+      hasConsumedPage = true;
+      applier.submitAhead(
+          new ChangeReader(copies, 0),
+          () -> {
+            entryBudgetNanos += endPhase();
+            applyEntries(reachedSlot, onConsumed);
+          });
     }
 
     @Override

@@ -143,6 +143,7 @@ public final class Leader implements Role, Appender.Listener {
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
       case Message.StandbyStatus status -> {
         standbys.handleStatus(node, status);
+        router.resumeWrites();
         replication.importChanges();
       }
       case Message.CopyRequest request -> context.copySource().handleRequest(node, request);

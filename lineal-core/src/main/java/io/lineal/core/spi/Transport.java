@@ -22,12 +22,17 @@ public interface Transport {
   /** Lanes use separate connections, so that bulk data never delays a request or a keep-alive. */
   enum Lane {
     CONTROL,
+    /** Forwarded requests and replies with large records, which would delay the statuses. */
+    LARGE_CALL,
     STREAM,
     COPY
   }
 
   /** Sends {@code message}, which neither side modifies afterwards, or drops it. */
   void send(int node, Lane lane, byte[] message);
+
+  /** P1: returns false while so much is unsent that more load should be refused, not dropped. */
+  boolean hasCapacity(int node, Lane lane);
 
   /** Returns the nodes that should hold this partition at {@code site}, preferred leader first. */
   List<Integer> getReplicaNodes(int site);

@@ -107,11 +107,13 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             drawVector(),
+            drawVector(),
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
             drawMembership(),
-            drawLong()),
+            drawLong(),
+            new Message.RoundTripProbe(drawLong(), drawLong(), drawLong())),
         new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Forward(
             drawSite(),
@@ -137,6 +139,7 @@ class MessageCodecTest {
             drawVector(),
             drawLong(),
             drawPosition(),
+            random.nextInt(),
             random.nextInt()),
         new Message.CopyPage(
             drawLong(), drawLong(), random.nextBoolean() ? drawPosition() : null, drawBytes()));

@@ -56,9 +56,22 @@ final class PeerLink {
     }
   }
 
+  long getUnsentBytes() {
+    return connection == null ? 0 : connection.getBufferedBytes();
+  }
+
+  /** The other half is for messages that cannot be refused, such as statuses. */
+  boolean isHalfFull() {
+    return getUnsentBytes() >= getMaxUnsentBytes() / 2;
+  }
+
   /** The bulk lanes hold the core's send windows. */
   private long getMaxUnsentBytes() {
-    return lane == Transport.Lane.CONTROL ? 16 << 20 : 64 << 20;
+    return switch (lane) {
+      case CONTROL -> 16 << 20;
+      case LARGE_CALL -> 32 << 20;
+      case STREAM, COPY -> 64 << 20;
+    };
   }
 
   private OutboundConnection getConnection() {

@@ -9,6 +9,8 @@ import java.util.Map;
 
 /** The outgoing links of one shard. Only for that shard's thread. */
 public final class PeerLinks {
+  private static final long MAX_LARGE_CALL_BYTES = 48 << 20;
+
   private record LinkKey(int node, int targetShard, Transport.Lane lane) {}
 
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
@@ -26,6 +28,26 @@ public final class PeerLinks {
     if (target != null) {
       getLink(target, lane, frame.partition()).send(frame);
     }
+  }
+
+  /** See {@link Transport#hasCapacity}. A link with nothing unsent always has it. */
+  public boolean hasCapacity(int node, Transport.Lane lane, int partition) {
+    StorageNodeConfig target = network.findNode(node);
+    if (target == null) {
+      return true;
+    }
+    PeerLink link = getLink(target, lane, partition);
+    return !link.isHalfFull()
+        && (lane != Transport.Lane.LARGE_CALL
+            || link.getUnsentBytes() == 0
+            || countUnsentBytes(lane) < MAX_LARGE_CALL_BYTES);
+  }
+
+  private long countUnsentBytes(Transport.Lane lane) {
+    return links.entrySet().stream()
+        .filter(entry -> entry.getKey().lane() == lane)
+        .mapToLong(entry -> entry.getValue().getUnsentBytes())
+        .sum();
   }
 
   /** Opens the link that {@link #send} would use, unless it is open. */

@@ -15,6 +15,11 @@ record PartitionTransport(int partition, PeerLinks links, SiteMonitor monitor)
     links.send(node, lane, new PeerFrame(partition, message));
   }
 
+  @Override
+  public boolean hasCapacity(int node, Lane lane) {
+    return links.hasCapacity(node, lane, partition);
+  }
+
   /**
    * Opens the links that a change of leader would need, here or at another site. Each one that is
    * opened only then adds a WAN round trip to the outage (journal/failover-gap.md).

@@ -4,6 +4,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
  * @param diskReaders the reader of each of {@code shards}
  * @param controlShard the thread of {@code monitor}
  * @param isWarm false while the node runs its warm-up
+ * @param memoryBytes the sum of the {@link MemoryLimits} of the replicas
  */
 public record ReplicaEnvironment(
     ClusterConfig config,
@@ -42,7 +44,8 @@ public record ReplicaEnvironment(
     List<DiskReader> diskReaders,
     LogProvider queue,
     BooleanSupplier isWarm,
-    ReplicaLatencies latencies) {
+    ReplicaLatencies latencies,
+    long memoryBytes) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   int getShardIndex(int partition) {
@@ -82,6 +85,7 @@ public record ReplicaEnvironment(
         settings.leaseDuration(),
         settings.appendInterval(),
         settings.historyBytes() / localReplicaCount,
+        new MemoryLimits(memoryBytes / localReplicaCount),
         settings.copyBytesPerSecond() / Math.ceilDiv(localReplicaCount, config.replicaCount()),
         settings.retentionBytes() / config.partitionCount(),
         settings.maxLogBytes() / config.partitionCount(),

@@ -1,0 +1,37 @@
+package io.lineal.core;
+
+/**
+ * P1: divides one replica's share of the heap among everything that grows with the load. Each limit
+ * may be exceeded by one request or message, so that the largest record passes any limit.
+ */
+public record MemoryLimits(long totalBytes) {
+  /** Returns the limit on the requests of unanswered writes, local or forwarded. */
+  public long getWriteCallBytes() {
+    return Math.min(totalBytes / 4, 64 << 20);
+  }
+
+  /** Returns the limit on the unanswered reads of one level. */
+  public long getReadCallBytes() {
+    return Math.min(totalBytes / 16, 16 << 20);
+  }
+
+  /** Returns the limit on the records and log entries of ordered writes that are not applied. */
+  public long getOrderedBytes() {
+    return Math.min(totalBytes / 4, 32 << 20);
+  }
+
+  /** Returns the limit on one stream's mutations that its subscriber has not appended. */
+  public long getStreamBytes(int siteCount) {
+    return Math.min(totalBytes / 4 / Math.max(siteCount - 1, 1), 8 << 20);
+  }
+
+  /** Returns the limit on the pages of a copy that are requested or not consumed. */
+  public long getCopyBytes() {
+    return Math.min(totalBytes / 8, 16 << 20);
+  }
+
+  /** Returns the limit on the entries that a standby has received and not applied. */
+  public long getPushBytes() {
+    return Math.min(totalBytes / 2, 12 << 20);
+  }
+}

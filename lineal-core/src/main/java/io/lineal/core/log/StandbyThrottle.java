@@ -1,0 +1,85 @@
+package io.lineal.core.log;
+
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/**
+ * P3: derives from one standby's progress how much its leader may append. While the standby has a
+ * backlog, that is a fraction of what it applies: the backlog shrinks, and writes never stop for it
+ * (journal/back-pressure.md).
+ */
+final class StandbyThrottle {
+  private static final double BACKLOGGED_FACTOR = 0.75;
+  private static final double RECOVERED_FACTOR = 1.25;
+  private static final int RECOVERY_STATUS_COUNT = 16;
+  private static final long MAX_BACKLOG_BYTES = 4 << 20;
+
+  /** A failover first applies the backlog, so a slow standby may have less than the maximum. */
+  private static final long MAX_LAG_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A smaller backlog is late because of latency, which a lower rate would not reduce. */
+  private static final long MIN_LATE_BACKLOG_BYTES = 256 << 10;
+
+  private final Host host;
+  private final long maxBacklogBytes;
+  private long allowedBytes;
+  private long markedPosition;
+  private long markedNanos;
+  private boolean late;
+  private boolean active;
+
+  StandbyThrottle(Host host) {
+    this.host = host;
+    this.maxBacklogBytes =
+        Math.min(MAX_BACKLOG_BYTES, host.settings().memoryLimits().getPushBytes() / 3);
+    this.markedNanos = host.getNanos();
+  }
+
+  /** Returns the {@link Appender#getAddedBytes} that the leader may reach. */
+  long getAllowedBytes() {
+    return active ? allowedBytes : Long.MAX_VALUE;
+  }
+
+  /** Measures how long the standby takes to reach a position of its leader. */
+  void measureLag(long standbyPosition, long leaderPosition) {
+    boolean isOverdue = host.hasReached(markedNanos + MAX_LAG_NANOS);
+    if (standbyPosition >= markedPosition) {
+      late = isOverdue;
+      markedPosition = leaderPosition;
+      markedNanos = host.getNanos();
+    } else {
+      late |= isOverdue;
+    }
+  }
+
+  /**
+   * Takes a status of the standby.
+   *
+   * @param appliedBytes what the standby has applied since its previous status
+   * @param addedBytes the current {@link Appender#getAddedBytes}
+   */
+  void update(long backlogBytes, boolean isCopying, long appliedBytes, long addedBytes) {
+    long unusedBytes = active ? allowedBytes - addedBytes : 0;
+    if (isExcessive(backlogBytes, isCopying)) {
+      unusedBytes += (long) (appliedBytes * BACKLOGGED_FACTOR);
+      active |= appliedBytes > 0;
+    } else {
+      // The limit ends only once it is not reached, or all waiting writes would follow at once.
+      active &= unusedBytes < maxBacklogBytes / 2;
+      unusedBytes +=
+          (long) (appliedBytes * RECOVERED_FACTOR) + maxBacklogBytes / RECOVERY_STATUS_COUNT;
+    }
+    allowedBytes = addedBytes + Math.min(unusedBytes, maxBacklogBytes);
+  }
+
+  /** A standby that copies cannot take over, so it only has to stay within the history. */
+  private boolean isExcessive(long backlogBytes, boolean isCopying) {
+    return isCopying
+        ? backlogBytes > Math.max(maxBacklogBytes, host.settings().historyBytes() / 2)
+        : backlogBytes > maxBacklogBytes || (late && backlogBytes > MIN_LATE_BACKLOG_BYTES);
+  }
+
+  void deactivate() {
+    active = false;
+  }
+}

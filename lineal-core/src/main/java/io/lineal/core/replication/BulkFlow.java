@@ -1,0 +1,49 @@
+package io.lineal.core.replication;
+
+import java.util.function.LongSupplier;
+
+/** P4: fits one direction's batches or pages into a {@link CongestionWindow}. */
+final class BulkFlow {
+  static final int MIN_MESSAGE_BYTES = 2 << 10;
+
+  private static final int MESSAGES_PER_WINDOW = 4;
+
+  private final LongSupplier clockNanos;
+  private final CongestionWindow window;
+  private long lastMessageBytes;
+  private long lastMessageNanos;
+
+  BulkFlow(LongSupplier clockNanos, CongestionWindow window) {
+    this.clockNanos = clockNanos;
+    this.window = window;
+  }
+
+  /** Returns the size at which a message should end. */
+  int getMessageBytes() {
+    return (int) Math.max(window.getBytes() / MESSAGES_PER_WINDOW, MIN_MESSAGE_BYTES);
+  }
+
+  /** Returns true if a message like the last one may join {@code inFlightBytes}. */
+  boolean requestCapacity(long inFlightBytes) {
+    if (isPaused()) {
+      window.markUsed();
+      return false;
+    }
+    return inFlightBytes == 0 || inFlightBytes + lastMessageBytes <= window.getBytes();
+  }
+
+  void recordMessage(long byteCount, long inFlightBytes) {
+    lastMessageBytes = byteCount;
+    lastMessageNanos = clockNanos.getAsLong();
+    if (inFlightBytes + byteCount >= window.getBytes() / 2) {
+      window.markUsed();
+    }
+  }
+
+  /** A record is never split, so one of n windows is followed by a pause of n round trips. */
+  private boolean isPaused() {
+    return lastMessageBytes > window.getBytes()
+        && clockNanos.getAsLong() - lastMessageNanos
+            < window.getCycleNanos() * lastMessageBytes / window.getBytes();
+  }
+}

@@ -1,0 +1,144 @@
+package io.lineal.core.replication;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * P4: limits the bulk bytes in flight between two leaders, so that they build no queue ahead of
+ * requests and statuses. TCP would fill any buffer on the path.
+ *
+ * <p>The window grows while it is used, and shrinks when the round trip exceeds its minimum by
+ * {@link #MAX_QUEUE_NANOS}. All partitions on a link see that delay, so they empty the queue
+ * together. A delay that two reductions leave unchanged has another cause, and is tolerated from
+ * then on (journal/catch-up-pacing.md).
+ */
+final class CongestionWindow {
+  private static final long MAX_QUEUE_NANOS = Duration.ofMillis(80).toNanos();
+
+  /** Each decision uses the lowest sample of an interval, which hides short pauses of a thread. */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(140).toNanos();
+
+  /** Acknowledgements travel in statuses, so the window also has to cover their period. */
+  private static final long ACKNOWLEDGEMENT_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final long MAX_DRAIN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long NO_SAMPLE = Long.MAX_VALUE;
+
+  // These two are for all partitions together, which usually share the link.
+  private static final int INITIAL_LINK_BYTES = 512 << 10;
+  private static final int MIN_LINK_BYTES = 32 << 10;
+
+  private static final int MAX_BYTES = 8 << 20;
+
+  private static final double FAST_GROWTH = 1.4;
+  private static final double SLOW_GROWTH = 1.1;
+  private static final int SLOW_INTERVAL_COUNT = 10;
+  private static final double DRAIN_FACTOR = 0.9;
+  private static final double MIN_FIRST_REDUCTION = 0.5;
+  private static final int MAX_INEFFECTIVE_REDUCTIONS = 2;
+  private static final double TOLERANCE_DECAY = 0.1;
+
+  private final LongSupplier clockNanos;
+  private final long initialBytes;
+  private final long minBytes;
+  private long windowBytes;
+  private boolean used;
+
+  private long intervalStartNanos;
+  private long intervalRoundTripNanos = NO_SAMPLE;
+  private long firstProbeNanos;
+  private long minRoundTripNanos = NO_SAMPLE;
+  private long toleranceNanos;
+  private long congestedRoundTripNanos = NO_SAMPLE;
+  private int ineffectiveReductionCount;
+  private int remainingSlowIntervals;
+
+  CongestionWindow(LongSupplier clockNanos, int partitionCount) {
+    this.clockNanos = clockNanos;
+    this.minBytes = Math.max(MIN_LINK_BYTES / partitionCount, BulkFlow.MIN_MESSAGE_BYTES);
+    this.initialBytes = Math.max(INITIAL_LINK_BYTES / partitionCount, minBytes);
+    reset();
+    windowBytes = initialBytes; // A new leader usually continues live streams.
+  }
+
+  /** Starts small again, as after a cut, when a backlog waits and the route may be another one. */
+  void reset() {
+    windowBytes = Math.max(initialBytes / 4, minBytes);
+
+    intervalStartNanos = clockNanos.getAsLong();
+    intervalRoundTripNanos = NO_SAMPLE;
+    firstProbeNanos = intervalStartNanos;
+    congestedRoundTripNanos = NO_SAMPLE;
+    remainingSlowIntervals = 0;
+  }
+
+  long getBytes() {
+    return windowBytes;
+  }
+
+  /** Returns the time in which one window is acknowledged if nothing queues, or 0 if unknown. */
+  long getCycleNanos() {
+    return minRoundTripNanos == NO_SAMPLE ? 0 : minRoundTripNanos + ACKNOWLEDGEMENT_NANOS;
+  }
+
+  /** Only a window that limits a flow, or nearly does, has shown that the link can carry it. */
+  void markUsed() {
+    used = true;
+  }
+
+  /** Ignores a probe that is older than the effect of the last reduction. */
+  void addSample(long roundTripNanos) {
+    if (roundTripNanos >= 0 && clockNanos.getAsLong() - roundTripNanos - firstProbeNanos >= 0) {
+      intervalRoundTripNanos = Math.min(intervalRoundTripNanos, roundTripNanos);
+    }
+  }
+
+  void tick() {
+    long nowNanos = clockNanos.getAsLong();
+    if (intervalRoundTripNanos == NO_SAMPLE) {
+      intervalStartNanos = nowNanos;
+    } else if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      adjustWindow(intervalRoundTripNanos);
+      intervalStartNanos = nowNanos;
+      intervalRoundTripNanos = NO_SAMPLE;
+      used = false;
+    }
+  }
+
+  private void adjustWindow(long roundTripNanos) {
+
+    long queueNanos = roundTripNanos - minRoundTripNanos - toleranceNanos;
+    if (queueNanos > MAX_QUEUE_NANOS) {
+      handleCongestion(roundTripNanos, queueNanos);
+      return;
+    }
+    congestedRoundTripNanos = NO_SAMPLE;
+    toleranceNanos += (long) (Math.min(queueNanos, 0) * TOLERANCE_DECAY);
+    boolean isFast = remainingSlowIntervals == 0 && queueNanos < MAX_QUEUE_NANOS / 2;
+    remainingSlowIntervals = Math.max(remainingSlowIntervals - 1, 0);
+    if (used) {
+      // The constant term makes the windows of the partitions converge.
+      long grownBytes = (long) (windowBytes * (isFast ? FAST_GROWTH : SLOW_GROWTH)) + minBytes / 2;
+      windowBytes = Math.min(grownBytes, MAX_BYTES);
+    }
+  }
+
+  private void handleCongestion(long roundTripNanos, long queueNanos) {
+    boolean isFirst = congestedRoundTripNanos == NO_SAMPLE;
+    boolean hasFallen = roundTripNanos < congestedRoundTripNanos * DRAIN_FACTOR;
+    ineffectiveReductionCount = hasFallen ? 0 : ineffectiveReductionCount + 1;
+    if (ineffectiveReductionCount == MAX_INEFFECTIVE_REDUCTIONS) {
+      toleranceNanos = Math.min(roundTripNanos, congestedRoundTripNanos) - minRoundTripNanos;
+      congestedRoundTripNanos = NO_SAMPLE;
+      remainingSlowIntervals = 0;
+      return;
+    }
+    double factor = DRAIN_FACTOR * getCycleNanos() / (roundTripNanos + ACKNOWLEDGEMENT_NANOS);
+    long reducedBytes =
+        (long) (windowBytes * (isFirst ? Math.max(factor, MIN_FIRST_REDUCTION) : factor));
+    windowBytes = Math.max(reducedBytes, used ? minBytes : Math.min(windowBytes, initialBytes));
+    congestedRoundTripNanos = roundTripNanos;
+    remainingSlowIntervals = SLOW_INTERVAL_COUNT;
+    firstProbeNanos = clockNanos.getAsLong() + Math.min(queueNanos, MAX_DRAIN_NANOS);
+  }
+}

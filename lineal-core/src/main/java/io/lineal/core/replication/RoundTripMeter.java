@@ -1,0 +1,40 @@
+package io.lineal.core.replication;
+
+import io.lineal.core.message.Message.RoundTripProbe;
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/** P4: times the statuses that two leaders exchange, which travel the path of their requests. */
+final class RoundTripMeter {
+  /**
+   * The other leader adds the time for which it held a probe, so its clock's drift must not count.
+   */
+  private static final long MAX_HOLD_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final Host host;
+  private final CongestionWindow window;
+  private long remoteEpoch;
+  private long remoteSentNanos;
+  private long receivedNanos;
+
+  RoundTripMeter(Host host, CongestionWindow window) {
+    this.host = host;
+    this.window = window;
+  }
+
+  RoundTripProbe createProbe() {
+    long nowNanos = host.getNanos();
+    long holdNanos = nowNanos - receivedNanos;
+    return new RoundTripProbe(
+        nowNanos, holdNanos < MAX_HOLD_NANOS ? remoteEpoch : 0, remoteSentNanos + holdNanos);
+  }
+
+  void handleProbe(RoundTripProbe probe, long senderEpoch, long ownEpoch) {
+    remoteEpoch = senderEpoch;
+    remoteSentNanos = probe.sentNanos();
+    receivedNanos = host.getNanos();
+    if (probe.echoEpoch() == ownEpoch) {
+      window.addSample(receivedNanos - probe.echoNanos());
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.lineal.core.request;
+
+import io.lineal.core.log.SendPacer;
+import io.lineal.core.partition.Partition;
+
+/**
+ * Answers waiting reads. One commit can release thousands of them, so large records are sent in
+ * short turns: the thread keeps sending heartbeats, and the connections can drain in between.
+ */
+final class RecordReplier {
+  private static final int MAX_UNPACED_BYTES = 16 << 10;
+
+  private final Partition partition;
+  private final PendingCalls calls;
+  private final SendPacer pacer;
+  private final CallQueue queue;
+
+  RecordReplier(Partition partition, PendingCalls calls) {
+    this.partition = partition;
+    this.calls = calls;
+    this.pacer = new SendPacer(partition.host().scheduler(), this::resumeCalls);
+    this.queue = new CallQueue(partition.host(), calls, pacer::isOpen);
+  }
+
+  /** Replies with the record at {@code handle}, or has {@code call} routed again later. */
+  void replyWithRecord(Call call, long handle) {
+    int length = partition.records().getLength(handle);
+    if (length <= MAX_UNPACED_BYTES) {
+      calls.replyWithRecord(call, handle);
+    } else if (queue.admitOrEnqueue(call)) {
+      calls.replyWithRecord(call, handle);
+      pacer.add(length);
+    }
+  }
+
+  private void resumeCalls() {
+    queue.resumeCalls();
+  }
+}
