@@ -26,8 +26,7 @@ final class BulkFlow {
   /** Returns true if a message like the last one may join {@code inFlightBytes}. */
   boolean requestCapacity(long inFlightBytes) {
     if (isPaused()) {
-      window.markUsed();
-      return false;
+      window.markPaused(); return false;
     }
     return inFlightBytes == 0 || inFlightBytes + lastMessageBytes <= window.getBytes();
   }

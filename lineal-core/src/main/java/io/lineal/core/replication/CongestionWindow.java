@@ -42,7 +42,7 @@ final class CongestionWindow {
   private final long initialBytes;
   private final long minBytes;
   private long windowBytes;
-  private boolean used;
+  private boolean used; private boolean paused;
 
   private long intervalStartNanos;
   private long intervalRoundTripNanos = NO_SAMPLE;
@@ -86,6 +86,9 @@ final class CongestionWindow {
     used = true;
   }
 
+  /** A record larger than the window queues by itself, so only a longer delay shows an excess. */
+  void markPaused() { used = true; paused = true; }
+
   /** Ignores a probe that is older than the effect of the last reduction. */
   void addSample(long roundTripNanos) {
     if (roundTripNanos >= 0 && clockNanos.getAsLong() - roundTripNanos - firstProbeNanos >= 0) {
@@ -97,15 +100,15 @@ final class CongestionWindow {
     long nowNanos = clockNanos.getAsLong();
     if (intervalRoundTripNanos == NO_SAMPLE) {
       intervalStartNanos = nowNanos;
-    } else if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+    } else if (nowNanos - intervalStartNanos >= (paused ? 2 : 1) * INTERVAL_NANOS) {
       adjustWindow(intervalRoundTripNanos);
       intervalStartNanos = nowNanos;
       intervalRoundTripNanos = NO_SAMPLE;
-      used = false;
+      used = false; paused = false;
     }
   }
 
-  private void adjustWindow(long roundTripNanos) {
+  private void adjustWindow(long roundTripNanos) { minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
 
     long queueNanos = roundTripNanos - minRoundTripNanos - toleranceNanos;
     if (queueNanos > MAX_QUEUE_NANOS) {
