@@ -12,6 +12,7 @@ import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
+import io.lineal.core.request.ScanQueue;
 import io.lineal.core.request.StaleReader;
 import io.lineal.core.role.Eligibility;
 import io.lineal.core.role.Leader;
@@ -47,6 +48,7 @@ public final class PartitionReplica implements Replica {
   private final IncarnationGuard incarnationGuard;
   private final CopyReceiver copyReceiver;
   private final StaleReader staleReader;
+  private final ScanQueue scans;
   private final RoleContext context;
   private Role role;
   private Runnable onRoutingChange = () -> {};
@@ -70,6 +72,7 @@ public final class PartitionReplica implements Replica {
     this.incarnationGuard = new IncarnationGuard(partition, health.getClock());
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
+    this.scans = new ScanQueue(partition.store());
     this.context =
         new RoleContext(
             partition,
@@ -115,7 +118,7 @@ public final class PartitionReplica implements Replica {
     if (isRestoring()) {
       return getRestoreRefusal();
     }
-    partition.store().scan(from, maxBytes, (_, _) -> true, onPage);
+    scans.submitScan(from, maxBytes, onPage);
     return Status.OK;
   }
 

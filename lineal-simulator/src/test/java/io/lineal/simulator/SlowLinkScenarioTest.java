@@ -33,18 +33,6 @@ class SlowLinkScenarioTest {
 
     long durationNanos = catchUp.runUntilCurrent();
 
-    System.out.println(
-        "PR "
-            + megabits
-            + " "
-            + recordBytes
-            + copies
-            + " use "
-            + (BACKLOG_BYTES * 100.0 * SECOND / bytesPerSecond / durationNanos)
-            + " q "
-            + link.getMaxQueueNanos() / MILLISECOND
-            + " "
-            + catchUp.maxWriteNanos / MILLISECOND);
     assertThat(catchUp.environment.getCoverage().containsKey(Coverage.CHECKPOINT_COPY))
         .isEqualTo(copies);
     assertThat(catchUp.replies).isNotEmpty().containsOnly(Status.OK);
@@ -60,7 +48,6 @@ class SlowLinkScenarioTest {
     catchUp.cluster.network.addLatency(1, 2, 200 * MILLISECOND);
 
     long durationNanos = catchUp.runUntilCurrent();
-    System.out.println("PR route " + durationNanos / MILLISECOND);
     assertThat(durationNanos).isLessThan(10 * SECOND);
   }
 

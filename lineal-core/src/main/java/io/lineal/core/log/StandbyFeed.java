@@ -134,7 +134,8 @@ public final class StandbyFeed {
 
   /** P3: a standby that is frozen, dead or stalled slows no write. */
   private boolean isAdvancing() {
-    return !isStalled() && !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
+    return !isStalled()
+        && !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
         && !host.hasReached(progressNanos + THROTTLE_PROGRESS_TIMEOUT_NANOS);
   }
 

@@ -26,7 +26,8 @@ final class BulkFlow {
   /** Returns true if a message like the last one may join {@code inFlightBytes}. */
   boolean requestCapacity(long inFlightBytes) {
     if (isPaused()) {
-      window.markPaused(); return false;
+      window.markPaused();
+      return false;
     }
     return inFlightBytes == 0 || inFlightBytes + lastMessageBytes <= window.getBytes();
   }

@@ -42,7 +42,8 @@ final class CongestionWindow {
   private final long initialBytes;
   private final long minBytes;
   private long windowBytes;
-  private boolean used; private boolean paused;
+  private boolean used;
+  private boolean paused;
 
   private long intervalStartNanos;
   private long intervalRoundTripNanos = NO_SAMPLE;
@@ -87,7 +88,10 @@ final class CongestionWindow {
   }
 
   /** A record larger than the window queues by itself, so only a longer delay shows an excess. */
-  void markPaused() { used = true; paused = true; }
+  void markPaused() {
+    used = true;
+    paused = true;
+  }
 
   /** Ignores a probe that is older than the effect of the last reduction. */
   void addSample(long roundTripNanos) {
@@ -104,11 +108,13 @@ final class CongestionWindow {
       adjustWindow(intervalRoundTripNanos);
       intervalStartNanos = nowNanos;
       intervalRoundTripNanos = NO_SAMPLE;
-      used = false; paused = false;
+      used = false;
+      paused = false;
     }
   }
 
-  private void adjustWindow(long roundTripNanos) { minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+  private void adjustWindow(long roundTripNanos) {
+    minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
 
     long queueNanos = roundTripNanos - minRoundTripNanos - toleranceNanos;
     if (queueNanos > MAX_QUEUE_NANOS) {

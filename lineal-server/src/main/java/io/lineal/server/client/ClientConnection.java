@@ -18,6 +18,7 @@ import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
+import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientConnection extends AcceptedConnection implements Responder {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(60);
   private static final long MAX_UNSENT_BYTES = 32 << 20;
+  private static final int LARGE_REPLY_BYTES = 16 << 10;
   private static final long MAX_HAND_OFF_BYTES = 16 << 20;
 
   private final ClientService service;
@@ -73,7 +75,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         new PageRequests(
             service,
             new RequestAuthorizer(principal),
-            frame -> shard.dispatch(() -> sendFrame(frame)));
+            frame -> shard.dispatch(() -> sendPage(frame)));
     this.controlRequests = new ControlRequests(shard, service, principal, this::sendFrame);
   }
 
@@ -203,7 +205,8 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       refuseRequest(request.requestId(), Status.NOT_LEADER);
     } else if (replica.getShard() == shard) {
       replica.handleRequest(request, responder);
-    } else if (handOffBytes > MAX_HAND_OFF_BYTES) {
+    } else if (handOffBytes > MAX_HAND_OFF_BYTES
+        || !connections.tryReserveRelayedBytes(PendingRequests.estimateBytes(request))) {
       refuseRequest(request.requestId(), Status.OVERLOADED);
     } else {
       handOffRequest(replica, request, responder);
@@ -231,7 +234,13 @@ final class ClientConnection extends AcceptedConnection implements Responder {
                 }
               });
         };
-    replica.getShard().execute(() -> replica.handleRequest(request, relay));
+    replica
+        .getShard()
+        .execute(
+            () -> {
+              connections.releaseRelayedBytes(requestBytes);
+              replica.handleRequest(request, relay);
+            });
   }
 
   void pushTopology() {
@@ -248,8 +257,8 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     }
     // Pausing the input does not stop the reads that were waiting. Only reads return fields.
     if (recordLength > RecordFormat.HEADER_BYTES
-        && output.getUnsentBytes() > MAX_UNSENT_BYTES
-        && status == Status.OK) {
+        && status == Status.OK
+        && !hasReplyCapacity(recordLength)) {
       refuseRequest(requestId, Status.OVERLOADED);
       return;
     }
@@ -260,6 +269,22 @@ final class ClientConnection extends AcceptedConnection implements Responder {
         affectedCount,
         record,
         recordLength);
+  }
+
+  /** A connection with no backlog gets any reply, so that slow readers cannot block the others. */
+  private boolean hasReplyCapacity(int byteCount) {
+    long unsentBytes = output.getUnsentBytes();
+    return unsentBytes <= getPauseThresholdBytes()
+        || (unsentBytes <= MAX_UNSENT_BYTES
+            && (byteCount < LARGE_REPLY_BYTES || !connections.isHalfFull()));
+  }
+
+  private void sendPage(Frame answer) {
+    if (answer instanceof ScanPageFrame page && !hasReplyCapacity(LARGE_REPLY_BYTES)) {
+      refuseRequest(page.requestId(), Status.OVERLOADED);
+    } else {
+      sendFrame(answer);
+    }
   }
 
   private void refuseRequest(long requestId, Status status) {

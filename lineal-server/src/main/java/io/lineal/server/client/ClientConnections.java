@@ -53,8 +53,9 @@ public final class ClientConnections {
   }
 
   /**
-   * Accounts for a record on its way from another shard, until {@link #releaseRelayedBytes}.
-   * Returns false if too many bytes are on their way. May be called on any thread.
+   * Accounts for a request or a record on its way between two shards, until {@link
+   * #releaseRelayedBytes}. Returns false if too many bytes are on their way. May be called on any
+   * thread.
    */
   boolean tryReserveRelayedBytes(int bytes) {
     if (relayedBytes.get() > MAX_RELAYED_BYTES) {
@@ -82,9 +83,18 @@ public final class ClientConnections {
     }
   }
 
+  /** From here on large replies are refused, so that no connection has to be closed for them. */
+  boolean isHalfFull() {
+    return countBufferedBytes() > maxBufferedBytes / 2;
+  }
+
+  private long countBufferedBytes() {
+    return connections.stream().mapToLong(ClientConnection::getBufferedBytes).sum();
+  }
+
   /** Spares {@code source}, which is in the middle of a change to its buffers. */
   private void closeLargestConnections(ClientConnection source) {
-    long bufferedBytes = connections.stream().mapToLong(ClientConnection::getBufferedBytes).sum();
+    long bufferedBytes = countBufferedBytes();
     if (bufferedBytes <= maxBufferedBytes) {
       return;
     }

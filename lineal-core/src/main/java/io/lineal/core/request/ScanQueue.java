@@ -1,0 +1,43 @@
+package io.lineal.core.request;
+
+import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** P1: runs a few of the clients' scans at a time, since each holds a page of whole records. */
+public final class ScanQueue {
+  private static final int MAX_RUNNING_COUNT = 8;
+
+  private final RecordStore store;
+  private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
+  private int runningCount;
+
+  public ScanQueue(RecordStore store) {
+    this.store = store;
+  }
+
+  /** The caller bounds the number of scans that wait. */
+  public void submitScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
+    waitingScans.add(
+        () ->
+            store.scan(
+                from,
+                maxBytes,
+                (_, _) -> true,
+                page -> {
+                  onPage.accept(page);
+                  runningCount--;
+                  startScans();
+                }));
+    startScans();
+  }
+
+  private void startScans() {
+    while (runningCount < MAX_RUNNING_COUNT && !waitingScans.isEmpty()) {
+      runningCount++;
+      waitingScans.removeFirst().run();
+    }
+  }
+}
