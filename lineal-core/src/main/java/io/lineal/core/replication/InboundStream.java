@@ -27,7 +27,8 @@ final class InboundStream {
   private long receivedSequence;
   private long activityNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
-  private boolean unavailable; private long lastAvailableSequence;
+  private boolean unavailable;
+  private long lastAvailableSequence;
   private boolean behind;
 
   InboundStream(Host host, Appender appender, RemoteSite origin) {
@@ -109,8 +110,8 @@ final class InboundStream {
    */
   void restartIfStalled() {
     if (unavailable && getAppendedSequence() > lastAvailableSequence) {
- restart(source); // Delayed batches of an earlier source have passed the trimmed mutation.
- } else if (unavailable || !batches.isEmpty() || !source.isReachable() || !mayHaveMore()) {
+      restart(source); // Delayed batches of an earlier source have passed the trimmed mutation.
+    } else if (unavailable || !batches.isEmpty() || !source.isReachable() || !mayHaveMore()) {
       activityNanos = host.getNanos();
     } else if (host.hasReached(activityNanos + stallTimeoutNanos)) {
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
@@ -137,7 +138,8 @@ final class InboundStream {
     }
     ChangeReader mutations = new ChangeReader(batch.mutations(), 0);
     if (!mutations.hasNext()) {
-      unavailable = true; lastAvailableSequence = batch.lastSequence();
+      unavailable = true;
+      lastAvailableSequence = batch.lastSequence();
     } else if (mutations.peek().getSequence() > receivedSequence + 1) {
       restart(source);
     } else if (batch.lastSequence() > receivedSequence) {

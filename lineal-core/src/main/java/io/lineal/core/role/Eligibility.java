@@ -10,7 +10,8 @@ public final class Eligibility {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long STABLE_LEADERSHIP_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final long FAILED_HANDOVER_PENALTY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long MIN_HANDOVER_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_HANDOVER_PENALTY_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MIN_PROBATION_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_PROBATION_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -20,6 +21,7 @@ public final class Eligibility {
   private boolean readable;
   private long backoffNanos;
   private long promotableNanos;
+  private long handoverPenaltyNanos;
   private long probationNanos;
   private long remainingProbationNanos;
   private String problem = "waiting for the partition's leader";
@@ -68,7 +70,11 @@ public final class Eligibility {
    * Keeps a healthy leader from handing over again and again to a node that cannot reach the queue.
    */
   void recordFailedHandover() {
-    promotableNanos = host.getNanos() + FAILED_HANDOVER_PENALTY_NANOS;
+    // The first penalty is short, because an impaired leader cannot leave meanwhile either.
+    handoverPenaltyNanos =
+        Math.clamp(
+            2 * handoverPenaltyNanos, MIN_HANDOVER_PENALTY_NANOS, MAX_HANDOVER_PENALTY_NANOS);
+    promotableNanos = host.getNanos() + handoverPenaltyNanos;
   }
 
   boolean isOnProbation() {
