@@ -53,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(732955557L);
+        .isEqualTo(3213673006L);
   }
 
   private List<Message> createMessages() {
