@@ -1,7 +1,7 @@
 package io.lineal.core;
 
 /**
- * P1: divides one replica's share of the heap among everything that grows with the load. Each limit
+ * O1: divides one replica's share of the heap among everything that grows with the load. Each limit
  * may be exceeded by one request or message, so that the largest record passes any limit.
  */
 public record MemoryLimits(long totalBytes) {

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** P1, P2: small requests for a large record. */
+/** O1, O2: small requests for a large record. */
 class LargeRecordScenarioTest extends ScriptedScenario {
   private static final int RECORD_BYTES = 100_000;
   private static final int MEMORY_BYTES = 40 * RECORD_BYTES;

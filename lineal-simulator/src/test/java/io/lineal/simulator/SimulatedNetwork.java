@@ -75,7 +75,7 @@ final class SimulatedNetwork {
         arrivalNanos - nanos, () -> deliverMessage(source, target, generation, message));
   }
 
-  /** P1: a connection that delays messages also reports a full send queue. */
+  /** O1: a connection that delays messages also reports a full send queue. */
   boolean hasCapacity() {
     return !environment.drawFault(rates.messageDelay());
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** P4: site 2 returns from a cut, over a link whose one queue also carries its requests. */
+/** O4: site 2 returns from a cut, over a link whose one queue also carries its requests. */
 class SlowLinkScenarioTest {
   private static final long MEGABIT_BYTES = 125_000;
   private static final int BACKLOG_BYTES = 40_000_000;

@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** P3: a site is offered twice the writes that its standby can apply. */
+/** O3: a site is offered twice the writes that its standby can apply. */
 class SlowStandbyScenarioTest extends ScriptedScenario {
   private static final int KEY_COUNT = 200;
   private static final int OFFERED_PER_MILLISECOND = 4;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a replica's checkpoint copies, one at a time. The partition is split into slot ranges
- * with at most one page in flight each. The link (P4) and the memory (P1) limit their number.
+ * with at most one page in flight each. The link (O4) and the memory (O1) limit their number.
  */
 public final class CopyReceiver {
   private static final long MIN_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();

@@ -168,7 +168,7 @@ public final class Appender implements PartitionLog.Listener {
     return byteCount;
   }
 
-  /** P3: limits further changes. Writes and imports get half each, so that neither starves. */
+  /** O3: limits further changes. Writes and imports get half each, so that neither starves. */
   void setAllowance(long byteCount) {
     writeAllowanceBytes = byteCount / 2;
     importAllowanceBytes = byteCount / 2;

@@ -124,7 +124,7 @@ public final class StandbyFeed {
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
-  /** P3: returns the {@link Appender#getAddedBytes} that this standby lets the leader reach. */
+  /** O3: returns the {@link Appender#getAddedBytes} that this standby lets the leader reach. */
   long updateAllowedBytes() {
     if (!isAdvancing()) {
       throttle.deactivate();
@@ -132,7 +132,7 @@ public final class StandbyFeed {
     return throttle.getAllowedBytes();
   }
 
-  /** P3: a standby that is frozen, dead or stalled slows no write. */
+  /** O3: a standby that is frozen, dead or stalled slows no write. */
   private boolean isAdvancing() {
     return !isStalled()
         && !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)

@@ -4,7 +4,7 @@ import io.lineal.core.partition.Host;
 import java.time.Duration;
 
 /**
- * P3: derives from one standby's progress how much its leader may append. While the standby has a
+ * O3: derives from one standby's progress how much its leader may append. While the standby has a
  * backlog, that is a fraction of what it applies: the backlog shrinks, and writes never stop for it
  * (journal/back-pressure.md).
  */

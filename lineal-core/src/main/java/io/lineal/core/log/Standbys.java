@@ -57,7 +57,7 @@ public final class Standbys {
     }
   }
 
-  /** P3: the slowest standby that is advancing sets the rate of appends. */
+  /** O3: the slowest standby that is advancing sets the rate of appends. */
   private void limitAppends() {
     long allowedBytes = Long.MAX_VALUE;
     for (StandbyFeed feed : feeds.values()) {

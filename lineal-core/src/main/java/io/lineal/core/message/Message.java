@@ -110,7 +110,7 @@ public sealed interface Message {
    * @param receiving true if the sender has recently heard from the receiver's site
    * @param predecessors W1: {@link Progress#predecessors} of {@code cursor}
    * @param appended the sequences that the sender has imported, committed or not
-   * @param received P4: the sequences that have arrived at the sender, imported or not
+   * @param received O4: the sequences that have arrived at the sender, imported or not
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
@@ -140,7 +140,7 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * P4: the part of a {@link SiteStatus} that measures the round trip.
+   * O4: the part of a {@link SiteStatus} that measures the round trip.
    *
    * @param sentNanos the sender's monotonic clock
    * @param echoEpoch the leader whose probe is echoed, or 0

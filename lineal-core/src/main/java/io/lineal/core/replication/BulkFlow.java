@@ -2,7 +2,7 @@ package io.lineal.core.replication;
 
 import java.util.function.LongSupplier;
 
-/** P4: fits one direction's batches or pages into a {@link CongestionWindow}. */
+/** O4: fits one direction's batches or pages into a {@link CongestionWindow}. */
 final class BulkFlow {
   static final int MIN_MESSAGE_BYTES = 2 << 10;
 

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * P4: limits the bulk bytes in flight between two leaders, so that they build no queue ahead of
+ * O4: limits the bulk bytes in flight between two leaders, so that they build no queue ahead of
  * requests and statuses. TCP would fill any buffer on the path.
  *
  * <p>The window grows while it is used, and shrinks when the round trip exceeds its minimum by

@@ -145,7 +145,7 @@ final class InboundStream {
     } else if (batch.lastSequence() > receivedSequence) {
       batches.add(mutations);
       receivedSequence = batch.lastSequence();
-      // P4: on a slow link, large records arrive seconds apart. A restart would discard the next.
+      // O4: on a slow link, large records arrive seconds apart. A restart would discard the next.
       stallTimeoutNanos =
           Math.clamp(
               STALL_TIMEOUT_FACTOR * waitNanos, MIN_STALL_TIMEOUT_NANOS, MAX_STALL_TIMEOUT_NANOS);

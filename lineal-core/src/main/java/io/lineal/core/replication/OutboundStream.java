@@ -39,10 +39,10 @@ final class OutboundStream {
   private final long subscriberEpoch;
   private final long generation;
 
-  /** P1: the batches that the subscriber has not appended, and so may hold in memory. */
+  /** O1: the batches that the subscriber has not appended, and so may hold in memory. */
   private final SendWindow window;
 
-  /** P4: the batches that have not arrived. The subscriber's congestion window limits them. */
+  /** O4: the batches that have not arrived. The subscriber's congestion window limits them. */
   private final SendWindow inFlight = new SendWindow(Long.MAX_VALUE);
 
   private final SendPacer pacer;

@@ -117,7 +117,7 @@ public final class RemoteSite {
     host.send(leaderNode, message);
   }
 
-  /** P1: see {@link Host#hasCallCapacity}. The site's leader must be known. */
+  /** O1: see {@link Host#hasCallCapacity}. The site's leader must be known. */
   public boolean hasCallCapacity(int byteCount) {
     return host.hasCallCapacity(leaderNode, byteCount);
   }

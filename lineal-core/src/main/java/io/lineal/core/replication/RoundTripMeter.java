@@ -4,7 +4,7 @@ import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.partition.Host;
 import java.time.Duration;
 
-/** P4: times the statuses that two leaders exchange, which travel the path of their requests. */
+/** O4: times the statuses that two leaders exchange, which travel the path of their requests. */
 final class RoundTripMeter {
   /**
    * The other leader adds the time for which it held a probe, so its clock's drift must not count.

@@ -9,7 +9,7 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /**
- * P1: counts the memory of a leader's calls. Writes and each read level have a limit of their own,
+ * O1: counts the memory of a leader's calls. Writes and each read level have a limit of their own,
  * so that calls which wait for the queue or another site never block local reads.
  */
 final class CallBudget {

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 
 /**
- * P2: the calls that wait for capacity, in arrival order. A short shortage delays them, which slows
+ * O2: the calls that wait for capacity, in arrival order. A short shortage delays them, which slows
  * their clients. A long one refuses them, well before their deadline.
  */
 final class CallQueue {

@@ -200,7 +200,7 @@ final class Forwarder {
     }
     // R2, R3: the reply waits until this site has the version, so later reads here see it too.
     if (call.request instanceof WriteRequest) {
-      // P1: the copy, which can be a whole record, is not part of the call's charge.
+      // O1: the copy, which can be a whole record, is not part of the call's charge.
       call.acknowledgement =
           new ForwardReply(
               epoch, reply.requestId(), Status.OK, reply.affectedCount(), record, Bytes.EMPTY);

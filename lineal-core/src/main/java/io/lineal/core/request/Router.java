@@ -108,7 +108,7 @@ public final class Router {
     resumeWrites();
   }
 
-  /** P2: orders the writes that have waited for capacity, as far as there is any now. */
+  /** O2: orders the writes that have waited for capacity, as far as there is any now. */
   public void resumeWrites() {
     sequencer.resumeWrites();
   }

@@ -6,7 +6,7 @@ import io.lineal.protocol.ScanPosition;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
-/** P1: runs a few of the clients' scans at a time, since each holds a page of whole records. */
+/** O1: runs a few of the clients' scans at a time, since each holds a page of whole records. */
 public final class ScanQueue {
   private static final int MAX_RUNNING_COUNT = 8;
 

@@ -203,7 +203,7 @@ final class Sequencer {
     call.suspended = true;
     call.unresolvedAttempts++;
     Change mutation = encodeMutation(write, previous, effect, carried);
-    // P1: the overlay holds the whole record, and an entry can have two encodings.
+    // O1: the overlay holds the whole record, and an entry can have two encodings.
     long heldBytes = record.length + 2L * mutation.getLength();
     orderedBytes += heldBytes;
     Call.CommittedWrite result =

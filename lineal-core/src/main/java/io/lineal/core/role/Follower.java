@@ -204,7 +204,7 @@ final class Follower {
    * therefore at least as new as the entries before it, and a delta lacks its base only if its page
    * is yet to be requested.
    *
-   * <p>P3: the entries get no more time than the pages. If that is too little for them, the leader
+   * <p>O3: the entries get no more time than the pages. If that is too little for them, the leader
    * slows its writes, so the copy ends at any load.
    */
   private final class LeaderCopy implements CopyReceiver.Copy {

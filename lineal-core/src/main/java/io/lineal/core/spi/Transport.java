@@ -31,7 +31,7 @@ public interface Transport {
   /** Sends {@code message}, which neither side modifies afterwards, or drops it. */
   void send(int node, Lane lane, byte[] message);
 
-  /** P1: returns false while so much is unsent that more load should be refused, not dropped. */
+  /** O1: returns false while so much is unsent that more load should be refused, not dropped. */
   boolean hasCapacity(int node, Lane lane);
 
   /** Returns the nodes that should hold this partition at {@code site}, preferred leader first. */
