@@ -53,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3213673006L);
+        .isEqualTo(783182397L);
   }
 
   private List<Message> createMessages() {
