@@ -114,15 +114,16 @@ final class ReplacedSite {
   }
 
   private final class OneWayTransport implements Transport {
-    @Override
-    public boolean hasCapacity(int node, Lane lane) {
-      return true;
-    }
 
     private final int id;
 
     OneWayTransport(int id) {
       this.id = id;
+    }
+
+    @Override
+    public boolean hasCapacity(int node, Lane lane) {
+      return true;
     }
 
     @Override
