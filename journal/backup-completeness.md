@@ -32,7 +32,9 @@ after each clock step was the alternative; it costs a whole copy, and the old ra
 My first idea was to skip any site whose membership said "drained". That flag is set by the order, while the site still masters
 records, so a site cut off during its drain would have lost writes silently. Only its own leader knew of the end, in memory.
 The end of a drain is now logged, and `site drain` waits until the other sites have logged it too. A drained site can write again only
-after another site, which has logged its undrain, moves a record to it. So it is left out only if every answer agrees.
+after another site, which has logged its undrain, moves a record to it. So it is left out only if every other site answers, and all agree.
+My first version checked only the answers that came. One simulator seed of 5,000 found a cut-off site that left out a site which had
+been undrained meanwhile. The end was still reported as unknown, but the list of missing sites was too short.
 
 The watermark skips such a site only while it is silent. After an undrain, its writes can therefore be dated before a
 watermark, by the difference of the clocks. The simulator's check allows exactly that, for sites that were drained.

@@ -165,6 +165,18 @@ class FeedScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void drainedSiteIsLeftOutOnlyIfEveryOtherSiteAnswers() {
+    Runnable undrain = cluster.operator.drain(0);
+    waitUntil(() -> cluster.operator.isDrained(0));
+    cluster.network.isolateSite(1);
+    environment.loop.runFor(2 * SECOND);
+    undrain.run(); // Site 1 does not hear of it.
+    environment.loop.runFor(SECOND);
+
+    assertThat(parsePosition(fetchEnd(1)).cursor().get(0)).isEqualTo(PullRequest.UNKNOWN_SEQUENCE);
+  }
+
+  @Test
   void everySiteRefusesRequestsFromTheStartOfARestoreToItsEnd() {
     sendCommand(0, SiteCommand.START_RESTORE);
     cluster.selectLeader(1).crash();

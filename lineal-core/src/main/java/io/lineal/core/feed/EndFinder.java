@@ -1,6 +1,5 @@
 package io.lineal.core.feed;
 
-import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
@@ -14,6 +13,7 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.Status;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -134,13 +134,12 @@ final class EndFinder {
     }
     // A drained site writes again only after a site that knows of its undrain has moved a record
     // to it. So it may be left out if all the others have replied, and none knows of that.
-    List<Membership> views = replies.values().stream().map(EndReply::membership).toList();
     List<Integer> silentSites =
         IntStream.range(0, host.settings().siteCount())
             .filter(site -> !replies.containsKey(site))
             .boxed()
             .toList();
-    boolean isKnown = silentSites.stream().allMatch(site -> isDrainedInAll(views, site));
+    boolean isKnown = silentSites.stream().allMatch(site -> isDrainedInAll(replies.values(), site));
     if (!isKnown) {
       silentSites.forEach(site -> end.set(site, PullRequest.UNKNOWN_SEQUENCE));
     }
@@ -154,7 +153,7 @@ final class EndFinder {
         isKnown ? earliestMillis - 1 : 0);
   }
 
-  private static boolean isDrainedInAll(List<Membership> views, int site) {
-    return views.stream().allMatch(view -> view.getMember(site).isDrained());
+  private static boolean isDrainedInAll(Collection<EndReply> replies, int site) {
+    return replies.stream().allMatch(reply -> reply.membership().getMember(site).isDrained());
   }
 }
