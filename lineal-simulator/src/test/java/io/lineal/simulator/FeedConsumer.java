@@ -87,9 +87,12 @@ final class FeedConsumer {
     for (Commit commit = cluster.timelines.getTimeline(key).getLatest();
         commit.previous != null;
         commit = commit.previous) {
+      // A reissued version has the highest time, to which nothing can be added.
       Map.Entry<Long, SequenceVector> passed =
           cursorsByWatermark.ceilingEntry(
-              commit.commitMillis + getToleratedSkewMillis(commit.origin));
+              Math.max(
+                  commit.commitMillis,
+                  commit.commitMillis + getToleratedSkewMillis(commit.origin)));
       require(
           passed == null || passed.getValue().covers(commit.origin, commit.sequence),
           "watermark overstated",
