@@ -169,6 +169,21 @@ class HealthScenarioTest extends ScriptedScenario {
     assertThat(environment.loop.runUntil(standby::isLeader, SECOND)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {500, 5000})
+  void standbyThatWasCutFromEverythingDoesNotFenceOnItsReturn(long cutMillis) {
+    long epoch = preferred.getStatus().epoch();
+    Runnable heal = cluster.network.cutLinks((from, to) -> from == standby || to == standby, false);
+    Runnable repair = cluster.getLog(0).startSilence(process -> process == standby.getProcess());
+    writeFor(cutMillis * MILLISECOND);
+    assertThat(standby.getStatus().problem()).doesNotContain("cannot open the log");
+    repair.run();
+    writeFor(3 * SECOND);
+    heal.run();
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+  }
+
   @Test
   void leaderThatReachesOnlyItsQueueIsReplaced() {
     cluster.network.cutLinks((from, to) -> from == preferred || to == preferred, false);

@@ -29,6 +29,10 @@ final class LeaderDetector {
   /** When the silence began. It lies in the future while a longer wait applies. */
   private long contactNanos;
 
+  /** Since when the queue has answered the probes of this silence. */
+  private long firstTailNanos;
+
+  private long queueLossNanos;
   private long tailGrowthNanos;
   private long tail = UNKNOWN_TAIL;
   private long leaderStarvationNanos;
@@ -78,6 +82,9 @@ final class LeaderDetector {
 
   /** Runs once per tick. */
   void probeTail() {
+    if (!context.log().isMajorityReachable()) {
+      queueLossNanos = clock.getNanos();
+    }
     if (!exited && getSilenceNanos() >= TAIL_PROBE_DELAY_NANOS) {
       long probedContactNanos = contactNanos;
       context.log().probeTail(latest -> handleTail(probedContactNanos, latest));
@@ -88,6 +95,7 @@ final class LeaderDetector {
     if (probedContactNanos == contactNanos && latest > tail) {
       tailGrew = tail != UNKNOWN_TAIL;
       tailGrowthNanos = clock.getNanos();
+      firstTailNanos = tailGrew ? firstTailNanos : tailGrowthNanos;
       tail = latest;
     }
   }
@@ -115,7 +123,18 @@ final class LeaderDetector {
             && silenceNanos < timeoutNanos + LIVE_PROCESS_ALLOWANCE_NANOS;
     boolean isAppending =
         tailGrew && clock.getNanosSince(tailGrowthNanos) < limitNanos && !isLeaderIsolated();
-    return silenceNanos >= limitNanos && !isProcessRunning && !isAppending;
+    return silenceNanos >= limitNanos
+        && !isProcessRunning
+        && !isAppending
+        && (watchedNode == NO_NODE || hasWatchedTail(limitNanos));
+  }
+
+  /** A standby that does not hear the queue either may itself be the one that is cut off. */
+  private boolean hasWatchedTail(long limitNanos) {
+    return clock.getNanosSince(queueLossNanos) >= limitNanos
+        && (tail == UNKNOWN_TAIL
+            ? getSilenceNanos() >= limitNanos + LIVE_PROCESS_ALLOWANCE_NANOS
+            : clock.getNanosSince(firstTailNanos) >= timeoutNanos / 2);
   }
 
   /** Returns true if this standby reaches other sites, and none of those hears the leader. */
