@@ -98,6 +98,17 @@ final class MaintenanceCommandsTest {
   }
 
   @Test
+  void preflightNamesAMissingQueueConnection() throws IOException {
+    String queueNode = cluster.getConfig().sites().getFirst().queueNodes().getFirst().name();
+
+    cluster.stopNode(queueNode);
+
+    runPreflight().assertFailure(1, NODE + " is not connected to " + queueNode);
+    cluster.startNode(queueNode);
+    cluster.waitUntilRestartable(NODE, LocalCluster.START_TIMEOUT);
+  }
+
+  @Test
   void refusesBadInput() {
     runVerify("--rate", 0).assertFailure(2, "--rate is 0");
     runVerify("--metrics-file", cluster.getDirectory().resolve("absent/verify.prom"))

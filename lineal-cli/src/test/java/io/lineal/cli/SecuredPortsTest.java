@@ -13,6 +13,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
+import io.lineal.net.HostResolver;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
@@ -21,15 +22,22 @@ import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.lineal.queue.ledger.Message;
 import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.queue.ledger.Network;
+import io.lineal.queue.net.Channels;
+import io.lineal.queue.net.SocketNetwork;
 import io.lineal.security.CertificateAuthority;
 import io.lineal.security.Credential;
+import io.lineal.security.NodeTls;
+import io.lineal.security.SecurityDirectory;
 import io.lineal.server.net.NodeIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +49,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +105,53 @@ final class SecuredPortsTest {
   void bookieRefusesAClientThatSkipsTls() throws IOException {
     try (Socket socket = connectPlain(queueNode.bookiePort())) {
       assertThat(isHelloAnswered(socket)).isFalse();
+    }
+  }
+
+  @Test
+  void queueClientRefusesTheCertificateOfAnotherHost() throws IOException {
+    assertThat(receivesHelloFrom(queueNode.host())).isTrue();
+    assertThat(receivesHelloFrom("localhost")).isFalse();
+  }
+
+  /** Connects to the bookie port of {@link #queueNode}, and expects a node named {@code host}. */
+  private boolean receivesHelloFrom(String host) throws IOException {
+    SecurityDirectory directory =
+        SecurityDirectory.find(secured.getCluster().getConfig()).orElseThrow();
+    EventLoop loop = Channels.createLoop("queue-client");
+    Network network =
+        new SocketNetwork(
+            loop,
+            new HostResolver(_ -> List.of(InetAddress.ofLiteral(queueNode.host()))),
+            new NodeTls(directory, secured.getNode().name()));
+    CompletableFuture<Network.Connection> connection = new CompletableFuture<>();
+    CompletableFuture<Boolean> received = new CompletableFuture<>();
+    Network.Listener listener =
+        new Network.Listener() {
+          @Override
+          public void handleOpened() {
+            connection.join().send(new Message.Hello("", "", new UUID(0, 0), ""));
+          }
+
+          @Override
+          public void handleClosed() {
+            received.complete(false);
+          }
+
+          @Override
+          public void handleInput() {}
+
+          @Override
+          public void handleMessage(Message message) {
+            received.complete(true);
+          }
+        };
+    loop.execute(
+        () -> connection.complete(network.connect(host + ":" + queueNode.bookiePort(), listener)));
+    try {
+      return received.orTimeout(1, TimeUnit.MINUTES).join();
+    } finally {
+      Channels.stopLoop(loop);
     }
   }
 

@@ -3,7 +3,7 @@ package io.lineal.config;
 import java.nio.file.Path;
 import java.util.List;
 
-/** One queue node: a BookKeeper bookie and a ZooKeeper peer. */
+/** One queue node: a journal of log entries and a ZooKeeper peer. */
 public record QueueNodeConfig(
     int site,
     String name,

@@ -26,15 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads from one queue node's {@link RepairServer}. Methods block. */
 final class RepairClient {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
-
-  /** Copies are stored in steps of this size, so that a live append waits behind little. */
-  private static final int COPY_STEP_BYTES = 2 << 20;
-
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
   private final QueueNodeAddress node;
   private final QueueNodeIdentity expected;
   private final @Nullable NodeTls tls;
+  private final CopyStepSize stepSize = new CopyStepSize();
 
   RepairClient(QueueNodeAddress node, SiteIdentity site, @Nullable NodeTls tls) {
     this.tls = tls;
@@ -78,7 +75,7 @@ final class RepairClient {
     return copiedCount;
   }
 
-  private static long storeEntries(EntryRange range, DataInput input, LedgerStore store)
+  private long storeEntries(EntryRange range, DataInput input, LedgerStore store)
       throws IOException {
     CompletableFuture<?> step = CompletableFuture.completedFuture(null);
     long stepBytes = 0;
@@ -87,8 +84,10 @@ final class RepairClient {
       EntryAddress address = new EntryAddress(range.ledgerId(), entryId);
       step = CompletableFuture.allOf(step, store.addCopy(address, ByteBuffer.wrap(payload)));
       stepBytes += payload.length;
-      if (stepBytes >= COPY_STEP_BYTES || entryId == range.endEntryId() - 1) {
+      if (stepBytes >= stepSize.getBytes() || entryId == range.endEntryId() - 1) {
+        long startNanos = System.nanoTime();
         new Deadline("storing copied entries", STORE_TIMEOUT).await(step);
+        stepSize.recordStep(stepBytes, System.nanoTime() - startNanos);
         stepBytes = 0;
       }
     }

@@ -102,7 +102,7 @@ final class QueueBenchmark {
 
     void start(ScheduledExecutorService owner) {
       writer.setListener(this);
-      long delayNanos = startNanos - System.nanoTime();
+      long delayNanos = Math.max(0, startNanos - System.nanoTime());
       var _ =
           owner.scheduleAtFixedRate(
               this::sendDue, delayNanos, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
