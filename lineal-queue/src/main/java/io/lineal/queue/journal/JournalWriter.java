@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class JournalWriter {
   private static final int MAX_BATCH_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + BLOCK_BYTES;
   private static final int MAX_QUEUED_BYTES = 24 << 20;
+  private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Request(JournalRecord record, CompletableFuture<@Nullable Void> durable) {}
 
@@ -42,6 +44,7 @@ final class JournalWriter {
   private int offset;
   private boolean failed;
   private volatile long progress;
+  private volatile long slowUntilNanos = System.nanoTime();
 
   JournalWriter(SegmentPool pool, JournalIndex index, Consumer<Segment> onSealed) {
     this.pool = pool;
@@ -99,6 +102,16 @@ final class JournalWriter {
     Request request = new Request(record, new CompletableFuture<>());
     queue.add(request);
     return request.durable();
+  }
+
+  /** Returns true if a recent write has taken long. */
+  boolean isDiskSlow() {
+    return System.nanoTime() - slowUntilNanos < 0;
+  }
+
+  /** Has the thread in {@link #awaitSubmission} write the queued records. */
+  void wakeUp() {
+    wakeUps.release();
   }
 
   void awaitSubmission() throws InterruptedException {
@@ -202,7 +215,11 @@ final class JournalWriter {
             SegmentFormat.encodeRecord(buffer, Locations.getOffset(location), salt, record));
     long startNanos = System.nanoTime();
     segment.write(buffer, offset);
-    writeNanos.add(System.nanoTime() - startNanos);
+    long endNanos = System.nanoTime();
+    writeNanos.add(endNanos - startNanos);
+    if (endNanos - startNanos > SLOW_WRITE_NANOS) {
+      slowUntilNanos = endNanos + SLOW_PERIOD_NANOS;
+    }
     writeCount.increment();
     segment.visitRecords(records, offset, index::add);
     if (!records.isEmpty()) {

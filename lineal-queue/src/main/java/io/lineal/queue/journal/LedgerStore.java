@@ -119,8 +119,16 @@ public final class LedgerStore implements EntryStore, Closeable {
     }
   }
 
-  /** Writes and syncs the queued entries on the calling thread. */
+  /**
+   * Writes and syncs the queued entries: on the calling thread, which saves two wake-ups, unless
+   * the disk is slow. A caller that serves sockets must then go on answering pings, and queueing
+   * entries for the next sync.
+   */
   public void writeQueued() {
+    if (writer.isDiskSlow()) {
+      writer.wakeUp();
+      return;
+    }
     try {
       writer.writeQueued();
     } catch (IOException | InterruptedException | RuntimeException | Error e) {

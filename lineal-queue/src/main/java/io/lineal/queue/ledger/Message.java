@@ -22,7 +22,7 @@ public sealed interface Message {
     }
   }
 
-  /** The node returns it, on the thread that syncs its journal. */
+  /** The node returns it. */
   record Ping() implements Message {}
 
   /** Stores an entry. A fence stops it unless {@code isRecovery}. The reply is an AddResult. */

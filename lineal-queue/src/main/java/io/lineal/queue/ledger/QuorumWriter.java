@@ -64,9 +64,7 @@ public final class QuorumWriter extends Operation {
     EntryAddress address = new EntryAddress(ledgerId, committedEntryId + pendingEntries.size() + 1);
     StoredEntry entry = StoredEntry.create(address, committedEntryId, body);
     pendingEntries.add(new PendingEntry(new Add(context.id(), entry, false), tick));
-    for (int member = 0; member < getMemberCount(); member++) {
-      sendPendingEntries(member);
-    }
+    sendPendingEntries();
   }
 
   public void close() {
@@ -75,8 +73,14 @@ public final class QuorumWriter extends Operation {
     finish();
   }
 
+  private void sendPendingEntries() {
+    for (int member = 0; member < getMemberCount(); member++) {
+      sendPendingEntries(member);
+    }
+  }
+
   private void sendPendingEntries(int member) {
-    if (backlogs.get(member).isDraining()) {
+    if (backlogs.get(member).isDraining() && isMajorityReachableWithout(member)) {
       return;
     }
     for (PendingEntry pending : pendingEntries) {
@@ -87,6 +91,16 @@ public final class QuorumWriter extends Operation {
         pending.inFlight.add(member);
       }
     }
+  }
+
+  private boolean isMajorityReachableWithout(int excluded) {
+    MemberSet reachable = new MemberSet();
+    for (int member = 0; member < getMemberCount(); member++) {
+      if (member != excluded && context.links().get(member).isReachable()) {
+        reachable.add(member);
+      }
+    }
+    return isMajority(reachable);
   }
 
   @Override
@@ -143,13 +157,14 @@ public final class QuorumWriter extends Operation {
   void handleLinkChange(int member) {
     backlogs.get(member).clear();
     pendingEntries.forEach(pending -> pending.inFlight.remove(member));
-    sendPendingEntries(member);
+    sendPendingEntries();
   }
 
   @Override
   void handleTick() {
     tick++;
     backlogs.forEach(backlog -> backlog.handleTick(tick));
+    sendPendingEntries();
     if (!pendingEntries.isEmpty()
         && tick - pendingEntries.getFirst().appendTick > Ticks.of(TIMEOUT)) {
       reportFailure(

@@ -63,6 +63,19 @@ final class LedgerScenarioTest implements QuorumWriter.Listener {
     assertThat(longestCommitGap).isLessThan(600 * MILLISECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 3150, 3300, 3450, 3600, 3750, 3900})
+  void waitsForTwoSyncsAtMostWhenANodeWithSlowSyncsBecomesNeeded(int slowMillis) {
+    simulation.nodes.get(2).extraSyncTime = 500 * MILLISECOND;
+    simulation.runFor(slowMillis * MILLISECOND);
+
+    simulation.nodes.get(1).crash();
+    simulation.runFor(5 * SECOND);
+
+    assertThat(failure).isNull();
+    assertThat(longestCommitGap).isLessThan(1050 * MILLISECOND);
+  }
+
   @Test
   void sendsEveryEntryToANodeThatIsOnlyBrieflyLate() {
     SimulatedNode node = simulation.nodes.get(2);

@@ -29,6 +29,7 @@ final class SimulatedNode implements EntryStore {
   /** True if a crash sends no reset to the clients, as when a host loses power. */
   boolean silentWhenDown;
 
+  long extraSyncTime;
   long diskBytesPerSecond = 1 << 30;
   EntryAddress trimPoint = new EntryAddress(0, 0);
 
@@ -121,7 +122,9 @@ final class SimulatedNode implements EntryStore {
     int count = unsynced.size();
     long sizeBytes = unsynced.stream().mapToLong(Write::sizeBytes).sum();
     schedule(
-        simulation.drawLatency() + sizeBytes * Simulation.SECOND / diskBytesPerSecond,
+        simulation.drawLatency()
+            + extraSyncTime
+            + sizeBytes * Simulation.SECOND / diskBytesPerSecond,
         () -> finishSync(count));
   }
 
