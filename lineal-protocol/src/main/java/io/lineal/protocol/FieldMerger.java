@@ -10,6 +10,7 @@ public final class FieldMerger {
   private final int baseOffset;
   private final byte[] changes;
   private final int changesOffset;
+  private final boolean keepsRemovals;
   private final int affectedCount;
   private int fieldCount;
   private int nameBytes;
@@ -18,6 +19,11 @@ public final class FieldMerger {
 
   /** Merges the fields at {@code changesOffset} into {@code record}, which may be absent. */
   public FieldMerger(byte[] record, byte[] changes, int changesOffset) {
+    this(record, changes, changesOffset, false);
+  }
+
+  private FieldMerger(byte[] record, byte[] changes, int changesOffset, boolean keepsRemovals) {
+    this.keepsRemovals = keepsRemovals;
     boolean present = RecordFormat.isPresent(record, 0);
     this.base = present ? record : NO_FIELDS;
     this.baseOffset = present ? RecordFormat.HEADER_BYTES : 0;
@@ -30,6 +36,23 @@ public final class FieldMerger {
               nameBytes += field.getNameLength();
               valueBytes += field.getValueLength();
             });
+  }
+
+  /**
+   * Returns the record that a delta, which is a header and field changes, makes of {@code base}.
+   */
+  public static byte[] applyDelta(byte[] base, byte[] delta, int offset) {
+    byte[] record = new FieldMerger(base, delta, offset + RecordFormat.HEADER_BYTES).createRecord();
+    System.arraycopy(delta, offset, record, 0, RecordFormat.HEADER_BYTES);
+    return record;
+  }
+
+  /** Returns one delta with the effect of {@code earlier} followed by {@code later}. */
+  public static byte[] combineDeltas(byte[] earlier, byte[] later, int offset) {
+    int changesOffset = offset + RecordFormat.HEADER_BYTES;
+    byte[] delta = new FieldMerger(earlier, later, changesOffset, true).createRecord();
+    System.arraycopy(later, offset, delta, 0, RecordFormat.HEADER_BYTES);
+    return delta;
   }
 
   /** Returns the number of fields added plus the number removed. */
@@ -75,8 +98,8 @@ public final class FieldMerger {
       if (existed) {
         hasExisting = existing.next();
       }
-      if (!change.isRemoval()) {
-        setsField = true;
+      setsField |= !change.isRemoval();
+      if (keepsRemovals || !change.isRemoval()) {
         visitor.accept(change);
       }
       if (existed == change.isRemoval()) {

@@ -6,6 +6,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -38,6 +39,7 @@ final class SimulatedStore implements RecordStore {
   private Consumer<Key> damageListener = _ -> {};
   private long firstValidHandle;
   private @Nullable Key pinnedKey;
+  private @Nullable Key peekedKey;
   private @Nullable Runnable completeFlush;
   private long fullUntilNanos;
   private long lastMetadataNanos;
@@ -80,6 +82,7 @@ final class SimulatedStore implements RecordStore {
       patchedValues.clear();
     }
     pinnedKey = null;
+    peekedKey = null;
     if (!handleKeys.isEmpty()) {
       invalidateHandles();
     }
@@ -117,10 +120,37 @@ final class SimulatedStore implements RecordStore {
 
   @Override
   public void put(Key key, byte[] source, int sourceOffset, int length) {
-    Violation.require(cachedKeys.contains(key), CONTRACT, "put of uncached key %s", key);
+    Violation.require(
+        cachedKeys.contains(key) || key.equals(peekedKey), CONTRACT, "put of uncached key %s", key);
     patchedValues.remove(key);
     storeValue(key, Arrays.copyOfRange(source, sourceOffset, sourceOffset + length));
     invalidateHandles();
+  }
+
+  /** Refuses half of the versions, and all that a slow disk should delay. */
+  @Override
+  public boolean peekUncached(Key key, int deltaLength, byte[] header) {
+    if (disk.getValue(key) == null || loadLatencyNanos > 0 || !device.acceptsWrites()) {
+      return false;
+    }
+    byte[] value = getValue(key);
+    long version = RecordFormat.getVersion(value, 0);
+    if (RecordFormat.isDamaged(value, 0) || (version / 2 + key.getSlot()) % 2 == 0) {
+      return false;
+    }
+    peekedKey = key;
+    RecordFormat.setState(header, version, 0, false);
+    RecordFormat.setLastMutation(
+        header, RecordFormat.getOrigin(value, 0), RecordFormat.getSequence(value, 0));
+    return true;
+  }
+
+  @Override
+  public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
+    Violation.require(key.equals(peekedKey), CONTRACT, "delta for %s without a peek", key);
+    environment.count(Coverage.UNREAD_UPDATE);
+    byte[] record = FieldMerger.applyDelta(getValue(key), source, sourceOffset);
+    put(key, record, 0, record.length);
   }
 
   @Override
@@ -277,7 +307,7 @@ final class SimulatedStore implements RecordStore {
   private void invalidateHandles() {
     firstValidHandle += handleKeys.size();
     handleKeys.clear();
-    if (environment.drawBoolean(rates.cacheEviction())) {
+    if (!cachedKeys.isEmpty() && environment.drawBoolean(rates.cacheEviction())) {
       Key key = environment.drawElement(cachedKeys);
       if (!key.equals(pinnedKey)) {
         cachedKeys.remove(key);

@@ -9,6 +9,7 @@ import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.log.CacheAccess;
 import io.lineal.store.log.Cleaner;
+import io.lineal.store.log.IndexEntry;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
 import io.lineal.store.memory.PagePool;
@@ -23,6 +24,8 @@ final class CachedStore implements PartitionStore {
   /** The index cannot shrink, so a store whose index outgrows the rest exceeds its memory. */
   private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
 
+  private static final double MAX_DELTA_MEMORY_FRACTION = 0.5;
+  private static final double DELTA_MERGE_FRACTION = 0.9;
   private static final double WARM_FRACTION = 0.9;
 
   private final SlotRange slots;
@@ -130,6 +133,25 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public boolean peekUncached(Key key, int deltaLength, byte[] header) {
+    IndexEntry entry = log.getIndex().find(key);
+    if (entry == null
+        || (deltaLength > 0 && (areDeltasAbove(1) || !log.canAddDelta(key, entry, deltaLength)))) {
+      return false;
+    }
+    RecordFormat.setState(header, entry.version(), 0, false);
+    RecordFormat.setLastMutation(header, entry.origin(), entry.sequence());
+    return true;
+  }
+
+  @Override
+  public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
+    checkKey(key);
+    log.addDelta(key, source, sourceOffset, length);
+    evictor.scheduleIfNeeded();
+  }
+
+  @Override
   public void remove(Key key) {
     checkKey(key);
     long cell = cache.find(key);
@@ -193,8 +215,9 @@ final class CachedStore implements PartitionStore {
   public StoreStatistics getStatistics() {
     return new StoreStatistics(
         log.getIndex().getKeyCount(),
-        cache.getUsedBytes() + log.getIndex().getUsedBytes(),
+        cache.getUsedBytes() + log.getIndex().getUsedBytes() + getDeltaBytes(),
         log.getIndex().getUsedBytes(),
+        getDeltaBytes(),
         cache.getDirtyBytes(),
         lookupCount - missCount,
         missCount,
@@ -246,11 +269,24 @@ final class CachedStore implements PartitionStore {
   }
 
   private boolean isAbove(double fraction) {
-    long capacityBytes =
-        Math.max(
-            memoryBytes - log.getIndex().getUsedBytes(),
-            (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
-    return cache.isAbove(fraction, capacityBytes);
+    long capacityBytes = getRecordMemoryBytes();
+    return cache.isAbove(fraction, Math.max(capacityBytes - getDeltaBytes(), capacityBytes / 4));
+  }
+
+  private boolean areDeltasAbove(double fraction) {
+    long capacityBytes = (long) (getRecordMemoryBytes() * MAX_DELTA_MEMORY_FRACTION);
+    return log.getDeltaCells().isAbove(fraction, capacityBytes);
+  }
+
+  private long getDeltaBytes() {
+    return log.getDeltaCells().getUsedBytes();
+  }
+
+  /** Returns the memory for cached records and deltas together. */
+  private long getRecordMemoryBytes() {
+    return Math.max(
+        memoryBytes - log.getIndex().getUsedBytes(),
+        (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
   }
 
   private void checkOpen() {
@@ -279,8 +315,16 @@ final class CachedStore implements PartitionStore {
     }
 
     @Override
+    public boolean needsDeltaMemory() {
+      return areDeltasAbove(DELTA_MERGE_FRACTION);
+    }
+
+    @Override
     public void addRecord(Key key, byte[] record, int length) {
       cache.addClean(key, record, length);
+      if (RecordFormat.isDamaged(record, 0)) {
+        reportDamage(key);
+      }
       evictor.scheduleIfNeeded();
     }
 

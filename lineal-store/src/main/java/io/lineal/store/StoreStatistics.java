@@ -4,8 +4,9 @@ package io.lineal.store;
  * The counters of one {@link PartitionStore}.
  *
  * @param recordCount includes tombstones
- * @param cacheBytes the memory in use, the key index included
+ * @param cacheBytes the memory in use, the key index and the deltas included
  * @param indexBytes the memory of the key index
+ * @param deltaBytes the memory of updates to records that were not read
  * @param dirtyBytes the part of {@code cacheBytes} that is not yet written back
  * @param hitCount lookups answered from memory, including those of absent keys
  * @param missCount lookups that needed the disk
@@ -18,6 +19,7 @@ public record StoreStatistics(
     long recordCount,
     long cacheBytes,
     long indexBytes,
+    long deltaBytes,
     long dirtyBytes,
     long hitCount,
     long missCount,

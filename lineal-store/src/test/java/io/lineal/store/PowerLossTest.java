@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +27,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs random puts, removals, reads and checkpoints, with full disks and killed processes. After
- * every write and sync it opens what a power loss could leave, and compares that with a model.
- * {@code -DpowerLoss.seedCount=N} runs more seeds.
+ * Runs random puts, deltas, removals, reads and checkpoints, with full disks and killed processes.
+ * After every write and sync it opens what a power loss could leave, and compares that with a
+ * model. {@code -DpowerLoss.seedCount=N} runs more seeds.
  */
 final class PowerLossTest {
   private static final int KEY_COUNT = 150;
@@ -40,12 +43,14 @@ final class PowerLossTest {
   /** For each key, the changes that a crash may leave. The last one is current. */
   private final Map<Key, List<Change>> changes = new HashMap<>();
 
+  private final Map<Long, byte[]> records = new HashMap<>();
   private final SimulatedDirectory directory = new SimulatedDirectory();
   private final Random random = new Random();
   private long changeCount;
   private long durablePosition;
   private boolean checkpointing;
   private int imageCount;
+  private int deltaCount;
 
   private record Change(long position, long version) {}
 
@@ -64,7 +69,7 @@ final class PowerLossTest {
     random.setSeed(seed);
     keys.forEach(key -> changes.put(key, new ArrayList<>(List.of(new Change(0, REMOVED)))));
     directory.setChangeListener(this::verifyCrashImage);
-    long cacheBytes = List.of(100 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
+    long cacheBytes = List.of(160 << 10, 250 << 10, 4 << 20).get((int) (seed % 3));
     SimulatedMachine machine = new SimulatedMachine(directory, pool, cacheBytes, random);
     for (int operation = 0; operation < OPERATION_COUNT; operation++) {
       runOperation(machine);
@@ -76,6 +81,7 @@ final class PowerLossTest {
 
     assertThat(durablePosition).isPositive();
     assertThat(imageCount).isGreaterThan(100);
+    assertThat(deltaCount).isGreaterThanOrEqualTo(cacheBytes < 1 << 20 ? 20 : 0);
   }
 
   private void runOperation(SimulatedMachine machine) {
@@ -84,8 +90,10 @@ final class PowerLossTest {
     machine.runFor(Duration.ofNanos(random.nextInt(4_000_000)));
     if (choice < 300) {
       machine.store.load(key, () -> verifyCached(machine, key));
-    } else if (choice < 850) {
+    } else if (choice < 550) {
       putRecord(machine, key);
+    } else if (choice < 900) {
+      putDelta(machine, key);
     } else if (choice < 975) {
       machine.store.remove(key);
       getChanges(key).add(new Change(++changeCount, REMOVED));
@@ -102,8 +110,27 @@ final class PowerLossTest {
 
   private void putRecord(SimulatedMachine machine, Key key) {
     machine.runUntil(() -> !machine.store.isFull());
-    byte[] record = createRecord(key, ++changeCount);
+    byte[] record = createRecord(random.nextInt(1, 9), /* removalPercent= */ 0);
     machine.store.put(key, record, 0, record.length);
+    addVersion(key, record);
+  }
+
+  private void putDelta(SimulatedMachine machine, Key key) {
+    byte[] delta = createRecord(random.nextInt(1, 3), /* removalPercent= */ 20);
+    byte[] header = new byte[RecordFormat.HEADER_BYTES];
+    if (machine.store.find(key) == RecordStore.NOT_CACHED
+        && machine.store.peekUncached(key, delta.length, header)) {
+      long version = getChanges(key).getLast().version();
+      assertThat(RecordFormat.getVersion(header, 0)).isEqualTo(version);
+      assertThat(RecordFormat.getSequence(header, 0)).isEqualTo(version);
+      machine.store.putDelta(key, delta, 0, delta.length);
+      addVersion(key, FieldMerger.applyDelta(getRecord(version), delta, 0));
+      deltaCount++;
+    }
+  }
+
+  private void addVersion(Key key, byte[] record) {
+    records.put(changeCount, record);
     getChanges(key).add(new Change(changeCount, changeCount));
   }
 
@@ -111,7 +138,7 @@ final class PowerLossTest {
     long version = getChanges(key).getLast().version();
     assertThat(machine.store.find(key)).isNotEqualTo(RecordStore.NOT_CACHED);
     assertThat(machine.blocking.getCached(key))
-        .isEqualTo(version == REMOVED ? null : createRecord(key, version));
+        .isEqualTo(version == REMOVED ? null : getRecord(version));
   }
 
   private void startCheckpoint(SimulatedMachine machine) {
@@ -175,7 +202,7 @@ final class PowerLossTest {
     Map<Key, Long> versions = new HashMap<>();
     for (ScanPage.Entry entry : machine.blocking.scanAll(1 << 20, (_, _) -> true)) {
       long version = RecordFormat.getVersion(entry.record(), 0);
-      assertThat(entry.record()).isEqualTo(createRecord(entry.key(), version));
+      assertThat(entry.record()).isEqualTo(getRecord(version));
       versions.put(entry.key(), version);
     }
     changes.forEach(
@@ -190,8 +217,30 @@ final class PowerLossTest {
     return requireNonNull(changes.get(key));
   }
 
-  private static byte[] createRecord(Key key, long version) {
-    int length = version % 701 == 0 ? 600_000 : (int) (version * 7919 % 4000);
-    return TestRecords.createRecord(key, version, RecordFormat.HEADER_BYTES + length);
+  private byte[] getRecord(long version) {
+    return requireNonNull(records.get(version));
+  }
+
+  /** Returns the next version of a record or delta, with up to {@code fieldCount} of 8 fields. */
+  private byte[] createRecord(int fieldCount, int removalPercent) {
+    FieldsBuilder builder = new FieldsBuilder();
+    for (int count = 0; count < fieldCount; count++) {
+      byte[] name = {(byte) ('a' + random.nextInt(8))};
+      int maxLength = removalPercent == 0 ? 1200 : 200;
+      byte[] value = new byte[random.nextInt(random.nextInt(3000) == 0 ? 400_000 : maxLength)];
+      random.nextBytes(value);
+      Arrays.fill(value, 0, value.length / 2, (byte) 0);
+      if (random.nextInt(100) < removalPercent) {
+        builder.remove(name);
+      } else {
+        builder.set(name, value);
+      }
+    }
+    byte[] fields = builder.build();
+    byte[] record = new byte[RecordFormat.HEADER_BYTES + fields.length];
+    System.arraycopy(fields, 0, record, RecordFormat.HEADER_BYTES, fields.length);
+    RecordFormat.setState(record, ++changeCount, 0, true);
+    RecordFormat.setLastMutation(record, 1, changeCount);
+    return record;
   }
 }

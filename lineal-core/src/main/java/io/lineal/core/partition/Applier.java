@@ -25,6 +25,7 @@ public final class Applier {
 
   private final Scheduler scheduler;
   private final RecordStore store;
+  private final Records records;
   private final PartitionState state;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final KeyPrefetcher prefetcher;
@@ -35,11 +36,12 @@ public final class Applier {
 
   private record Batch(ChangeReader changes, boolean ahead, Runnable onApplied) {}
 
-  Applier(Scheduler scheduler, RecordStore store, PartitionState state) {
+  Applier(Scheduler scheduler, RecordStore store, Records records, PartitionState state) {
     this.scheduler = scheduler;
     this.store = store;
+    this.records = records;
     this.state = state;
-    this.prefetcher = new KeyPrefetcher(store, () -> batches.stream().map(Batch::changes));
+    this.prefetcher = new KeyPrefetcher(store, records, () -> batches.stream().map(Batch::changes));
     this.submittedPosition = state.getPosition();
   }
 
@@ -138,7 +140,7 @@ public final class Applier {
     store.prefetch(groupKeys);
     for (int index = 0; index < groupKeys.size(); index++) {
       Key key = groupKeys.get(index);
-      long handle = store.find(key);
+      long handle = records.findForChange(key, changes.peek());
       if (handle == RecordStore.NOT_CACHED) {
         prefetcher.handleApplied(index);
         return false;

@@ -53,6 +53,16 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public boolean peekUncached(Key key, int deltaLength, byte[] header) {
+    return store.peekUncached(key, deltaLength, header);
+  }
+
+  @Override
+  public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
+    store.putDelta(key, source, sourceOffset, length);
+  }
+
+  @Override
   public void load(Key key, Runnable onCached) {
     store.load(key, onCached);
   }

@@ -23,6 +23,7 @@ final class KeyPrefetcher {
   private static final int MAX_WINDOW_SIZE = 16_384;
 
   private final RecordStore store;
+  private final Records records;
   private final Supplier<Stream<ChangeReader>> unappliedChanges;
   private final Set<Key> pendingKeys = new HashSet<>();
 
@@ -32,8 +33,10 @@ final class KeyPrefetcher {
   private int examinedCount;
   private int windowSize = MAX_PENDING_LOAD_COUNT;
 
-  KeyPrefetcher(RecordStore store, Supplier<Stream<ChangeReader>> unappliedChanges) {
+  KeyPrefetcher(
+      RecordStore store, Records records, Supplier<Stream<ChangeReader>> unappliedChanges) {
     this.store = store;
+    this.records = records;
     this.unappliedChanges = unappliedChanges;
   }
 
@@ -84,7 +87,7 @@ final class KeyPrefetcher {
     }
     examinedCount++;
     Key key = change.getKey();
-    if (store.find(key) == RecordStore.NOT_CACHED && pendingKeys.add(key)) {
+    if (records.findForChange(key, change) == RecordStore.NOT_CACHED && pendingKeys.add(key)) {
       store.load(key, () -> pendingKeys.remove(key));
     }
   }

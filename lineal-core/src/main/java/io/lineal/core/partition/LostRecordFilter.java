@@ -52,10 +52,18 @@ final class LostRecordFilter extends ForwardingStore {
       return handle;
     }
     store.read(handle, 0, header, 0, header.length);
-    boolean isLost =
-        lostMutations.accepts(
-            RecordFormat.getOrigin(header, 0), RecordFormat.getSequence(header, 0));
-    return isLost ? ABSENT : handle;
+    return isLost(header) ? ABSENT : handle;
+  }
+
+  @Override
+  public boolean peekUncached(Key key, int deltaLength, byte[] target) {
+    return store.peekUncached(key, deltaLength, target) && !isLost(target);
+  }
+
+  private boolean isLost(byte[] record) {
+    return lostMutations != null
+        && lostMutations.accepts(
+            RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
   }
 
   @Override

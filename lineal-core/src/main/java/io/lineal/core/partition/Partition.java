@@ -32,7 +32,7 @@ public record Partition(
         new DamagedRecordFilter(store, repairer),
         records,
         state,
-        new Applier(host.scheduler(), store, state),
+        new Applier(host.scheduler(), store, records, state),
         new Checkpointer(host, store, state),
         repairer);
   }

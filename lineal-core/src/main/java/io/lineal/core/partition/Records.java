@@ -19,15 +19,20 @@ import io.lineal.protocol.Status;
  * with version 0 that names the insert site, and has the version of the insert record as its
  * sequence (M4).
  *
- * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}.
+ * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}, or of
+ * {@link #findForChange}.
  */
 public final class Records {
+  /** The handle of a record of which only {@link #uncachedHeader} is known. */
+  private static final long UNREAD = -3;
+
   private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
 
   private final RecordStore store;
   private final RecordRepairer repairer;
 
   private final byte[] header = new byte[HEADER_BYTES];
+  private final byte[] uncachedHeader = new byte[HEADER_BYTES];
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
   private byte[] buffer = new byte[FIELDS_HEADER_END];
 
@@ -62,6 +67,9 @@ public final class Records {
     if (handle == RecordStore.ABSENT) {
       return absentRecord;
     }
+    if (handle == UNREAD) {
+      return uncachedHeader;
+    }
     store.read(handle, 0, header, 0, HEADER_BYTES);
     return header;
   }
@@ -94,18 +102,31 @@ public final class Records {
     }
   }
 
+  /**
+   * Returns a handle that is good for the record's version and sequence, and for {@link #apply} of
+   * {@code change}, until the next call. Returns {@code NOT_CACHED} if that needs a load.
+   */
+  long findForChange(Key key, Change change) {
+    long handle = store.find(key);
+    int deltaLength = change.getKind() == Change.Kind.DELTA ? change.getRecordLength() : 0;
+    return handle == RecordStore.NOT_CACHED && store.peekUncached(key, deltaLength, uncachedHeader)
+        ? UNREAD
+        : handle;
+  }
+
   /** Stores the record that {@code change} produces. The caller has checked the versions. */
   void apply(Key key, long handle, Change change) {
     byte[] bytes = change.bytes();
     int recordOffset = change.getRecordOffset();
     if (change.getKind() != Change.Kind.DELTA) {
       store.put(key, bytes, recordOffset, change.getRecordLength());
+    } else if (handle == UNREAD) {
+      store.putDelta(key, bytes, recordOffset, change.getRecordLength());
     } else if (repairer.isStandIn(handle)) {
       repairer.advanceStandIn(key, change);
     } else if (!tryPatch(handle, bytes, recordOffset)) {
       byte[] previous = readPrefix(handle, store.getLength(handle));
-      byte[] record = new FieldMerger(previous, bytes, recordOffset + HEADER_BYTES).createRecord();
-      System.arraycopy(bytes, recordOffset, record, 0, HEADER_BYTES);
+      byte[] record = FieldMerger.applyDelta(previous, bytes, recordOffset);
       store.put(key, record, 0, record.length);
     }
   }

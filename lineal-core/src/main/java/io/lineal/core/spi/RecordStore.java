@@ -40,8 +40,22 @@ public interface RecordStore {
   /** Overwrites part of a value. All patches of one task to one value are persisted atomically. */
   void patch(long handle, int offset, byte[] source, int sourceOffset, int length);
 
-  /** Stores a value. {@link #find} must not have returned {@link #NOT_CACHED} for {@code key}. */
+  /** Stores a value. {@link #find} or {@link #peekUncached} must have known {@code key}. */
   void put(Key key, byte[] source, int sourceOffset, int length);
+
+  /**
+   * Returns true if a key that is {@link #NOT_CACHED} can be changed without a {@link #load}, and
+   * then sets the version, origin and sequence of {@code header} to its record's.
+   *
+   * @param deltaLength that of a {@link #putDelta}, or 0 for a {@link #put}
+   */
+  boolean peekUncached(Key key, int deltaLength, byte[] header);
+
+  /**
+   * Applies a record header and field changes to a present record, directly after {@link
+   * #peekUncached} has allowed that.
+   */
+  void putDelta(Key key, byte[] source, int sourceOffset, int length);
 
   /**
    * Caches {@code key} or its absence. While {@code onCached} runs, {@link #find} knows the key.

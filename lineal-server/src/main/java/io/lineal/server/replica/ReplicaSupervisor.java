@@ -118,7 +118,7 @@ final class ReplicaSupervisor {
         deleteReplacedStore();
       }
       return termination.join();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | LinkageError e) {
       return e;
     } finally {
       runner = null;

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * repeated by a blocking call on another thread, whose result is final.
  */
 public final class AioReader implements DiskReader, AutoCloseable {
-  private static final int MAX_READS_IN_FLIGHT = 64;
+  /** All loops on a disk should stay within its queue, which often has 256 entries. */
+  private static final int MAX_READS_IN_FLIGHT = 24;
+
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
   private final AioContext context = new AioContext(MAX_READS_IN_FLIGHT);

@@ -9,6 +9,9 @@ public interface CacheAccess {
   /** Returns true while adding records evicts none, and some are not cached. */
   boolean needsWarming();
 
+  /** Returns true while the deltas have nearly all the memory that they may use. */
+  boolean needsDeltaMemory();
+
   /** Caches the start of {@code record} as the stored value of a key that is not cached. */
   void addRecord(Key key, byte[] record, int length);
 

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Reclaims the space of overwritten records: it appends a segment's live entries to the log, and
- * retires the segment. One that has a damaged record is kept until that record is repaired.
+ * retires the segment. It applies deltas to their records on the way, which frees their memory. A
+ * segment that has a damaged record is kept until that record is repaired.
  */
 public final class Cleaner implements SegmentWalk.Visitor {
   private static final long POLL_NANOS = Duration.ofMillis(100).toNanos();
@@ -54,7 +55,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset) {
-    log.appendEntry(key, entry, bytes, offset);
+    log.relocateRecord(key, entry, bytes, offset);
+  }
+
+  @Override
+  public void visitDelta(Key key, IndexEntry entry) {
+    log.relocateDelta(key, entry);
   }
 
   /** A removal is needed until the key is written again, or no segment can have its record. */
@@ -109,7 +115,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     } else if (idleNanos > MAX_SPARE_NANOS) {
       log.deleteSpareFiles();
     }
-    Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
+    Segment victim = policy.selectVictim(candidates, log.getLiveBytes(), cache.needsDeltaMemory());
     if (victim == null) {
       tasks.schedule(POLL_NANOS, this::cleanNextSegment);
     } else {

@@ -12,6 +12,11 @@ final class CleaningPolicy {
 
   private static final double MAX_SPACE_FACTOR = 1.55;
 
+  private static final double MAX_OUTDATED_FRACTION = 0.25;
+
+  /** Above this, merging deltas would write more than reading their records at each update. */
+  private static final double MAX_MERGED_LIVE_FRACTION = 0.65;
+
   /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
 
@@ -36,17 +41,25 @@ final class CleaningPolicy {
   }
 
   /** Selects among {@code candidates}, oldest first, of a store with {@code liveBytes} in all. */
-  @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
+  @Nullable Segment selectVictim(
+      List<Segment> candidates, long liveBytes, boolean needsDeltaMemory) {
     long deadBytes = 0;
+    long outdatedBytes = 0;
     Segment emptiest = null;
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
+      outdatedBytes += segment.outdatedBytes;
       if (emptiest == null || getLiveFraction(segment) < getLiveFraction(emptiest)) {
         emptiest = segment;
       }
     }
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     if (deadBytes > (TARGET_SPACE_FACTOR - 1) * liveBytes + segmentBytes) {
+      return emptiest;
+    }
+    if ((needsDeltaMemory || outdatedBytes > MAX_OUTDATED_FRACTION * liveBytes)
+        && emptiest != null
+        && getLiveFraction(emptiest) < MAX_MERGED_LIVE_FRACTION) {
       return emptiest;
     }
     markSmallSegments(candidates);
@@ -80,7 +93,8 @@ final class CleaningPolicy {
     return due;
   }
 
+  /** A record with a delta must be written again anyway, so it costs no more than a dead one. */
   private static double getLiveFraction(Segment segment) {
-    return (double) segment.getLiveBytes() / segment.dataLength;
+    return (double) (segment.getLiveBytes() - segment.outdatedBytes) / segment.dataLength;
   }
 }

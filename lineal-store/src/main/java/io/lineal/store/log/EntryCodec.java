@@ -16,18 +16,19 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * offset  0  u32  CRC-32C of the rest, XOR the segment's salt, XOR the entry's offset
  *         4  i32  entry length
  *         8  i32  record length; 0 for a removal
- *        12  u16  key length
+ *        12  u16  key length, plus 0x8000 for a delta
  *        14  the key, then the body
  * </pre>
  *
- * <p>A record's body is LZ4 if it is shorter than the record, and otherwise the record. A removal's
- * is an i64 ordinal above those of all segments that have the key's record.
+ * <p>The body of a record or delta is LZ4 if that is shorter. A removal's is an i64 ordinal above
+ * those of all segments that have the key's record.
  */
 final class EntryCodec {
   private static final int LENGTH = 4;
   private static final int RECORD_LENGTH = 8;
   private static final int KEY_LENGTH = 12;
   private static final int HEADER_BYTES = 14;
+  private static final int DELTA_FLAG = 0x8000;
   private static final int MIN_COMPRESSED_RECORD_BYTES = 64;
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
@@ -55,6 +56,15 @@ final class EntryCodec {
       System.arraycopy(record, 0, target, body, recordLength);
     }
     return encodeHeader(key, recordLength, bodyLength, target, offset);
+  }
+
+  /** Makes an encoded record a delta. */
+  static void markDelta(byte[] bytes, int offset) {
+    Bytes.putShort(bytes, offset + KEY_LENGTH, getKeyLength(bytes, offset) | DELTA_FLAG);
+  }
+
+  static boolean isDelta(byte[] bytes, int offset) {
+    return (Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH) & DELTA_FLAG) != 0;
   }
 
   /** Like {@link #encodeRecord}. */
@@ -91,19 +101,23 @@ final class EntryCodec {
     return Bytes.getInt(bytes, offset + LENGTH);
   }
 
+  static int getRecordLength(byte[] bytes, int offset) {
+    return Bytes.getInt(bytes, offset + RECORD_LENGTH);
+  }
+
   static Key getKey(byte[] bytes, int offset) {
     return Key.copyOf(bytes, offset + HEADER_BYTES, getKeyLength(bytes, offset));
   }
 
   /** Returns true if an intact entry has the {@link RecordFormat#isDamaged} mark. */
   static boolean isMarkedDamaged(byte[] bytes, int offset) {
-    return Bytes.getInt(bytes, offset + RECORD_LENGTH) == RecordFormat.HEADER_BYTES
+    return getRecordLength(bytes, offset) == RecordFormat.HEADER_BYTES
         && RecordFormat.isDamaged(bytes, getBodyOffset(bytes, offset));
   }
 
   /** Returns an array that starts with an intact entry's record. The next call overwrites it. */
   byte[] decodeRecord(byte[] bytes, int offset) {
-    int recordLength = Bytes.getInt(bytes, offset + RECORD_LENGTH);
+    int recordLength = getRecordLength(bytes, offset);
     int body = getBodyOffset(bytes, offset);
     int bodyLength = offset + getLength(bytes, offset) - body;
     if (record.length < recordLength) {
@@ -119,7 +133,7 @@ final class EntryCodec {
 
   /** Returns what the summary says of an intact entry, without a location. */
   IndexEntry describeEntry(byte[] bytes, int offset) {
-    int recordLength = Bytes.getInt(bytes, offset + RECORD_LENGTH);
+    int recordLength = getRecordLength(bytes, offset);
     return recordLength == 0
         ? IndexEntry.describeRemoval(Bytes.getLong(bytes, getBodyOffset(bytes, offset)))
         : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength);
@@ -132,7 +146,7 @@ final class EntryCodec {
   }
 
   private static int getKeyLength(byte[] bytes, int offset) {
-    return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH);
+    return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH) & ~DELTA_FLAG;
   }
 
   private static int getBodyOffset(byte[] bytes, int offset) {

@@ -21,14 +21,7 @@ public record IndexEntry(
 
   /** Returns an entry, without a location, for the start of {@code record}. */
   static IndexEntry describeRecord(byte[] record, int recordLength) {
-    return new IndexEntry(
-        0,
-        0,
-        0,
-        recordLength,
-        RecordFormat.getOrigin(record, 0),
-        RecordFormat.getVersion(record, 0),
-        RecordFormat.getSequence(record, 0));
+    return new IndexEntry(0, 0, 0, recordLength, 0, 0, 0).withMutation(record, 0);
   }
 
   static IndexEntry describeRemoval(long segmentOrdinal) {
@@ -38,6 +31,17 @@ public record IndexEntry(
   IndexEntry withLocation(int newFileNumber, int newOffset, int newLength) {
     return new IndexEntry(
         newFileNumber, newOffset, newLength, recordLength, origin, version, sequence);
+  }
+
+  IndexEntry withMutation(byte[] header, int headerOffset) {
+    return new IndexEntry(
+        fileNumber,
+        offset,
+        length,
+        recordLength,
+        RecordFormat.getOrigin(header, headerOffset),
+        RecordFormat.getVersion(header, headerOffset),
+        RecordFormat.getSequence(header, headerOffset));
   }
 
   boolean isWritten() {

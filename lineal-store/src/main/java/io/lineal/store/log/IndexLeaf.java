@@ -156,8 +156,13 @@ final class IndexLeaf {
     if (cursor > BYTES / 2 && next <= BYTES && getSharedLength(next) < Short.BYTES) {
       return next;
     }
+    return findEntryBefore(getLength() / 2);
+  }
+
+  /** Returns the last entry that starts by {@code offset}, which is beyond the first entry. */
+  int findEntryBefore(int offset) {
     int entry = FIRST_ENTRY;
-    while (entry < getLength() / 2) {
+    while (getNextEntry(entry) <= Math.min(offset, getLength() - 1)) {
       entry = getNextEntry(entry);
     }
     return entry;

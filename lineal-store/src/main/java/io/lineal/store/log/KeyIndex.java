@@ -19,6 +19,9 @@ public final class KeyIndex {
   private static final int NO_LEAF = -1;
   private static final int MAX_SPARSE_LEAF_BYTES = IndexLeaf.BYTES / 3;
 
+  /** Leaves room for the prefix that the first key of a leaf cannot share. */
+  private static final int MAX_SHARED_LEAF_BYTES = IndexLeaf.BYTES - 256;
+
   private final PagedBuffer memory;
   private final IndexLeaf leaf = new IndexLeaf();
   private final IndexLeaf nextLeaf = new IndexLeaf();
@@ -171,12 +174,25 @@ public final class KeyIndex {
   }
 
   private void splitLeaf() {
-    int splitEntry = leaf.findSplitEntry();
     int length = leaf.getLength();
+    int nextLength = IndexLeaf.BYTES;
+    if (position < leafCount - 1) {
+      loadLeaf(position + 1, nextLeaf);
+      nextLength = nextLeaf.getLength();
+    }
+    // Sharing with a neighbour that has room keeps leaves fuller than halving them would.
+    int splitEntry = leaf.findEntryBefore((length + nextLength) / 2);
+    boolean shares = length - splitEntry + nextLength <= MAX_SHARED_LEAF_BYTES;
+    splitEntry = shares ? splitEntry : leaf.findSplitEntry();
     leaf.setLength(splitEntry);
     storeLeaf(position);
     leaf.setLength(length);
     leaf.removeBefore(splitEntry);
+    if (shares) {
+      leaf.append(nextLeaf);
+      storeLeaf(++position);
+      return;
+    }
     if (leafCount == leaves.length) {
       leaves = Arrays.copyOf(leaves, 2 * leafCount);
     }

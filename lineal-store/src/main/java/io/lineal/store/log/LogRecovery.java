@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the manifest and the summaries of a store that is being opened. All methods block. */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+  private static final int MAX_READ_BYTES = 192 << 10;
 
   private final StoreDirectory directory;
   private final Set<String> unlistedFiles = new HashSet<>();
@@ -51,8 +51,8 @@ final class LogRecovery {
     return unlistedFiles;
   }
 
-  /** Passes the entries of {@code segment}, whose file is open, to {@code consumer} in order. */
-  void readEntries(Segment segment, Consumer<Summary.Item> consumer) throws IOException {
+  /** Adds the entries of {@code segment}, whose file is open, to {@code contents}. */
+  void readEntries(Segment segment, LogContents contents) throws IOException {
     byte[] bytes = new byte[segment.summaryLength];
     if (!summary.load(segment, bytes, readBytes(segment, segment.getSummaryOffset(), bytes))) {
       LOG.warn("The summary of {} is damaged; its records are read instead", getPath(segment));
@@ -64,8 +64,50 @@ final class LogRecovery {
       }
     }
     for (Summary.Reader reader = summary.createReader(segment); reader.hasNext(); ) {
-      consumer.accept(reader.next());
+      Summary.Item item = reader.next();
+      if (item.isDelta()) {
+        contents.recoverDelta(item.key(), item.entry());
+      } else {
+        contents.addEntry(item.key(), item.entry());
+      }
     }
+  }
+
+  /** Reads the bodies of the current deltas. A flush writes them in runs, so few reads do. */
+  void restoreDeltas(LogContents contents) {
+    long[] locations = contents.deltas.listLocations();
+    EntryCodec codec = new EntryCodec();
+    for (int first = 0, end; first < locations.length; first = end) {
+      end = findRunEnd(locations, first);
+      Segment segment = contents.segments.getSegment(DeltaTable.getFileNumber(locations[first]));
+      int start = DeltaTable.getOffset(locations[first]);
+      byte[] bytes = new byte[getEndOffset(locations[end - 1]) - start];
+      int length = readBytes(segment, start, bytes);
+      for (int index = first; index < end; index++) {
+        int offset = DeltaTable.getOffset(locations[index]) - start;
+        if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
+          contents.deltas.restoreDelta(
+              EntryCodec.getKey(bytes, offset),
+              locations[index],
+              codec.decodeRecord(bytes, offset),
+              EntryCodec.getRecordLength(bytes, offset));
+        }
+      }
+    }
+  }
+
+  private static int findRunEnd(long[] locations, int first) {
+    int end = first + 1;
+    while (end < locations.length
+        && DeltaTable.getFileNumber(locations[end]) == DeltaTable.getFileNumber(locations[first])
+        && getEndOffset(locations[end]) - DeltaTable.getOffset(locations[first]) < MAX_READ_BYTES) {
+      end++;
+    }
+    return end;
+  }
+
+  private static int getEndOffset(long location) {
+    return DeltaTable.getOffset(location) + DeltaTable.getEntryLength(location);
   }
 
   private static int readBytes(Segment segment, int offset, byte[] target) {

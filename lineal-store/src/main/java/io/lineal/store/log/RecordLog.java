@@ -6,6 +6,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreDirectory;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.disk.WriteQueue;
@@ -35,7 +36,8 @@ public final class RecordLog {
   private final WriteQueue writes;
   private final ManifestFiles manifestFiles;
   private final SegmentFiles segmentFiles;
-  private final SegmentTable segments = new SegmentTable();
+  private final LogContents contents;
+  private final SegmentTable segments;
   private final EntryCodec codec = new EntryCodec();
   private final SegmentWriter writer;
   private final KeyIndex index;
@@ -72,7 +74,9 @@ public final class RecordLog {
     manifestFiles = new ManifestFiles(directory);
     segmentFiles = new SegmentFiles(directory, writes);
     writer = new SegmentWriter(writes, codec, segmentBytes);
-    index = new KeyIndex(pool);
+    contents = new LogContents(pool);
+    segments = contents.segments;
+    index = contents.index;
   }
 
   /** Opens or creates a log, and rebuilds its index. It blocks, and any thread may call it. */
@@ -89,7 +93,7 @@ public final class RecordLog {
       log.recover();
       return log;
     } catch (IOException | RuntimeException e) {
-      log.index.release();
+      log.contents.release();
       log.closeFiles();
       throw e;
     }
@@ -112,9 +116,10 @@ public final class RecordLog {
       segments.addSegment(segment);
       segments.markSealed(segment);
       segment.durable = true;
-      recovery.readEntries(segment, item -> indexEntry(item.key(), item.entry()));
+      recovery.readEntries(segment, contents);
       nextOrdinal = segment.ordinal + 1;
     }
+    recovery.restoreDeltas(contents);
     metadata = manifest.metadata();
     revision = manifest.revision();
     commitNanos = tasks.getNanos();
@@ -159,8 +164,41 @@ public final class RecordLog {
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
     int entryLength =
         EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
-    indexEntry(
+    contents.addEntry(
         key, writer.addEntry(buffer, key, IndexEntry.describeRecord(record, length), entryLength));
+  }
+
+  /** Returns true if the key has a stored record that is larger than its deltas would become. */
+  public boolean canAddDelta(Key key, IndexEntry entry, int length) {
+    long cell = contents.deltas.find(key);
+    int earlierLength = cell == RecordCache.NONE ? 0 : contents.deltas.getLength(cell);
+    return earlierLength != RecordFormat.HEADER_BYTES // The stand-in of a damaged delta.
+        && earlierLength + length < Math.min(entry.recordLength(), DeltaTable.MAX_DELTA_BYTES);
+  }
+
+  /** Changes a stored record without reading it. {@link #canAddDelta} must have returned true. */
+  public void addDelta(Key key, byte[] source, int offset, int length) {
+    contents.addDelta(key, source, offset, length);
+  }
+
+  /** Returns the deltas. Only the dirty ones need {@link #appendDelta} before a commit. */
+  public RecordCache getDeltaCells() {
+    return contents.deltas.getCells();
+  }
+
+  /** Returns the delta's length. */
+  public int appendDelta(long cell) {
+    Key key = getDeltaCells().getKey(cell);
+    int length = contents.deltas.getLength(cell);
+    byte[] delta = contents.deltas.readDelta(cell);
+    SegmentWriter.Buffer buffer =
+        reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, length));
+    int entryLength =
+        EntryCodec.encodeRecord(key, delta, length, buffer.bytes(), buffer.getEndIndex());
+    EntryCodec.markDelta(buffer.bytes(), buffer.getEndIndex());
+    contents.markDeltaWritten(
+        cell, writer.addEntry(buffer, key, IndexEntry.describeRecord(delta, length), entryLength));
+    return length;
   }
 
   public void removeKey(Key key) {
@@ -179,9 +217,9 @@ public final class RecordLog {
       callback.handleRecord(Bytes.EMPTY, 0, true);
     } else if (!tryReadFromDisk(key, entry, callback)) {
       SegmentWriter.Buffer buffer =
-          requireNonNull(writer.findBuffer(segments.getSegment(entry), entry.offset()));
-      byte[] record = codec.decodeRecord(buffer.bytes(), entry.offset() - buffer.fileOffset());
-      callback.handleRecord(record, entry.recordLength(), true);
+          requireNonNull(
+              writer.findBuffer(segments.getSegment(entry.fileNumber()), entry.offset()));
+      decodeRecord(key, buffer.bytes(), entry.offset() - buffer.fileOffset(), callback);
     }
   }
 
@@ -193,7 +231,7 @@ public final class RecordLog {
     if (entry == null || !entry.isWritten()) {
       return false;
     }
-    Segment segment = segments.getSegment(entry);
+    Segment segment = segments.getSegment(entry.fileNumber());
     if (writer.findBuffer(segment, entry.offset()) != null) {
       return false;
     }
@@ -202,13 +240,14 @@ public final class RecordLog {
         entry.offset(),
         entry.length(),
         (bytes, length) -> {
-          if (!isCurrent(key, entry, segment)) {
+          IndexEntry current = contents.findIfUnmoved(key, entry, segment);
+          if (current == null) {
             readRecord(key, callback);
           } else if (codec.isIntact(bytes, 0, length, segment, entry.offset())) {
-            callback.handleRecord(codec.decodeRecord(bytes, 0), entry.recordLength(), true);
+            decodeRecord(key, bytes, 0, callback);
           } else {
             byte[] record =
-                RecordFormat.createDamaged(entry.version(), entry.origin(), entry.sequence());
+                RecordFormat.createDamaged(current.version(), current.origin(), current.sequence());
             callback.handleRecord(record, record.length, false);
           }
         });
@@ -254,15 +293,40 @@ public final class RecordLog {
 
   /** Frees the index, and closes the files in the background. The tasks must have stopped. */
   public CompletableFuture<?> close() {
-    index.release();
+    contents.release();
     return writes.close(this::closeFiles);
   }
 
-  /** Appends a copy of the intact entry at {@code offset} of {@code source}. */
-  void appendEntry(Key key, IndexEntry entry, byte[] source, int offset) {
+  /** Passes the intact, current entry at {@code offset}, with the key's delta applied. */
+  void decodeRecord(Key key, byte[] bytes, int offset, RecordCallback callback) {
+    byte[] stored = codec.decodeRecord(bytes, offset);
+    long cell = contents.deltas.find(key);
+    if (cell == RecordCache.NONE) {
+      callback.handleRecord(stored, EntryCodec.getRecordLength(bytes, offset), true);
+    } else {
+      byte[] record = contents.deltas.applyDelta(cell, stored);
+      callback.handleRecord(record, record.length, true);
+    }
+  }
+
+  /** Appends the key's delta again if {@code entry} is its current one. */
+  void relocateDelta(Key key, IndexEntry entry) {
+    long cell = contents.deltas.find(key);
+    if (cell != RecordCache.NONE
+        && contents.deltas.getLocation(cell) == DeltaTable.encodeLocation(entry)) {
+      appendDelta(cell);
+    }
+  }
+
+  /** Appends the intact, current entry at {@code offset} again, with the key's delta applied. */
+  void relocateRecord(Key key, IndexEntry entry, byte[] source, int offset) {
+    if (contents.deltas.find(key) != RecordCache.NONE) {
+      decodeRecord(key, source, offset, (record, length, _) -> appendRecord(key, record, length));
+      return;
+    }
     SegmentWriter.Buffer buffer = reserveRoom(entry.length());
     System.arraycopy(source, offset, buffer.bytes(), buffer.getEndIndex(), entry.length());
-    indexEntry(key, writer.addEntry(buffer, key, entry, entry.length()));
+    contents.addEntry(key, writer.addEntry(buffer, key, entry, entry.length()));
   }
 
   /** Hides the key's entries, all of which are in segments before {@code endOrdinal}. */
@@ -270,12 +334,13 @@ public final class RecordLog {
     SegmentWriter.Buffer buffer =
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, Long.BYTES));
     int length = EntryCodec.encodeRemoval(key, endOrdinal, buffer.bytes(), buffer.getEndIndex());
-    indexEntry(key, writer.addEntry(buffer, key, IndexEntry.describeRemoval(endOrdinal), length));
+    contents.addEntry(
+        key, writer.addEntry(buffer, key, IndexEntry.describeRemoval(endOrdinal), length));
   }
 
   /** Returns true if the index still refers to {@code entry}, and its file was not reused. */
   boolean isCurrent(Key key, IndexEntry entry, Segment segment) {
-    return !segment.retired && entry.equals(index.find(key));
+    return contents.findIfUnmoved(key, entry, segment) != null;
   }
 
   List<Segment> getSealedSegments() {
@@ -306,10 +371,6 @@ public final class RecordLog {
       segments.addSegment(segment);
     }
     return writer.reserveRoom(segment, maxLength);
-  }
-
-  private void indexEntry(Key key, IndexEntry entry) {
-    segments.replaceEntry(entry.isRemoval() ? index.remove(key) : index.put(key, entry), entry);
   }
 
   private void closeFiles() {

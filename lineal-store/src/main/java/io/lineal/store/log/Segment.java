@@ -28,8 +28,11 @@ public final class Segment {
   int summaryLength;
   int summaryChecksum;
 
-  /** The length of the entries that the index refers to. */
+  /** The length of the current entries of records and deltas. */
   int recordBytes;
+
+  /** The part of {@link #recordBytes} that is records with a delta. */
+  int outdatedBytes;
 
   /** The length of the removals that have not been carried over to a later segment. */
   int removalBytes;

@@ -38,22 +38,14 @@ final class SegmentTable {
     return sealedSegments;
   }
 
-  Segment getSegment(IndexEntry entry) {
-    return requireNonNull(segmentsByFile[entry.fileNumber()]);
+  Segment getSegment(int fileNumber) {
+    return requireNonNull(segmentsByFile[fileNumber]);
   }
 
-  /** Counts a new entry as live, and the one that it replaces, if any, as dead. */
-  void replaceEntry(@Nullable IndexEntry previous, IndexEntry entry) {
-    if (previous != null && previous.isWritten()) {
-      getSegment(previous).recordBytes -= previous.length();
-      recordBytes -= previous.length();
-    }
-    if (entry.isRemoval()) {
-      getSegment(entry).removalBytes += entry.length();
-    } else {
-      getSegment(entry).recordBytes += entry.length();
-      recordBytes += entry.length();
-    }
+  /** Counts an entry as live or, if {@code length} is negative, as dead. */
+  void countLiveBytes(int fileNumber, int length) {
+    getSegment(fileNumber).recordBytes += length;
+    recordBytes += length;
   }
 
   /** Returns the length of all live records' entries. */

@@ -33,6 +33,8 @@ final class SegmentWalk {
     /** Handles the intact entry at {@code offset} of {@code bytes}. */
     void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset);
 
+    void visitDelta(Key key, IndexEntry entry);
+
     void visitRemoval(Key key, IndexEntry entry, Segment segment);
 
     /** Handles a live record that is damaged, or stands in for one that was. */
@@ -111,7 +113,9 @@ final class SegmentWalk {
         count < MAX_STEP_ITEM_COUNT && items.hasNext() && items.getEntryOffset() < endOffset;
         count++) {
       Summary.Item item = items.next();
-      if (item.entry().isRemoval()) {
+      if (item.isDelta()) {
+        visitor.visitDelta(item.key(), item.entry());
+      } else if (item.entry().isRemoval()) {
         visitor.visitRemoval(item.key(), item.entry(), segment);
       } else if (log.isCurrent(item.key(), item.entry(), segment)
           && visitor.needsRecord(item.key())) {

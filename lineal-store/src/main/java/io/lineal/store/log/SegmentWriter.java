@@ -86,7 +86,7 @@ final class SegmentWriter {
     Segment segment = target.segment();
     IndexEntry entry = description.withLocation(segment.fileNumber, segment.dataLength, length);
     codec.putChecksum(target.bytes(), target.getEndIndex(), segment, segment.dataLength);
-    summary.add(key, entry);
+    summary.add(key, entry, EntryCodec.isDelta(target.bytes(), target.getEndIndex()));
     segment.dataLength += length;
     return entry;
   }

@@ -7,8 +7,8 @@ import java.util.zip.CRC32C;
 
 /**
  * The list of a segment's entries, from which the index is rebuilt without reading them. For each:
- * the varint key length, the key, the u8 origin, and the varints entry length, record length,
- * version, sequence and expiry time. The expiry time is 0, for never.
+ * a varint of twice the key length, plus 1 for a delta; the key, the u8 origin, and the varints
+ * entry length, record length, version, sequence and expiry time. The expiry time is 0, for never.
  */
 final class Summary {
   static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 1 + 6 * ByteCursor.MAX_VARINT_BYTES;
@@ -19,7 +19,7 @@ final class Summary {
   private int length;
 
   /** One entry of the segment. */
-  record Item(Key key, IndexEntry entry) {}
+  record Item(Key key, IndexEntry entry, boolean isDelta) {}
 
   /** Iterates over the items of a summary that does not change meanwhile. */
   final class Reader {
@@ -41,7 +41,8 @@ final class Summary {
     }
 
     Item next() {
-      int keyLength = (int) input.getVarint();
+      int lengthAndFlag = (int) input.getVarint();
+      int keyLength = lengthAndFlag / 2;
       Key key = Key.copyOf(bytes, input.getOffset(), keyLength);
       input.skip(keyLength);
       int origin = (byte) input.getByte();
@@ -56,7 +57,7 @@ final class Summary {
               input.getVarint());
       var _ = input.getVarint(); // The expiry time.
       entryOffset += entry.length();
-      return new Item(key, entry);
+      return new Item(key, entry, lengthAndFlag % 2 == 1);
     }
   }
 
@@ -64,11 +65,12 @@ final class Summary {
     return new Reader(segment.fileNumber);
   }
 
-  void add(Key key, IndexEntry entry) {
+  void add(Key key, IndexEntry entry, boolean isDelta) {
     ensureCapacity(length + MAX_ITEM_BYTES);
     byte[] keyBytes = key.getBytes();
     ByteCursor output = new ByteCursor(bytes, length);
-    output.putVarint(keyBytes.length).put(keyBytes, 0, keyBytes.length).putByte(entry.origin());
+    output.putVarint(2L * keyBytes.length + (isDelta ? 1 : 0));
+    output.put(keyBytes, 0, keyBytes.length).putByte(entry.origin());
     output.putVarint(entry.length()).putVarint(entry.recordLength());
     output.putVarint(entry.version()).putVarint(entry.sequence()).putVarint(NO_EXPIRY);
     length = output.getOffset();
@@ -91,7 +93,8 @@ final class Summary {
       int entryLength = EntryCodec.getLength(data, offset);
       add(
           EntryCodec.getKey(data, offset),
-          codec.describeEntry(data, offset).withLocation(segment.fileNumber, offset, entryLength));
+          codec.describeEntry(data, offset).withLocation(segment.fileNumber, offset, entryLength),
+          EntryCodec.isDelta(data, offset));
       offset += entryLength;
     }
     return offset == segment.dataLength;

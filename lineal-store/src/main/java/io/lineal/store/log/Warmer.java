@@ -10,7 +10,6 @@ public final class Warmer implements SegmentWalk.Visitor {
   private final RecordLog log;
   private final CacheAccess cache;
   private final SegmentWalk walk;
-  private final EntryCodec codec = new EntryCodec();
   private final Deque<Segment> remainingSegments = new ArrayDeque<>();
   private boolean running;
 
@@ -44,9 +43,13 @@ public final class Warmer implements SegmentWalk.Visitor {
   @Override
   public void visitRecord(Key key, IndexEntry entry, byte[] bytes, int offset) {
     if (needsRecord(key)) {
-      cache.addRecord(key, codec.decodeRecord(bytes, offset), entry.recordLength());
+      log.decodeRecord(
+          key, bytes, offset, (record, length, _) -> cache.addRecord(key, record, length));
     }
   }
+
+  @Override
+  public void visitDelta(Key key, IndexEntry entry) {}
 
   @Override
   public void visitRemoval(Key key, IndexEntry entry, Segment segment) {}

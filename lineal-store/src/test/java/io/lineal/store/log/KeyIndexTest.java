@@ -60,20 +60,22 @@ final class KeyIndexTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"random", "numeric", "sorted"})
-  void recordTakesAtMost48Bytes(String order) {
+  void recordTakesAtMost48BytesAtEverySize(String order) {
     Random random = new Random(1);
     List<Key> keys = new ArrayList<>();
     for (int number = 0; keys.size() < 100_000; number++) {
-      long id = order.equals("numeric") ? number : random.nextInt(400_000_000);
-      keys.add(Key.of("{" + number % 100 + "}user:" + (1_000_000_000 + id)));
+      long id = order.equals("numeric") ? 4000L * number : random.nextInt(400_000_000);
+      keys.add(Key.of("{" + random.nextInt(100) + "}user:" + (1_000_000_000 + id)));
     }
     if (order.equals("sorted")) {
       keys.sort(null);
     }
-    keys.forEach(
-        key -> index.put(key, new IndexEntry(900, 9_000_000, 1200, 2200, 4, 300, 1L << 33)));
-
-    assertThat(index.getUsedBytes() / index.getKeyCount()).isLessThanOrEqualTo(48);
+    for (Key key : keys) {
+      index.put(key, new IndexEntry(900, 9_000_000, 1200, 2200, 4, 300, 1L << 33));
+      if (index.getKeyCount() > 5000) {
+        assertThat(index.getUsedBytes() / index.getKeyCount()).isLessThanOrEqualTo(48);
+      }
+    }
   }
 
   @Test

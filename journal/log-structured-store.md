@@ -1,0 +1,76 @@
+# A log-structured store
+
+## Problem
+
+With ten times more data than cache, a site saturated at 87,000 operations/s and 6,900 per core. A miss cost 70 us of CPU,
+most of it a thread's sleep and wake-up and RocksDB's lookup, and a write cost 16 KB of disk traffic
+([beyond-memory.md](beyond-memory.md)). RocksDB also deadlocked on a full disk, and one bad block cost a whole replica, because a block
+that fails its checksum does not say which keys it had.
+
+## The roofline of `dense-site.toml`
+
+At 190,000 operations/s: 152,000 reads of 185,000 records, and 38,000 writes, each applied at two replicas. The caches hold
+about a tenth of the records. One disk does 115,000 to 150,000 asynchronous reads/s, at 7 us of CPU each.
+
+| Work | Per second | Each, us | Cores | Disk reads/s |
+| --- | --- | --- | --- | --- |
+| Records served | 185,000 | 3 | 0.55 | |
+| Read misses, at 20% | 37,000 | 10 | 0.37 | 37,000 |
+| Updates: the master's miss, at 85% | 32,000 | 10 | 0.32 | 32,000 |
+| Updates: the standby's miss | 32,000 | 10 | 0.32 | 32,000 |
+| Ordering and applying | 76,000 | 4 | 0.30 | |
+| Records written back or cleaned | 125,000 | 3 | 0.38 | 1,000, large |
+| The queue, sockets and wake-ups | | | 2 | |
+| Sum | | | 4.2 | 102,000 |
+
+The disk's reads are the first limit, at 70 to 90%. The hot set is redrawn every minute, and for a moment most reads then miss.
+
+## Decisions
+
+**Whole keys in a sorted index, not hashes.** Aerospike keeps 20-byte digests. But scans, copies and feed snapshots resume after a key in
+(slot, key) order, and that position is part of stored and wire formats. With hashes, a page of a slot needs the keys of all its 24,000
+records from disk, and a hash tag can put millions in one slot. Front-coded keys in 4 KiB leaves cost about as much for keys like
+`user:123456789`, answer absent keys exactly, and let a catch-up filter by sequence with no disk read. The price: memory grows with the key's length.
+
+**RocksDB as the durable index** was not built. Each write-back and each cleaned record would be a RocksDB write (measured at 14 us in
+[checkpoints.md](checkpoints.md)), against about 1 us for the index in memory and 25 bytes of summary.
+
+**Only sealed segments count.** The first sketch recovered an open segment by scanning it to the first bad checksum. That cannot tell a torn
+write from a flipped byte, and a small cluster has all its data in that segment. Instead a checkpoint seals the segment, and the manifest lists
+only sealed ones, so recovery never sees a torn write. Small segments are merged later.
+
+**Two manifests, overwritten in turn.** A rename needs free space and a journal commit. Two files that alternate would silently roll back after a flipped byte
+in the newer, to a list of segments that have been reused. Writing both each time gives one answer in either case.
+
+**One open segment.** Keeping the cleaner's output apart from new writes would lower write amplification under skew, but recovery could no longer order
+entries by their position. Writes have an exponent of only 0.5 here. Not built.
+
+**Compression on the shard's thread.** On another thread, a record would have to stay pinned until its location is known. It costs about 2.5 us a record, in steps of 0.2 ms.
+
+**`RWF_NOWAIT`.** `io_submit` otherwise blocks on the inode's lock while the open segment grows, and on a full device queue. A refused read is repeated on a thread.
+
+**Space against writes.** For uniform updates and greedy cleaning, by arithmetic:
+
+| Files over live data | 1.25 | 1.45 | 1.6 |
+| --- | --- | --- | --- |
+| Records written per record changed | 2.7 | 1.8 | 1.6 |
+
+1.45 leaves room for summaries and spare files within 1.6.
+
+**Damage is repaired by the record.** The index knows a damaged record's version, so a stand-in can take its place, follow the key's deltas, and be replaced by exactly
+that version from any replica. Two simpler rules were rejected on paper. Taking any newer version puts the leader ahead of its site's log, and a `MONOTONIC` read could go backwards after a failover.
+Blocking the applier until the version arrives never ends for a key that its master keeps writing, since peers have only later versions.
+
+## Updates without a read
+
+The standby's misses are a third of the disk's reads, and with five sites nine of ten applies are at a standby or an importing leader.
+
+| Design | Why not |
+| --- | --- |
+| Deltas in memory only, merged by each checkpoint | Saves no read, except by sweeping all files every 2 minutes: 290 MB/s here, and worse at full size |
+| Deltas on disk only | A miss costs two reads, and so does the second update of a key, which is about every other one |
+| **Deltas in the log and in memory, merged by the cleaner** | Chosen. About 410 bytes of memory each, for at most a quarter of the records and half of the cache |
+
+When deltas fill their memory and no segment has enough of them, updates read their record as before. Cleaning anyway would rewrite 16 MiB to merge a few.
+
+## Measurements

@@ -1,0 +1,103 @@
+package io.lineal.store.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.memory.PagePool;
+import org.jspecify.annotations.Nullable;
+
+/** Which entries of the log are current: the key index, the deltas, and each segment's counts. */
+final class LogContents {
+  final KeyIndex index;
+  final DeltaTable deltas;
+  final SegmentTable segments = new SegmentTable();
+
+  LogContents(PagePool pool) {
+    index = new KeyIndex(pool);
+    deltas = new DeltaTable(pool);
+  }
+
+  /** Makes a record or a removal the key's current entry. */
+  void addEntry(Key key, IndexEntry entry) {
+    IndexEntry previous = entry.isRemoval() ? index.remove(key) : index.put(key, entry);
+    if (entry.isRemoval()) {
+      segments.getSegment(entry.fileNumber()).removalBytes += entry.length();
+    } else {
+      segments.countLiveBytes(entry.fileNumber(), entry.length());
+    }
+    if (previous == null || !previous.isWritten()) {
+      return;
+    }
+    segments.countLiveBytes(previous.fileNumber(), -previous.length());
+    long cell = deltas.find(key);
+    if (cell != RecordCache.NONE) {
+      segments.getSegment(previous.fileNumber()).outdatedBytes -= previous.length();
+      moveDelta(deltas.getLocation(cell), DeltaTable.NO_LOCATION);
+      deltas.getCells().remove(cell);
+    }
+  }
+
+  /** Adds the delta at {@code offset} of {@code source} to a key that has a stored record. */
+  void addDelta(Key key, byte[] source, int offset, int length) {
+    long cell = deltas.find(key);
+    advanceRecord(key, requireNonNull(index.find(key)), cell, source, offset);
+    deltas.addDelta(key, cell, source, offset, length);
+  }
+
+  /** Notes the entry of a delta, which counts as damaged until its body is restored. */
+  void recoverDelta(Key key, IndexEntry entry) {
+    IndexEntry record = index.find(key);
+    if (record == null) {
+      return; // The record's segment was cleaned, so a later entry replaces both.
+    }
+    byte[] standIn = RecordFormat.createDamaged(entry.version(), entry.origin(), entry.sequence());
+    long cell = deltas.find(key);
+    long location = DeltaTable.encodeLocation(entry);
+    advanceRecord(key, record, cell, standIn, 0);
+    moveDelta(
+        cell == RecordCache.NONE ? DeltaTable.NO_LOCATION : deltas.getLocation(cell), location);
+    deltas.restoreDelta(key, location, standIn, standIn.length);
+  }
+
+  void markDeltaWritten(long cell, IndexEntry entry) {
+    moveDelta(deltas.getLocation(cell), DeltaTable.encodeLocation(entry));
+    deltas.markWritten(cell, DeltaTable.encodeLocation(entry));
+  }
+
+  /** Returns the key's entry if it is still at {@code entry}'s location in {@code segment}. */
+  @Nullable IndexEntry findIfUnmoved(Key key, IndexEntry entry, Segment segment) {
+    IndexEntry current = segment.retired ? null : index.find(key);
+    return current != null
+            && current.isWritten()
+            && current.fileNumber() == entry.fileNumber()
+            && current.offset() == entry.offset()
+        ? current
+        : null;
+  }
+
+  void release() {
+    index.release();
+    deltas.getCells().release();
+  }
+
+  /** The index names a record's latest mutation, although its location has an earlier one. */
+  private void advanceRecord(Key key, IndexEntry record, long cell, byte[] header, int offset) {
+    if (cell == RecordCache.NONE) {
+      segments.getSegment(record.fileNumber()).outdatedBytes += record.length();
+    }
+    index.put(key, record.withMutation(header, offset));
+  }
+
+  private void moveDelta(long oldLocation, long newLocation) {
+    if (oldLocation != DeltaTable.NO_LOCATION) {
+      segments.countLiveBytes(
+          DeltaTable.getFileNumber(oldLocation), -DeltaTable.getEntryLength(oldLocation));
+    }
+    if (newLocation != DeltaTable.NO_LOCATION) {
+      segments.countLiveBytes(
+          DeltaTable.getFileNumber(newLocation), DeltaTable.getEntryLength(newLocation));
+    }
+  }
+}
