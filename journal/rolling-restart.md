@@ -104,3 +104,5 @@ warm-up of starting nodes and at a load average of 80 to 95, passed too: 1,174,7
 restarting. Nothing was lost. There were four unplanned failovers, the first 13 s after the cluster's start and all within
 80 s, while 25 cold JVMs were compiling. It was not rerun. I have not excluded that compiling without uncommon traps
 ([tail-latency.md](tail-latency.md)) made that period worse; the two passing runs above came before that change.
+
+[health.md](health.md#live-leaders-that-were-fenced) has the likely cause of those failovers, and what was changed.

@@ -1,0 +1,85 @@
+# Health means progress
+
+## The problem
+
+A replica counted as healthy while its thread sent heartbeats, and as dead after 300 ms without one. Both were wrong.
+
+- A leader with a hung or throttled disk, or cut from the other sites, kept its partition for as long as the fault lasted.
+  One that was cut from its queue got the partition back 5 s after it had lost it.
+- Live leaders were fenced on busy virtual machines, which failed `rolling-restart` ([rolling-restart.md](rolling-restart.md)). Two replicas
+  that were cut only from each other fenced each other 48 times in 20 s.
+
+All timings are single runs on a 32-core machine that other work kept at a load average of 70 to 275.
+
+## Slow, or only overloaded?
+
+Age alone does not tell. A leader reads far more than its standby, so under overload the leader always looks worse, and the
+leadership would alternate for ever. Three rules prevent that:
+
+1. A store is slow only if an operation is old **and** few complete.
+2. A leader that follows a slow one, and is slow before it has had 5 healthy seconds, stays.
+3. A replica whose reads were slow must pass a burst of 64 one-record scans. An idle standby at 20 IOPS has no symptom, and would
+   get the leadership back every 5 s.
+
+| Considered, not built | Why not |
+| --- | --- |
+| Only a doubling wait before each return | Equal overload would still move the leader, only less often. It remains for faults that no probe shows |
+| A rate floor per node | The core knows one replica, and a floor divided by the partition count is near 0 in a large cluster |
+| Loads of random keys as the probe | An index or a filter answers them without the disk |
+| A planned handover for an impaired leader | It waits until every entry is applied, which is what does not happen |
+
+| `check --sites 2 --duration 1 --scenario` | Longest write gap, ms | At the return, ms | The release, three sites |
+| --- | --- | --- | --- |
+| `full-disk` | 170 | 217 | 0.7 s; not ready for 17 s after the fault |
+| `slow-disk` | 1,120 (1,688 on RocksDB at a load of 167) | 207 | |
+| `hung-disk` | 1,084 (1,577 likewise) | 213 | 21.0 s |
+| `cut-from-queue` | 1,889 at a load of 275 | 570 | 3.8 s |
+| `cut-from-sites` | 1,937 at a load of 275 | 474 | 22.3 s |
+| `cut-from-standby` | 609, no failover | 302 | 48 failovers |
+
+## A node that is cut from the other sites
+
+Leaders already know which sites they reach, but that also depends on the membership. Comparing it with a standby's pings would have
+moved the leader every 2 s while a site was refused. Both roles therefore ping, and leadership moves only to a strict superset.
+
+The first version pinged every 400 ms and handed over in the planned way: a gap of 2,803 ms, of which 310 to 440 were spent waiting for
+replies from the sites that were cut off. Faster pings then made standbys report false cuts, four times in one rolling restart, because
+a standby hears of another site's new leader up to 500 ms after its own leader. A standby now waits longer before it blames itself.
+
+## Live leaders that were fenced
+
+My first guess was a shortage of CPU. It did not reproduce: the release passed `rolling-restart` at five sites twice, at load averages of
+50 to 150, and had no failover with 64 busy loops on the four cores of a two-site cluster. Linux gives a thread that has slept
+a CPU within a few slices. The failed runs had been on virtual machines with busy hosts, where a whole CPU stops.
+
+To imitate that, each of four storage nodes got SIGSTOP for 20 to 120 ms about four times a second, and for 400 to 700 ms in 4% of the cases,
+for 55 s at 5,000 operations/s. **The release failed over 54 times, and this build never.** The imitation is generous in one way: its long stops come
+among short ones. One long stop on an otherwise idle machine looks like a freeze, and still costs a failover.
+
+| Evidence | Covers |
+| --- | --- |
+| The delays of both replicas' ticks, summed with a half-life of 7 s | A busy machine. Each counts 100 ms at most, so that one freeze does not slow the detection of the next |
+| The announcements of the leader's control thread | A shard that is cold or blocked while its process runs |
+| The growth of the log, which an idle leader keeps up with empty entries | A cut between the two replicas |
+| The queue's answers to those probes | A standby that is itself cut off. Its pending open used to fence the leader at the heal |
+
+The same cluster then had gaps of 548 ms for a killed leader and 558 ms for a frozen one (`bench --fault`, one failure each).
+
+Reading the code showed three more ways to fail a rolling restart on such a machine. A stopping leader left without a handover if its standby's
+last status was 250 ms old. A former leader fenced a successor that took 300 ms to answer. And every log line was a blocking write
+on a shard thread.
+
+## The standby that stayed 12 s behind
+
+The first guess in [fault-check.md](fault-check.md#runs-on-one-machine) reproduces. `Applier` requested each entry's keys once, however far
+ahead. A backlog larger than the cache evicted them, and from then on each was loaded alone, so the standby's rate was one
+disk read at a time. That needs slow reads to fall below the write rate, which is plausible at the load average of 50 that the run had.
+
+With a store of 64 records and loads of 20 ms, the simulator shows it every time: 98 of 1,000 changes in 2 s. `KeyPrefetcher` halves
+its window at such a miss and requests the keys again, and applies all 1,000 in that time (`BacklogScenarioTest`). I did not repeat the run on real processes.
+
+## Limits
+
+- The floors are per replica and fixed. A disk that serves over 500 reads a second is slow only once a read has waited 3 s.
+- A node that stays impaired keeps its replicas. Only a silent one has them moved after `failover.rebuild_delay`.
+- An idle leader appends for a silent standby for 10 minutes. A longer cut with no writes costs a failover that often.
