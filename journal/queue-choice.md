@@ -1,5 +1,7 @@
 # The choice of queue
 
+BookKeeper was later replaced: see [queue-protocol.md](queue-protocol.md).
+
 ## Problem
 
 A partition log needs one writer, a fence, an fsync on a majority, and no stall when one of three
