@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Function;
@@ -79,11 +81,16 @@ public final class Lineal {
     }
     int exitCode = createCommandLine(command).setOut(output).setErr(errors).execute(arguments);
     errors.flush();
-    if (output.checkError() && exitCode == ExitCode.OK) {
+    if (output.checkError() && exitCode == ExitCode.OK && !isOutputAPipe()) {
       errors.println("lineal: cannot write to standard output");
       return ExitCode.SOFTWARE;
     }
     return exitCode;
+  }
+
+  /** A reader such as {@code head} closes its pipe on purpose. */
+  private static boolean isOutputAPipe() throws IOException {
+    return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
   }
 
   /** The JVM substitutes U+FFFD for the bytes that it cannot decode. */

@@ -66,7 +66,9 @@ final class LocaleTest {
   }
 
   @Test
-  void outputThatCannotBeWrittenIsAFailure() throws Exception {
+  void fullDiskIsAFailureButAClosedPipeIsNot() throws Exception {
+    assertThat(runScript("{ lineal --version; echo status $? >&2; } | true").errors())
+        .contains("status 0");
     runScript("lineal --version >/dev/full").assertFailure(1, "cannot write to standard output");
   }
 
