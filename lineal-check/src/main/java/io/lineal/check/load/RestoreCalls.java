@@ -27,6 +27,9 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
 
   /** Records {@code record} as an {@code ANY} read, so that P4 compares it with its timeline. */
   public void addRead(VersionedRecord record) {
+    if (KeyClass.HASH.containsKey(record.getKey().toString())) {
+      return; // Hash commands report no versions, so the key has no timeline.
+    }
     long nowNanos = recorder.getElapsedNanos();
     recorder.addCall(
         new Call(
