@@ -34,6 +34,7 @@ final class Sequencer {
   private final HotKeyLimiter hotKeyLimiter;
   private final Overlay overlay = new Overlay();
   private final CallQueue waitingWrites;
+  private final LogSpaceLimiter logSpace;
   private final long maxOrderedBytes;
   private long orderedBytes;
 
@@ -45,6 +46,7 @@ final class Sequencer {
     this.calls = calls;
     this.movePolicy = new MovePolicy(host, replication);
     this.hotKeyLimiter = partition.state().getHotKeyLimiter();
+    this.logSpace = new LogSpaceLimiter(host);
     this.waitingWrites = new CallQueue(host, calls, this::hasCapacity);
     this.maxOrderedBytes = host.settings().memoryLimits().getOrderedBytes();
   }
@@ -52,6 +54,7 @@ final class Sequencer {
   void tick() {
     movePolicy.tick();
     hotKeyLimiter.removeExpiredLimits();
+    logSpace.tick(replication.getLogBytes());
     resumeWrites();
   }
 
@@ -64,7 +67,7 @@ final class Sequencer {
   }
 
   private boolean hasCapacity() {
-    return orderedBytes < maxOrderedBytes && appender.hasWriteCapacity();
+    return orderedBytes < maxOrderedBytes && appender.hasWriteCapacity() && logSpace.hasCapacity();
   }
 
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
@@ -206,6 +209,7 @@ final class Sequencer {
     // O1: the overlay holds the whole record, and an entry can have two encodings.
     long heldBytes = record.length + 2L * mutation.getLength();
     orderedBytes += heldBytes;
+    logSpace.countBytes(mutation.getLength());
     Call.CommittedWrite result =
         new Call.CommittedWrite(
             Arrays.copyOf(record, RecordFormat.HEADER_BYTES), effect.affectedCount());

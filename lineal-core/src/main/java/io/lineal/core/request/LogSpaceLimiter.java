@@ -1,0 +1,49 @@
+package io.lineal.core.request;
+
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/**
+ * O5: spreads the free space of a log over the time that a checkpoint needs to free more. Writes
+ * that outrun the checkpoints are then slowed, instead of stopped for seconds by a full log.
+ */
+final class LogSpaceLimiter {
+  private static final long HORIZON_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final long MAX_TICK_NANOS = Duration.ofMillis(100).toNanos();
+
+  // A log that cannot be trimmed still fills, so that its writes get QUEUE_FULL.
+  private static final int MIN_SPREAD_DIVISOR = 32;
+  private static final long MIN_SPREAD_BYTES = 512 << 10;
+
+  private final Host host;
+  private long allowanceBytes = Long.MAX_VALUE;
+  private long tickNanos;
+
+  LogSpaceLimiter(Host host) {
+    this.host = host;
+    this.tickNanos = host.getNanos();
+  }
+
+  boolean hasCapacity() {
+    return allowanceBytes > 0;
+  }
+
+  void countBytes(int byteCount) {
+    allowanceBytes -= byteCount;
+  }
+
+  void tick(long logBytes) {
+    long elapsedNanos = Math.min(host.getNanos() - tickNanos, MAX_TICK_NANOS);
+    tickNanos = host.getNanos();
+    long maxBytes = host.settings().maxLogBytes();
+    long freeBytes = maxBytes - logBytes;
+    if (freeBytes <= 0 || freeBytes > maxBytes / 2) {
+      allowanceBytes = Long.MAX_VALUE;
+      return;
+    }
+    long spreadBytes =
+        Math.max(freeBytes, Math.max(maxBytes / MIN_SPREAD_DIVISOR, MIN_SPREAD_BYTES));
+    allowanceBytes =
+        Math.min(allowanceBytes, 0) + (long) ((double) spreadBytes * elapsedNanos / HORIZON_NANOS);
+  }
+}
