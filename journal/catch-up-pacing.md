@@ -116,3 +116,37 @@ before copying would avoid it.
 - The limit on CPU time sees one thread. On a machine whose cores are all busy, threads get less than two thirds anyway, and
   only the windows slow the catch-up: three sites on one 8-core machine still refused 8,400 requests.
 - Live entries can also exceed 256 KiB, and a heap that grows can still commit a large page.
+
+## A window from the round trip
+
+Over links of 20 Mbit/s, 223 of 589 remote writes failed during a catch-up. I could not reproduce that with the local proxy, whose
+connections share a link equally: every write took under 200 ms. It appeared once the connections shared one queue. For that I let
+`DelayedStream` read up to 1 s ahead instead of `Link.TURN_NANOS`. The simulator's `SharedLink` is such a link too.
+
+| Option | Verdict |
+| --- | --- |
+| Separate connections, or priority | They were separate already. A router's queue ignores both |
+| A window of the delivery rate times the round trip plus a target | Not built. It keeps a standing queue, so the minimum round trip cannot be measured again, and a longer route looks like congestion for ever |
+| One-way delays | Not built. They would tell the directions apart, but depend on the clocks' drift |
+| **Grow while the window is used, and drain the queue at 80 ms** | Built. Two reductions that leave the delay as it was end the reductions, which is what the limit removed above lacked |
+
+Three sites, four partitions, 80 MB behind in each direction, and 10 remote writes a second from each side; single runs on a busy machine.
+The writes that were sent before the heal are not counted.
+
+| | 0.1.0 | With the window |
+| --- | --- | --- |
+| 20 Mbit/s, replay: failed writes | 730 of 776; none succeeded for 36 s | 0 of 982; the slowest took 526 ms |
+| The same: use of the links | 100% | 94 to 100% in one direction, and 45 to 70% in the other until that ended |
+| 20 Mbit/s, half the records written three times, a retention of 64 MB | Not run with one queue | 0 of 782; 371 ms; 85 to 99% |
+| 20 Mbit/s, half the records, 16 partitions | Not run | 0 of 581; 284 ms |
+| 1 Gbit/s, two sites, 1 GB: seconds until the link is full; its use then | 1; 100% | 3; 100% |
+
+What the simulator showed on the way:
+
+- The window grew while a lost batch blocked the stream, and the queue then reached 600 ms. It now grows only by sending.
+- The last page of a range is empty, so the next requests were taken for small, and records of 500 KB queued for 1.5 s. The estimate now decays slowly.
+- Such a record queues for 200 ms by itself, which kept the link at 63%. Judging over two intervals while a flow pauses gave 74%.
+- A stream that had been told of a trimmed mutation stayed stopped after delayed batches had passed it. That was older than this change.
+
+Open: both directions share one window, so one of two simultaneous catch-ups can get half its link. A feed's reads of another
+site's log are not in the window. No run used real routers, or packet loss.
