@@ -10,6 +10,7 @@ import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.files.PrivateFiles;
+import io.lineal.net.HostResolver;
 import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeSettings;
 import io.lineal.security.SecurityLoader;
@@ -64,6 +65,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    HostResolver.shortenJvmCache();
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
     Ports.checkAvailable(node.name(), node.getListenAddresses());

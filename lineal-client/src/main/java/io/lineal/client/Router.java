@@ -111,7 +111,7 @@ final class Router {
   /** Returns the connection on which {@code call} should be sent now, or null if it must wait. */
   @Nullable Connection selectConnection(Call<?> call) {
     if (call.node != Call.ROUTED) {
-      return selectNodeConnection(call.node, call.partition);
+      return selectNodeConnection(call.node, getShard(call));
     }
     Route route = routes.get(call.partition);
     List<Connection> readers = route.readers();
@@ -136,17 +136,22 @@ final class Router {
     return prefersStandby ? 1 : 0;
   }
 
-  private @Nullable Connection selectNodeConnection(int node, int partition) {
+  /** A node that does not know its cluster's ID yet admits clients only to shard 0. */
+  private int getShard(Call<?> call) {
+    return call instanceof StatusCall
+        ? 0
+        : topology.partitions().get(call.partition).replicas().stream()
+            .filter(replica -> replica.node() == call.node)
+            .mapToInt(Topology.Replica::shard)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private @Nullable Connection selectNodeConnection(int node, int shard) {
     String address = nodeAddresses.get(node);
     if (address == null) {
       return null;
     }
-    int shard =
-        topology.partitions().get(partition).replicas().stream()
-            .filter(replica -> replica.node() == node)
-            .mapToInt(Topology.Replica::shard)
-            .findFirst()
-            .orElse(0);
     Connection connection = getConnection(address, shard);
     return connection.prepareToSend() && connection.getNode() == node ? connection : null;
   }

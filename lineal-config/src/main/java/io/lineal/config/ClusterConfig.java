@@ -52,7 +52,7 @@ public record ClusterConfig(
                   Units.formatSize(settings.maxLogBytes())));
     }
     TopologyValidator validator =
-        new TopologyValidator(replicaCount, insecure || securityDirectory.isPresent());
+        new TopologyValidator(replicaCount, insecure, securityDirectory.isPresent());
     sites.forEach(validator::addSiteWithNodes);
   }
 

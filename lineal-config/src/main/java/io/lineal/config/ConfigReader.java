@@ -78,7 +78,7 @@ final class ConfigReader {
     var reader =
         new ConfigReader(
             file,
-            new TopologyValidator(replicaCount, insecure || securityDirectory.isPresent()),
+            new TopologyValidator(replicaCount, insecure, securityDirectory.isPresent()),
             siteNames);
     List<SiteConfig> sites = siteSections.stream().map(reader::readSite).toList();
     return root.getSection("queue")

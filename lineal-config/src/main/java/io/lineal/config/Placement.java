@@ -66,7 +66,10 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
     return partition % threadCount;
   }
 
-  /** Refuses {@code node} if a member has its name or its ID, but not both, or one of its ports. */
+  /**
+   * Refuses {@code node} if a member has its name or its ID, but not both, or if it is new and a
+   * member has one of its ports. Members may take over each other's addresses (N5).
+   */
   public void checkIdentity(StorageNodeConfig node) {
     for (StorageNodeConfig member : listNodes()) {
       boolean sameName = member.name().equalsIgnoreCase(node.name());
@@ -82,7 +85,8 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
                 member.name(),
                 member.id()));
       }
-      if (!sameId && !Collections.disjoint(member.getAddresses(), node.getAddresses())) {
+      if (findNode(node.id()) == null
+          && !Collections.disjoint(member.getAddresses(), node.getAddresses())) {
         throw new ConfigException(
             "%s has an address of the member %s".formatted(node.name(), member.name()));
       }

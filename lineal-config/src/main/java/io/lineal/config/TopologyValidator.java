@@ -8,12 +8,14 @@ import java.util.Map;
 final class TopologyValidator {
   private final int replicaCount;
   private final boolean anyHostAllowed;
+  private final boolean secured;
   private final Map<String, String> ownerByResource = new HashMap<>();
   private int siteCount;
 
-  TopologyValidator(int replicaCount, boolean anyHostAllowed) {
+  TopologyValidator(int replicaCount, boolean insecure, boolean secured) {
     this.replicaCount = replicaCount;
-    this.anyHostAllowed = anyHostAllowed;
+    this.anyHostAllowed = insecure || secured;
+    this.secured = secured;
   }
 
   int getSiteCount() {
@@ -50,6 +52,11 @@ final class TopologyValidator {
     }
     claimResource("node name " + node.name().toLowerCase(Locale.ROOT), "another node");
     claimResource("data_directory %s on %s".formatted(node.dataDirectory(), node.host()), owner);
+    if (secured && node.host().contains("_")) {
+      throw new ConfigException(
+          "host %s of %s contains '_', which TLS does not allow in a name; use an alias or an IP address"
+              .formatted(node.host(), owner));
+    }
     for (Address address : node.getAddresses()) {
       claimResource("address " + address, owner);
       checkExposure(address, owner);

@@ -163,6 +163,45 @@ class ClusterConfigTest {
   }
 
   @Test
+  void listenHostDiffersFromTheAdvertisedOneAndIsCheckedToo() throws IOException {
+    String text =
+        VALID.replace("host = \"127.0.0.1\"", "host = \"127.0.0.1\"\nlisten_host = \"0.0.0.0\"");
+    assertThatThrownBy(() -> readText(text))
+        .hasMessageContaining("host 0.0.0.0 of node west-0 is not a loopback");
+
+    ClusterConfig config = readText("insecure = true\n" + text);
+    assertThat(config.getNode("west-0").getAddresses()).contains(new Address("127.0.0.1", 1000));
+    assertThat(config.getNode("west-0").getListenAddresses())
+        .contains(new Address("0.0.0.0", 1000));
+    Path file = directory.resolve("written.toml");
+    config.write(file);
+    assertThat(ClusterConfig.read(file)).isEqualTo(config);
+  }
+
+  @Test
+  void refusesAnUnderscoreInAHostOnlyWithTls() throws IOException {
+    String text = VALID.replace("host = \"127.0.0.1\"", "host = \"app_store_1\"");
+
+    assertThat(readText("insecure = true\n" + text).getNode("west-0").host())
+        .isEqualTo("app_store_1");
+    assertThatThrownBy(() -> readText("security_directory = '/keys'\n" + text))
+        .hasMessageContaining("TLS does not allow");
+  }
+
+  @Test
+  void onlyAMemberMayTakeOverAnotherMembersAddress() throws IOException {
+    ClusterConfig config = readText(VALID);
+    Placement placement = Placement.createInitial(config);
+
+    placement.checkIdentity(
+        new StorageNodeConfig(1, 0, "west-1", "127.0.0.1", 1000, 1, 2, directory));
+    StorageNodeConfig added =
+        new StorageNodeConfig(9, 0, "added", "127.0.0.1", 1000, 1, 2, directory);
+    assertThatThrownBy(() -> placement.checkIdentity(added))
+        .hasMessageContaining("has an address of the member west-0");
+  }
+
+  @Test
   void refusesInconsistentOverrides() throws IOException {
     ClusterConfig config = readText(VALID);
 

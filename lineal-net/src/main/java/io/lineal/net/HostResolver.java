@@ -6,6 +6,7 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,15 @@ public final class HostResolver {
 
   public HostResolver(Lookup lookup) {
     this.lookup = lookup;
+  }
+
+  /**
+   * Makes the JVM look names up again after seconds, instead of 30 s. It affects the whole process,
+   * so only a node calls it, before its first lookup.
+   */
+  public static void shortenJvmCache() {
+    Security.setProperty("networkaddress.cache.ttl", "2");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   /**

@@ -183,9 +183,14 @@ class NativePortTest {
   void handshakeRefusesOtherProtocolsAndClusters() throws IOException {
     Map<String, byte[]> openingsByCause =
         Map.of(
-            "expects the Lineal native protocol", encodeText("GET / HTTP/1.1\r\n\r\n"),
-            "expected HELLO", WireClient.encodeFrames(new PingFrame(1)),
-            "another cluster", WireClient.encodeFrames(new HelloFrame(0, 1, "name other")));
+            "expects the Lineal native protocol",
+            encodeText("GET / HTTP/1.1\r\n\r\n"),
+            "expected HELLO",
+            WireClient.encodeFrames(new PingFrame(1)),
+            "another cluster of the same name",
+            WireClient.encodeFrames(HelloFrame.forClient(1, 1, "")),
+            "another cluster",
+            WireClient.encodeFrames(new HelloFrame(0, 1, "name other")));
     for (Map.Entry<String, byte[]> entry : openingsByCause.entrySet()) {
       try (WireClient client = new WireClient(node)) {
         client.sendBytes(entry.getValue());

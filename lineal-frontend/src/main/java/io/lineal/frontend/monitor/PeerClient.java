@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.net.Dialer;
+import io.lineal.net.HostResolver;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -26,6 +28,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class PeerClient {
   private final StorageNodeConfig self;
   private final @Nullable NodeTls tls;
   private final Bootstrap bootstrap;
+  private final Optional<InetSocketAddress> wanProxy;
 
   public PeerClient(
       ClusterConfig config,
@@ -48,14 +53,14 @@ public final class PeerClient {
     this.config = config;
     this.self = self;
     this.tls = tls;
+    this.wanProxy = config.wanProxy().map(Address::toSocketAddress);
     this.bootstrap = new Bootstrap().group(group).channel(channelClass);
   }
 
   /** Returns the body of a 200 response, or fails within a fixed timeout. */
   CompletableFuture<String> fetch(StorageNodeConfig peer, String path) {
     CompletableFuture<String> body = new CompletableFuture<>();
-    // Resolving a host name blocks, so it must not happen on an event loop.
-    Thread.startVirtualThread(() -> sendRequest(peer, path, body));
+    sendRequest(peer, path, body);
     return body.orTimeout(TIMEOUT_MILLIS, MILLISECONDS);
   }
 
@@ -65,16 +70,17 @@ public final class PeerClient {
         new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
     request.headers().set(HttpHeaderNames.HOST, address.toString());
     ChannelFuture connection =
-        bootstrap
-            .clone()
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    addHandlers(channel, peer, body);
-                  }
-                })
-            .connect(address.toSocketAddress());
+        new Dialer(HostResolver.SYSTEM, address.toHostPort())
+            .connect(
+                bootstrap
+                    .clone()
+                    .handler(
+                        new ChannelInitializer<>() {
+                          @Override
+                          protected void initChannel(Channel channel) {
+                            addHandlers(channel, peer, body);
+                          }
+                        }));
     connection.addListener(
         result -> {
           if (result.isSuccess()) {
@@ -92,13 +98,9 @@ public final class PeerClient {
 
   private void addHandlers(
       Channel channel, StorageNodeConfig peer, CompletableFuture<String> body) {
-    if (peer.site() != self.site() && config.wanProxy().isPresent()) {
+    if (peer.site() != self.site() && wanProxy.isPresent()) {
       String siteName = config.sites().get(self.site()).name();
-      channel
-          .pipeline()
-          .addLast(
-              new Socks5ProxyHandler(
-                  config.wanProxy().get().toSocketAddress(), siteName, siteName));
+      channel.pipeline().addLast(new Socks5ProxyHandler(wanProxy.get(), siteName, siteName));
     }
     if (tls != null) {
       channel.pipeline().addLast(tls.createClientHandler(peer.getHttpAddress()));
