@@ -271,8 +271,10 @@ final class SecuredPortsTest {
             secured.getSite().queueNodes().stream()
                 .anyMatch(node -> completesHandshake(context, node.quorumPort()));
         case ELECTION -> completesHandshake(context, queueNode.electionPort());
-        // The health report begins with the ready flag.
-        case REPAIR -> exchangeText(context, queueNode.repairPort(), "\1\1").startsWith("\1");
+        // The reply to a health request begins with the node's identity.
+        case REPAIR ->
+            exchangeText(context, queueNode.repairPort(), "\2\1")
+                .contains(queueNode.getBookieAddress().toString());
       };
     } catch (SocketTimeoutException e) {
       throw e;
