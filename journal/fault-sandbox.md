@@ -55,3 +55,27 @@ builds, at load averages of 40 to 150, so the gaps are indicative.
 
     LINEAL_NO_PINNING=1 bin/lineal check --scenario NAME --sites 3 --duration 1
 
+| Scenario | Nodes of 0.1.0, imports by reference | 12e06f9 |
+| --- | --- | --- |
+| `full-disk` | Passed, 0.7 s. With `--sites 1 --rate 3000`: no write for 189 s, until the run ended | 0.3 s |
+| `slow-disk` | 20.4 s | 1.2 s |
+| `hung-disk` | 21.0 s | 1.4 s |
+| `cut-from-queue` | 3.8 s | 1.1 s |
+| `cut-from-sites` | 22.3 s | 1.1 s |
+| `cut-from-standby` | Passed, 0.4 s, but with 48 failovers | 0.2 s, no failover |
+| `slow-queue-node` | 6.7 s | **Failed**, 5.5 s |
+| `new-address` | 12.5 s | 0.7 s, two sites. A first run failed with 57 s, while the whole machine stalled for 50 s |
+| `reused-address` | P1 | Passed |
+| `suspended-leader` | R2 | Passed, on 13ddba6 |
+| `suspended-client` | P9, P4 | Passed |
+| `short-cut`, for the new traffic | P6 and P24: stale default reads | Passed, at an earlier commit |
+
+At five sites with seed 2, on 13ddba6: `full-disk --rate 3000` 1.4 s, `slow-disk` 1.1 s, `cut-from-queue` 1.1 s.
+`random` passed with seed 7 (five sites, 150 s) and seed 11 (three sites, `--secure`, 120 s).
+
+The new checks found two faults:
+
+- `slow-queue-node`: while the slow node copied what it had missed, leaders took it for unreachable. After a70e92f, seeds 1, 2
+  and 3 gave 1.1, 3.3 and 3.9 s, so two still failed. Their cause was not found.
+- `rolling-restart`: a draining node sent `Connection: close`, and still ran the later requests of that pipeline. A client
+  that sends them again writes twice. The check omits such requests from its history, so five applied ones broke P9.
