@@ -64,8 +64,11 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
     if (!response.status().equals(NOT_MODIFIED)) {
       headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
     }
-    HttpUtil.setKeepAlive(
-        headers, message.head().protocolVersion(), !isLast(message) && !draining.getAsBoolean());
+    boolean keepsAlive = !isLast(message) && !draining.getAsBoolean();
+    HttpUtil.setKeepAlive(headers, message.head().protocolVersion(), keepsAlive);
+    if (!keepsAlive) {
+      dropWaitingRequests(); // RFC 9112, 9.6: the client may send them again elsewhere.
+    }
     byte[] body = message.head().method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body();
     return new Encoded(
         new DefaultFullHttpResponse(

@@ -72,6 +72,14 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Runs when the reply to request {@code sequence} is handed to the socket. */
   protected void handleReplySent(long sequence, long lastReceivedSequence) {}
 
+  /** Ends the connection after the requests that have started. No later one takes effect. */
+  protected final void dropWaitingRequests() {
+    finishing = true;
+    guard.discardInput();
+    waiting.forEach(exchange -> guard.release(exchange.chargedBytes));
+    waiting.clear();
+  }
+
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Q received) {
     if (!finishing) {

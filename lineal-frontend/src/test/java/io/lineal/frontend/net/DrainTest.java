@@ -36,6 +36,24 @@ final class DrainTest {
   }
 
   @Test
+  void runsNoPipelinedRequestAfterTheReplyThatEndsKeepAlive() throws IOException {
+    try (TestNode node = new TestNode();
+        TestSocket probe = new TestSocket(node.getConfig(0).httpPort());
+        TestSocket socket = new TestSocket(node.getConfig(0).httpPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> drain = startDrain(executor, node, Duration.ofDays(1));
+      try {
+        await().atMost(TIMEOUT).until(() -> fetchHeaders(probe).contains("connection: close"));
+        socket.send("HEAD /health/live HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(3));
+
+        assertThat(socket.readToEnd()).containsOnlyOnce("HTTP/1.1 200 OK");
+      } finally {
+        drain.cancel(true);
+      }
+    }
+  }
+
+  @Test
   void closesIdleConnectionsAndCompletesARequestInProgress() throws IOException {
     try (TestNode node = new TestNode();
         TestSocket idle = new TestSocket(node.getConfig(0).respPort());
