@@ -9,7 +9,7 @@ A replica counted as healthy while its thread sent heartbeats, and as dead after
 - Live leaders were fenced on busy virtual machines, which failed `rolling-restart` ([rolling-restart.md](rolling-restart.md)). Two replicas
   that were cut only from each other fenced each other 48 times in 20 s.
 
-All timings are single runs on a 32-core machine that other work kept at a load average of 70 to 275.
+All timings are single runs on a 32-core machine that other work kept at a load average of up to 275.
 
 ## Slow, or only overloaded?
 
@@ -33,8 +33,8 @@ leadership would alternate for ever. Three rules prevent that:
 | `full-disk` | 170 | 217 | 0.7 s; not ready for 17 s after the fault |
 | `slow-disk` | 1,120 (1,688 on RocksDB at a load of 167) | 207 | |
 | `hung-disk` | 1,084 (1,577 likewise) | 213 | 21.0 s |
-| `cut-from-queue` | 1,889 at a load of 275 | 570 | 3.8 s |
-| `cut-from-sites` | 1,937 at a load of 275 | 474 | 22.3 s |
+| `cut-from-queue` | 1,111 (1,889 at a load of 275) | 177 | 3.8 s |
+| `cut-from-sites` | 1,019 (1,937 likewise) | 171 | 22.3 s |
 | `cut-from-standby` | 609, no failover | 302 | 48 failovers |
 
 ## A node that is cut from the other sites
@@ -68,6 +68,9 @@ The same cluster then had gaps of 548 ms for a killed leader and 558 ms for a fr
 Reading the code showed three more ways to fail a rolling restart on such a machine. A stopping leader left without a handover if its standby's
 last status was 250 ms old. A former leader fenced a successor that took 300 ms to answer. And every log line was a blocking write
 on a shard thread.
+
+`rolling-restart` at five sites then passed once. After the check had gained pipelines it failed, with 8 violations of P4 and P9: a draining node ran
+the HTTP requests that followed its `Connection: close`. With that fixed it passed, with 1,319,808 calls and no failover.
 
 ## The standby that stayed 12 s behind
 
