@@ -5,8 +5,11 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
+import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -143,6 +146,24 @@ final class SimulatedStore implements RecordStore {
     RecordFormat.setLastMutation(
         header, RecordFormat.getOrigin(value, 0), RecordFormat.getSequence(value, 0));
     return true;
+  }
+
+  @Override
+  public byte @Nullable [] findOutline(Key key, int deltaLength) {
+    byte[] header = new byte[RecordFormat.HEADER_BYTES];
+    if (!peekUncached(key, deltaLength, header) || getValue(key).length + deltaLength > 64 << 10) {
+      return null;
+    }
+    environment.count(Coverage.OUTLINE);
+    byte[] value = getValue(key);
+    if (!RecordFormat.isPresent(value, 0)) {
+      return value.clone();
+    }
+    FieldsBuilder names = new FieldsBuilder();
+    for (FieldCursor field = new FieldCursor(value, header.length); field.next(); ) {
+      names.set(field.copyName(), new byte[0]);
+    }
+    return new ByteSink(header.length).put(value, 0, header.length).put(names.build()).finish();
   }
 
   @Override

@@ -26,6 +26,10 @@ final class CachedStore implements PartitionStore {
 
   private static final double MAX_DELTA_MEMORY_FRACTION = 0.5;
   private static final double DELTA_MERGE_FRACTION = 0.9;
+
+  /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
+  private static final double OUTLINE_DELTA_FRACTION = 0.98;
+
   private static final double WARM_FRACTION = 0.9;
 
   private final SlotRange slots;
@@ -139,9 +143,16 @@ final class CachedStore implements PartitionStore {
         || (deltaLength > 0 && (areDeltasAbove(1) || !log.canAddDelta(key, entry, deltaLength)))) {
       return false;
     }
-    RecordFormat.setState(header, entry.version(), 0, false);
-    RecordFormat.setLastMutation(header, entry.origin(), entry.sequence());
+    entry.writeHeader(header);
     return true;
+  }
+
+  @Override
+  public byte @Nullable [] findOutline(Key key, int deltaLength) {
+    IndexEntry entry = log.getIndex().find(key);
+    return entry == null || (deltaLength > 0 && areDeltasAbove(OUTLINE_DELTA_FRACTION))
+        ? null
+        : log.createOutline(key, entry, deltaLength);
   }
 
   @Override

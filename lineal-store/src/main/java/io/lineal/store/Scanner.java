@@ -79,7 +79,7 @@ final class Scanner {
         selections.add(new Selection(key, entry, cache.copyRecord(cell)));
         pageBytes += key.getBytes().length + cache.getLength(cell);
       }
-    } else if (filter.accepts(entry.origin(), entry.sequence())) {
+    } else if (filter.accepts(entry.getOrigin(), entry.sequence())) {
       selections.add(new Selection(key, entry, null));
       pageBytes += key.getBytes().length + entry.recordLength();
       unfinishedCount++;

@@ -3,8 +3,10 @@ package io.lineal.store;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -123,10 +125,22 @@ final class PowerLossTest {
       long version = getChanges(key).getLast().version();
       assertThat(RecordFormat.getVersion(header, 0)).isEqualTo(version);
       assertThat(RecordFormat.getSequence(header, 0)).isEqualTo(version);
+      verifyOutline(machine, key);
       machine.store.putDelta(key, delta, 0, delta.length);
       addVersion(key, FieldMerger.applyDelta(getRecord(version), delta, 0));
       deltaCount++;
     }
+  }
+
+  private void verifyOutline(SimulatedMachine machine, Key key) {
+    byte[] record = getRecord(getChanges(key).getLast().version());
+    FieldsBuilder names = new FieldsBuilder();
+    for (FieldCursor field = new FieldCursor(record, RecordFormat.HEADER_BYTES); field.next(); ) {
+      names.set(field.copyName(), Bytes.EMPTY);
+    }
+    ByteSink expected =
+        new ByteSink(0).put(record, 0, RecordFormat.HEADER_BYTES).put(names.build());
+    assertThat(machine.store.findOutline(key, 0)).isEqualTo(expected.finish());
   }
 
   private void addVersion(Key key, byte[] record) {
@@ -239,7 +253,8 @@ final class PowerLossTest {
     byte[] fields = builder.build();
     byte[] record = new byte[RecordFormat.HEADER_BYTES + fields.length];
     System.arraycopy(fields, 0, record, RecordFormat.HEADER_BYTES, fields.length);
-    RecordFormat.setState(record, ++changeCount, 0, true);
+    RecordFormat.setState(record, ++changeCount, random.nextInt(5), true);
+    RecordFormat.setWriter(record, random.nextInt(5), random.nextInt(128));
     RecordFormat.setLastMutation(record, 1, changeCount);
     return record;
   }

@@ -179,8 +179,8 @@ final class StoreModelTest {
         return;
       }
       int offset = random.nextInt(value.length);
-      value[offset]++;
-      RecordFormat.setState(value, ++lastVersion, 0, true);
+      value[offset] += (byte) (offset < RecordFormat.HEADER_BYTES ? 0 : 1);
+      RecordFormat.setState(value, ++lastVersion, 0, false);
       RecordFormat.setLastMutation(value, 1, lastVersion);
       long handle = store.store().find(key);
       store.store().patch(handle, 0, value, 0, RecordFormat.HEADER_BYTES);

@@ -24,14 +24,17 @@ final class TestRecords {
     return Key.of("{tag}:" + index);
   }
 
-  /** Returns a record whose mutation has origin 1 and the sequence {@code version}. */
+  /**
+   * Returns an opaque value, which is not present and so has no fields, whose mutation has origin 1
+   * and the sequence {@code version}.
+   */
   static byte[] createRecord(Key key, long version, int length) {
     byte[] record = new byte[length];
     int offset =
         new Random(Arrays.hashCode(key.getBytes()) * 1_000_003L + version).nextInt(3 << 20);
     System.arraycopy(RANDOM_BYTES, offset, record, 0, length / 2);
     Arrays.fill(record, 0, RecordFormat.HEADER_BYTES, (byte) 0);
-    RecordFormat.setState(record, version, 0, true);
+    RecordFormat.setState(record, version, 0, false);
     RecordFormat.setLastMutation(record, 1, version);
     return record;
   }

@@ -58,6 +58,11 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public byte @Nullable [] findOutline(Key key, int deltaLength) {
+    return store.findOutline(key, deltaLength);
+  }
+
+  @Override
   public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
     store.putDelta(key, source, sourceOffset, length);
   }

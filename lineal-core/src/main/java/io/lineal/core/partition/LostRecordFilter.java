@@ -60,6 +60,12 @@ final class LostRecordFilter extends ForwardingStore {
     return store.peekUncached(key, deltaLength, target) && !isLost(target);
   }
 
+  @Override
+  public byte @Nullable [] findOutline(Key key, int deltaLength) {
+    byte[] outline = store.findOutline(key, deltaLength);
+    return outline == null || isLost(outline) ? null : outline;
+  }
+
   private boolean isLost(byte[] record) {
     return lostMutations != null
         && lostMutations.accepts(

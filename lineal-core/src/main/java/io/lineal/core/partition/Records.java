@@ -20,11 +20,14 @@ import io.lineal.protocol.Status;
  * sequence (M4).
  *
  * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}, or of
- * {@link #findForChange}.
+ * {@link #findForChange} or {@link #findOutline}.
  */
 public final class Records {
   /** The handle of a record of which only {@link #uncachedHeader} is known. */
   private static final long UNREAD = -3;
+
+  /** The handle of a record of which only {@link #outline} is known. */
+  private static final long OUTLINE = -4;
 
   private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
 
@@ -37,6 +40,7 @@ public final class Records {
   private byte[] buffer = new byte[FIELDS_HEADER_END];
 
   private byte[] absentRecord;
+  private byte[] outline = new byte[HEADER_BYTES];
 
   Records(RecordStore store, RecordRepairer repairer, InsertRecord insertRecord) {
     this.store = store;
@@ -67,8 +71,8 @@ public final class Records {
     if (handle == RecordStore.ABSENT) {
       return absentRecord;
     }
-    if (handle == UNREAD) {
-      return uncachedHeader;
+    if (handle < 0) {
+      return handle == OUTLINE ? outline : uncachedHeader;
     }
     store.read(handle, 0, header, 0, HEADER_BYTES);
     return header;
@@ -82,10 +86,27 @@ public final class Records {
     return handle == RecordStore.ABSENT ? HEADER_BYTES : store.getLength(handle);
   }
 
-  /** Returns the whole record, in an array that the caller may keep but not modify. */
+  /**
+   * Returns a handle, good until the next call, for the {@linkplain RecordStore#findOutline
+   * outline} of a record that is not cached. Returns {@code NOT_CACHED} if it has none.
+   */
+  public long findOutline(Key key, int deltaLength) {
+    byte[] found = store.findOutline(key, deltaLength);
+    if (found == null) {
+      return RecordStore.NOT_CACHED;
+    }
+    outline = found;
+    return OUTLINE;
+  }
+
+  public static boolean isOutline(long handle) {
+    return handle == OUTLINE;
+  }
+
+  /** Returns the whole record or outline, in an array that the caller may keep but not modify. */
   public byte[] copyRecord(long handle) {
-    if (handle == RecordStore.ABSENT) {
-      return absentRecord;
+    if (handle < 0) {
+      return handle == OUTLINE ? outline : absentRecord;
     }
     byte[] record = new byte[store.getLength(handle)];
     store.read(handle, 0, record, 0, record.length);

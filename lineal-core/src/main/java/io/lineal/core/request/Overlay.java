@@ -15,6 +15,7 @@ final class Overlay {
   private static final class PendingKey {
     private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
     private byte[] record;
+    private boolean lacksValues;
 
     private PendingKey(byte[] record) {
       this.record = record;
@@ -28,6 +29,12 @@ final class Overlay {
   byte @Nullable [] findRecord(Key key) {
     PendingKey pending = keys.get(key);
     return pending == null ? null : pending.record;
+  }
+
+  /** Returns true if the key's last ordered write was applied to an outline of its record. */
+  boolean lacksValues(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending != null && pending.lacksValues;
   }
 
   List<RecentWrite> getWrites(Key key) {
@@ -45,9 +52,10 @@ final class Overlay {
     return pending == null ? 0 : pending.writes.size();
   }
 
-  void add(Key key, byte[] record, RecentWrite write) {
+  void add(Key key, byte[] record, boolean lacksValues, RecentWrite write) {
     PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey(record));
     pending.record = record;
+    pending.lacksValues = lacksValues;
     pending.writes.add(write);
   }
 

@@ -14,6 +14,7 @@ import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -154,6 +155,9 @@ public final class Router {
     }
     long handle = partition.store().find(call.getKey());
     if (handle == RecordStore.NOT_CACHED) {
+      handle = findOutline(call);
+    }
+    if (handle == RecordStore.NOT_CACHED) {
       loadRecord(call);
       return;
     }
@@ -161,6 +165,23 @@ public final class Router {
       case ReadRequest read -> routeRead(call, read, handle);
       case WriteRequest write -> routeWrite(call, write, handle);
     }
+  }
+
+  /**
+   * A write needs the record's old values only to log them in a move or for several sites, or, if
+   * it was forwarded, to send them to a lagging site.
+   */
+  private long findOutline(Call call) {
+    if (!(call.request instanceof WriteRequest write)
+        || isForwarded(call)
+        || write.operation() == Operation.MOVE
+        || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
+        || write.siteCount() > 1) {
+      return RecordStore.NOT_CACHED;
+    }
+    boolean isUpdate = write.operation() == Operation.UPDATE;
+    return records.findOutline(
+        write.key(), isUpdate ? RecordFormat.HEADER_BYTES + write.fields().length : 0);
   }
 
   /** The disk read for a write that is then refused would slow the replicas further. */

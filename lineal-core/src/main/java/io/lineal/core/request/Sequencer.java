@@ -7,6 +7,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.Records;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.RecordStore;
@@ -78,7 +79,13 @@ final class Sequencer {
       return;
     }
     byte[] pending = overlay.findRecord(write.key());
-    if (isMoveOrdered(handle, pending)
+    boolean followsOutline = pending != null && overlay.lacksValues(write.key());
+    if (followsOutline && Records.isOutline(handle)) {
+      calls.awaitLoad(call); // Once the record is cached, the key's writes can overlap again.
+      return;
+    }
+    if (followsOutline
+        || isMoveOrdered(handle, pending)
         || (pending != null && overlay.containsWrite(write.key(), write.writeId()))) {
       calls.awaitBarrier(call);
       return;
@@ -91,7 +98,9 @@ final class Sequencer {
     byte[] previous = pending == null ? copyCommitted(write, handle) : pending;
     WriteEffect effect = WriteEffect.evaluate(write, previous);
     if (effect.status() == Status.OK) {
-      admitWrite(call, write, previous, effect);
+      boolean lacksValues =
+          pending == null && Records.isOutline(handle) && write.operation() == Operation.UPDATE;
+      admitWrite(call, write, previous, effect, lacksValues);
     } else {
       rejectWrite(call, write, handle);
     }
@@ -143,7 +152,8 @@ final class Sequencer {
     calls.awaitBarrier(call);
   }
 
-  private void admitWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+  private void admitWrite(
+      Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
     boolean movesExplicitly = movesExplicitly(write);
     if (host.isExpired(write.deadlineNanos())) {
       // T1: during a pause since the router's check, the write's ID may have expired.
@@ -157,7 +167,7 @@ final class Sequencer {
         || (movesExplicitly && !canMoveTo(write.masterSite()))) {
       calls.fail(call, Status.UNREACHABLE);
     } else {
-      orderWrite(call, write, previous, effect);
+      orderWrite(call, write, previous, effect, lacksValues);
     }
   }
 
@@ -170,7 +180,8 @@ final class Sequencer {
         || replication.getSites().stream().filter(RemoteSite::isReachable).count() >= siteCount - 1;
   }
 
-  private void orderWrite(Call call, WriteRequest write, byte[] previous, WriteEffect effect) {
+  private void orderWrite(
+      Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
     Key key = write.key();
     boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
     int nextMaster =
@@ -201,6 +212,7 @@ final class Sequencer {
     overlay.add(
         key,
         record,
+        lacksValues,
         new RecentWrite(
             write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS));
     call.suspended = true;

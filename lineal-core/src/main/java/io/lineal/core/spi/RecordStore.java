@@ -52,6 +52,13 @@ public interface RecordStore {
   boolean peekUncached(Key key, int deltaLength, byte[] header);
 
   /**
+   * Returns the <b>outline</b> of a record that is {@link #NOT_CACHED}: its header, and its fields
+   * with empty values. Returns null unless that is known without a {@link #load}, and a delta of
+   * {@code deltaLength} cannot take the record over its size limit.
+   */
+  byte @Nullable [] findOutline(Key key, int deltaLength);
+
+  /**
    * Applies a record header and field changes to a present record, directly after {@link
    * #peekUncached} has allowed that.
    */

@@ -136,7 +136,7 @@ final class EntryCodec {
     int recordLength = getRecordLength(bytes, offset);
     return recordLength == 0
         ? IndexEntry.describeRemoval(Bytes.getLong(bytes, getBodyOffset(bytes, offset)))
-        : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength);
+        : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength, FieldNames.UNKNOWN);
   }
 
   private int computeChecksum(byte[] bytes, int offset, Segment segment, int fileOffset) {

@@ -10,10 +10,10 @@ import java.util.Arrays;
  *
  * <pre>
  * u8   bytes that the key shares with the previous one, at most 255
- * u16  suffix length * 32 + length of the varints
+ * u16  suffix length * 32 + length of the varints - 6
  *      the key's suffix
- * u24  file number;  u24 offset;  u8 origin
- *      varints: entry length, record length, version, sequence
+ * u24  file number;  u24 offset
+ *      varints: sites, entry length, record length, version, sequence, field mask
  * </pre>
  */
 final class IndexLeaf {
@@ -25,9 +25,10 @@ final class IndexLeaf {
   private static final int MAX_SHARED_BYTES = 255;
   private static final int VARINT_LENGTH_BITS = 5;
   private static final int VARINT_LENGTH_MASK = (1 << VARINT_LENGTH_BITS) - 1;
-  private static final int FIXED_VALUE_BYTES = 7;
+  private static final int VARINT_COUNT = 6;
+  private static final int MIN_VALUE_BYTES = 6 + VARINT_COUNT;
   private static final int MAX_EDIT_BYTES =
-      2 * ENTRY_HEADER_BYTES + MAX_KEY_BYTES + FIXED_VALUE_BYTES + VARINT_LENGTH_MASK;
+      2 * ENTRY_HEADER_BYTES + MAX_KEY_BYTES + MIN_VALUE_BYTES + VARINT_LENGTH_MASK;
 
   /** Has room for one entry more than a leaf, which is then split. */
   private final byte[] bytes = new byte[BYTES + MAX_EDIT_BYTES];
@@ -99,13 +100,14 @@ final class IndexLeaf {
         new ByteCursor(bytes, cursor + ENTRY_HEADER_BYTES + getSuffixLength(bytes, cursor));
     int fileNumber = input.getInt24();
     int offset = input.getInt24();
-    int origin = (byte) input.getByte();
+    int sites = (int) input.getVarint();
     return new IndexEntry(
         fileNumber,
         offset,
         (int) input.getVarint(),
         (int) input.getVarint(),
-        origin,
+        sites,
+        input.getVarint(),
         input.getVarint(),
         input.getVarint());
   }
@@ -115,12 +117,16 @@ final class IndexLeaf {
     int suffixLength = keyLength - sharedWithPrevious;
     ByteCursor output = new ByteCursor(edit, ENTRY_HEADER_BYTES);
     output.put(key, sharedWithPrevious, suffixLength);
-    output.putInt24(value.fileNumber()).putInt24(value.offset()).putByte(value.origin());
+    output.putInt24(value.fileNumber()).putInt24(value.offset());
     int varints = output.getOffset();
+    output.putVarint(value.sites());
     output.putVarint(value.length()).putVarint(value.recordLength());
-    output.putVarint(value.version()).putVarint(value.sequence());
+    output.putVarint(value.version()).putVarint(value.sequence()).putVarint(value.fieldMask());
     int editLength = output.getOffset();
-    putHeader(0, sharedWithPrevious, suffixLength, editLength - varints);
+    if (value.version() < 0 || value.sequence() < 0) { // Their varints would be too long.
+      throw new IllegalArgumentException("negative version or sequence in " + value);
+    }
+    putHeader(0, sharedWithPrevious, suffixLength, editLength - varints - VARINT_COUNT);
     if (found) {
       return replaceWithEdit(getNextEntry(cursor), editLength);
     }
@@ -259,7 +265,7 @@ final class IndexLeaf {
     int lengths = Bytes.getUnsignedShort(bytes, entry + 1);
     return entry
         + ENTRY_HEADER_BYTES
-        + FIXED_VALUE_BYTES
+        + MIN_VALUE_BYTES
         + (lengths >>> VARINT_LENGTH_BITS)
         + (lengths & VARINT_LENGTH_MASK);
   }

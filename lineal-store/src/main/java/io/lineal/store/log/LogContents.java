@@ -13,6 +13,7 @@ final class LogContents {
   final KeyIndex index;
   final DeltaTable deltas;
   final SegmentTable segments = new SegmentTable();
+  final FieldNames fieldNames = new FieldNames();
 
   LogContents(PagePool pool) {
     index = new KeyIndex(pool);
@@ -42,7 +43,9 @@ final class LogContents {
   /** Adds the delta at {@code offset} of {@code source} to a key that has a stored record. */
   void addDelta(Key key, byte[] source, int offset, int length) {
     long cell = deltas.find(key);
-    advanceRecord(key, requireNonNull(index.find(key)), cell, source, offset);
+    IndexEntry record = requireNonNull(index.find(key));
+    long fieldMask = fieldNames.updateMask(record.fieldMask(), source, offset);
+    advanceRecord(key, record.withHeader(source, offset, fieldMask), cell);
     deltas.addDelta(key, cell, source, offset, length);
   }
 
@@ -52,13 +55,31 @@ final class LogContents {
     if (record == null) {
       return; // The record's segment was cleaned, so a later entry replaces both.
     }
-    byte[] standIn = RecordFormat.createDamaged(entry.version(), entry.origin(), entry.sequence());
+    byte[] standIn =
+        RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
     long cell = deltas.find(key);
     long location = DeltaTable.encodeLocation(entry);
-    advanceRecord(key, record, cell, standIn, 0);
+    advanceRecord(key, record.withHeader(standIn, 0, record.fieldMask()), cell);
     moveDelta(
         cell == RecordCache.NONE ? DeltaTable.NO_LOCATION : deltas.getLocation(cell), location);
     deltas.restoreDelta(key, location, standIn, standIn.length);
+  }
+
+  /** Replaces the stand-in of a recovered delta by the start of {@code delta}. */
+  void restoreDelta(Key key, long location, byte[] delta, int length) {
+    if (length > RecordFormat.HEADER_BYTES) {
+      IndexEntry record = requireNonNull(index.find(key));
+      long fieldMask = fieldNames.updateMask(record.fieldMask(), delta, 0);
+      index.put(key, record.withHeader(delta, 0, fieldMask));
+      deltas.restoreDelta(key, location, delta, length);
+    }
+  }
+
+  long computeFieldMask(byte[] record) {
+    if (RecordFormat.isPresent(record, 0)) {
+      return fieldNames.updateMask(FieldNames.NO_FIELDS, record, 0);
+    }
+    return RecordFormat.isDamaged(record, 0) ? FieldNames.UNKNOWN : FieldNames.NO_FIELDS;
   }
 
   void markDeltaWritten(long cell, IndexEntry entry) {
@@ -83,11 +104,11 @@ final class LogContents {
   }
 
   /** The index names a record's latest mutation, although its location has an earlier one. */
-  private void advanceRecord(Key key, IndexEntry record, long cell, byte[] header, int offset) {
+  private void advanceRecord(Key key, IndexEntry record, long cell) {
     if (cell == RecordCache.NONE) {
       segments.getSegment(record.fileNumber()).outdatedBytes += record.length();
     }
-    index.put(key, record.withMutation(header, offset));
+    index.put(key, record);
   }
 
   private void moveDelta(long oldLocation, long newLocation) {

@@ -35,7 +35,7 @@ final class LogRecovery {
       if (!unlistedFiles.isEmpty()) {
         throw new CorruptStoreException("both manifests of " + directory + " are damaged", null);
       }
-      return new Manifest(0, slots, List.of(), null);
+      return new Manifest(0, slots, List.of(), List.of(), null);
     }
     RecordLog.checkSlots(directory, manifest.slots(), slots);
     for (Segment segment : manifest.segments()) {
@@ -86,7 +86,7 @@ final class LogRecovery {
       for (int index = first; index < end; index++) {
         int offset = DeltaTable.getOffset(locations[index]) - start;
         if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
-          contents.deltas.restoreDelta(
+          contents.restoreDelta(
               EntryCodec.getKey(bytes, offset),
               locations[index],
               codec.decodeRecord(bytes, offset),

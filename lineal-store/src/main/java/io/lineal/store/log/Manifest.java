@@ -24,11 +24,16 @@ import org.jspecify.annotations.Nullable;
  *        20  i32  first slot;  i32 end slot;  i32 segment count
  *            per segment, oldest first: i32 file number, i64 ordinal, i32 salt, i64 creation time
  *                 in wall clock milliseconds, i32 data length, i32 summary length, u32 its checksum
+ *            u8   field name count; per name, in the order of their numbers: i32 length, the name
  *            u8   1 if there is checkpoint metadata, which follows
  * </pre>
  */
 record Manifest(
-    long revision, SlotRange slots, List<Segment> segments, byte @Nullable [] metadata) {
+    long revision,
+    SlotRange slots,
+    List<Segment> segments,
+    List<byte[]> fieldNames,
+    byte @Nullable [] metadata) {
   static final int FORMAT_VERSION = 2;
 
   private static final int LENGTH = 4;
@@ -61,9 +66,14 @@ record Manifest(
       segment.summaryChecksum = input.getInt();
       segments.add(segment);
     }
+    List<byte[]> fieldNames = new ArrayList<>();
+    for (int remaining = input.get(); remaining > 0; remaining--) {
+      fieldNames.add(new byte[input.getInt()]);
+      input.get(fieldNames.getLast());
+    }
     byte[] metadata =
         input.get() == 0 ? null : Arrays.copyOfRange(bytes, input.position(), bytes.length);
-    return new Manifest(revision, slots, segments, metadata);
+    return new Manifest(revision, slots, segments, fieldNames, metadata);
   }
 
   /** Returns the encoding, padded to whole blocks. */
@@ -76,6 +86,8 @@ record Manifest(
       output.putLong(segment.createdMillis).putInt(segment.dataLength);
       output.putInt(segment.summaryLength).putInt(segment.summaryChecksum);
     }
+    output.putByte(fieldNames.size());
+    fieldNames.forEach(output::putSized);
     output.putBoolean(metadata != null).put(metadata == null ? Bytes.EMPTY : metadata);
     byte[] bytes = new byte[StoreFile.alignToBlock(output.size())];
     output.copyTo(bytes, 0);

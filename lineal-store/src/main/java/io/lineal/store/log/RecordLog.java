@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreDirectory;
@@ -119,6 +120,7 @@ public final class RecordLog {
       recovery.readEntries(segment, contents);
       nextOrdinal = segment.ordinal + 1;
     }
+    manifest.fieldNames().forEach(contents.fieldNames::addName);
     recovery.restoreDeltas(contents);
     metadata = manifest.metadata();
     revision = manifest.revision();
@@ -165,7 +167,12 @@ public final class RecordLog {
     int entryLength =
         EntryCodec.encodeRecord(key, record, length, buffer.bytes(), buffer.getEndIndex());
     contents.addEntry(
-        key, writer.addEntry(buffer, key, IndexEntry.describeRecord(record, length), entryLength));
+        key,
+        writer.addEntry(
+            buffer,
+            key,
+            IndexEntry.describeRecord(record, length, contents.computeFieldMask(record)),
+            entryLength));
   }
 
   /** Returns true if the key has a stored record that is larger than its deltas would become. */
@@ -174,6 +181,21 @@ public final class RecordLog {
     int earlierLength = cell == RecordCache.NONE ? 0 : contents.deltas.getLength(cell);
     return earlierLength != RecordFormat.HEADER_BYTES // The stand-in of a damaged delta.
         && earlierLength + length < Math.min(entry.recordLength(), DeltaTable.MAX_DELTA_BYTES);
+  }
+
+  /** Implements {@link io.lineal.core.spi.RecordStore#findOutline} for a key's current entry. */
+  public byte @Nullable [] createOutline(Key key, IndexEntry entry, int deltaLength) {
+    if (entry.fieldMask() == FieldNames.UNKNOWN
+        || entry.recordLength() > Limits.MAX_RECORD_BYTES - DeltaTable.MAX_DELTA_BYTES
+        || !canAddDelta(key, entry, deltaLength)) {
+      return null;
+    }
+    byte[] outline =
+        entry.recordLength() == RecordFormat.HEADER_BYTES
+            ? new byte[RecordFormat.HEADER_BYTES]
+            : contents.fieldNames.createOutline(entry.fieldMask());
+    entry.writeHeader(outline);
+    return outline;
   }
 
   /** Changes a stored record without reading it. {@link #canAddDelta} must have returned true. */
@@ -197,7 +219,12 @@ public final class RecordLog {
         EntryCodec.encodeRecord(key, delta, length, buffer.bytes(), buffer.getEndIndex());
     EntryCodec.markDelta(buffer.bytes(), buffer.getEndIndex());
     contents.markDeltaWritten(
-        cell, writer.addEntry(buffer, key, IndexEntry.describeRecord(delta, length), entryLength));
+        cell,
+        writer.addEntry(
+            buffer,
+            key,
+            IndexEntry.describeRecord(delta, length, FieldNames.UNKNOWN),
+            entryLength));
     return length;
   }
 
@@ -247,7 +274,8 @@ public final class RecordLog {
             decodeRecord(key, bytes, 0, callback);
           } else {
             byte[] record =
-                RecordFormat.createDamaged(current.version(), current.origin(), current.sequence());
+                RecordFormat.createDamaged(
+                    current.version(), current.getOrigin(), current.sequence());
             callback.handleRecord(record, record.length, false);
           }
         });
@@ -379,7 +407,14 @@ public final class RecordLog {
   }
 
   private void writeManifest(Runnable onDurable) {
-    byte[] bytes = new Manifest(++revision, slots, segments.getSealedSegments(), metadata).encode();
+    byte[] bytes =
+        new Manifest(
+                ++revision,
+                slots,
+                segments.getSealedSegments(),
+                contents.fieldNames.getNames(),
+                metadata)
+            .encode();
     writes.submit(() -> manifestFiles.write(bytes), onDurable);
   }
 }

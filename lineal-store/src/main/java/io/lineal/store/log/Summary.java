@@ -7,11 +7,12 @@ import java.util.zip.CRC32C;
 
 /**
  * The list of a segment's entries, from which the index is rebuilt without reading them. For each:
- * a varint of twice the key length, plus 1 for a delta; the key, the u8 origin, and the varints
- * entry length, record length, version, sequence and expiry time. The expiry time is 0, for never.
+ * a varint of twice the key length, plus 1 for a delta; the key, the varint sites, and the varints
+ * entry length, record length, version, sequence, field mask and expiry time. The expiry time is 0,
+ * for never.
  */
 final class Summary {
-  static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 1 + 6 * ByteCursor.MAX_VARINT_BYTES;
+  static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 8 * ByteCursor.MAX_VARINT_BYTES;
 
   private static final long NO_EXPIRY = 0;
 
@@ -45,14 +46,15 @@ final class Summary {
       int keyLength = lengthAndFlag / 2;
       Key key = Key.copyOf(bytes, input.getOffset(), keyLength);
       input.skip(keyLength);
-      int origin = (byte) input.getByte();
+      int sites = (int) input.getVarint();
       IndexEntry entry =
           new IndexEntry(
               fileNumber,
               entryOffset,
               (int) input.getVarint(),
               (int) input.getVarint(),
-              origin,
+              sites,
+              input.getVarint(),
               input.getVarint(),
               input.getVarint());
       var _ = input.getVarint(); // The expiry time.
@@ -70,9 +72,13 @@ final class Summary {
     byte[] keyBytes = key.getBytes();
     ByteCursor output = new ByteCursor(bytes, length);
     output.putVarint(2L * keyBytes.length + (isDelta ? 1 : 0));
-    output.put(keyBytes, 0, keyBytes.length).putByte(entry.origin());
+    output.put(keyBytes, 0, keyBytes.length).putVarint(entry.sites());
     output.putVarint(entry.length()).putVarint(entry.recordLength());
-    output.putVarint(entry.version()).putVarint(entry.sequence()).putVarint(NO_EXPIRY);
+    output
+        .putVarint(entry.version())
+        .putVarint(entry.sequence())
+        .putVarint(entry.fieldMask())
+        .putVarint(NO_EXPIRY);
     length = output.getOffset();
   }
 

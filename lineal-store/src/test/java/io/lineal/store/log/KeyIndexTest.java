@@ -71,7 +71,7 @@ final class KeyIndexTest {
       keys.sort(null);
     }
     for (Key key : keys) {
-      index.put(key, new IndexEntry(900, 9_000_000, 1200, 2200, 4, 300, 1L << 33));
+      index.put(key, new IndexEntry(900, 9_000_000, 1200, 2200, 515, 300, 1L << 33, 0x1ffff));
       if (index.getKeyCount() > 5000) {
         assertThat(index.getUsedBytes() / index.getKeyCount()).isLessThanOrEqualTo(48);
       }
@@ -119,8 +119,9 @@ final class KeyIndexTest {
         random.nextInt(1 << 24),
         random.nextInt(1 << random.nextInt(21)),
         random.nextInt(1 << random.nextInt(21)),
-        random.nextInt(128),
-        random.nextLong() >>> random.nextInt(64),
-        random.nextLong() >>> random.nextInt(64));
+        random.nextInt(1 << 28),
+        random.nextLong() >>> random.nextInt(1, 64),
+        random.nextLong() >>> random.nextInt(1, 64),
+        random.nextLong() >>> random.nextInt(1, 64));
   }
 }
