@@ -149,7 +149,8 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public byte @Nullable [] findOutline(Key key, int deltaLength) {
-    IndexEntry entry = log.getIndex().find(key);
+    // The index lags behind a cached stand-in, which the core treats as not cached.
+    IndexEntry entry = cache.find(key) == RecordCache.NONE ? log.getIndex().find(key) : null;
     return entry == null || (deltaLength > 0 && areDeltasAbove(OUTLINE_DELTA_FRACTION))
         ? null
         : log.createOutline(key, entry, deltaLength);

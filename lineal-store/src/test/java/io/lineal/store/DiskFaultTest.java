@@ -78,6 +78,35 @@ final class DiskFaultTest {
     assertThat(machine.blocking.get(key)).isEqualTo(createRecord(key, 1, RECORD_BYTES));
   }
 
+  /** The core treats a stand-in as not cached, and would order a write from a stale outline. */
+  @Test
+  void changedStandInHasNoOutline() throws IOException {
+    directory.getBytes("0.segment")[100] ^= 1;
+    restartMachine();
+    Key key = verifyRecords(machine).getFirst();
+
+    machine.blocking.put(key, RecordFormat.createDamaged(2, 1, 2));
+
+    assertThat(machine.store.findOutline(key, 0)).isNull();
+  }
+
+  @Test
+  void truncatedFileLosesNoRecordUnnoticed() throws IOException {
+    for (String name : List.of("manifest.0", "manifest.1", "0.segment")) {
+      SimulatedDirectory image = directory.createCrashImage(random);
+      image.openFile(name).truncate(3);
+      if (name.endsWith(".segment")) {
+        assertThatThrownBy(() -> new SimulatedMachine(image, pool, 0, random))
+            .isInstanceOf(CorruptStoreException.class);
+        continue;
+      }
+      try (SimulatedMachine opened = new SimulatedMachine(image, pool, 0, random)) {
+        assertThat(opened.store.getInitialMetadata()).isEqualTo(METADATA);
+        assertThat(verifyRecords(opened)).isEmpty();
+      }
+    }
+  }
+
   @Test
   void damagedSummaryIsRewritten() throws IOException {
     byte[] bytes = directory.getBytes("0.segment");

@@ -57,7 +57,7 @@ final class PowerLossTest {
   private record Change(long position, long version) {}
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("powerLoss.seedCount", 6));
+    return LongStream.range(0, Long.getLong("powerLoss.seedCount", 20));
   }
 
   @AfterEach

@@ -54,7 +54,7 @@ public interface RecordStore {
   /**
    * Returns the <b>outline</b> of a record that is {@link #NOT_CACHED}: its header, and its fields
    * with empty values. Returns null unless that is known without a {@link #load}, and a delta of
-   * {@code deltaLength} cannot take the record over its size limit.
+   * {@code deltaLength} cannot take the record over its size limit. A cached stand-in has none.
    */
   byte @Nullable [] findOutline(Key key, int deltaLength);
 
