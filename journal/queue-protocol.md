@@ -69,6 +69,5 @@ That gap ended before the fault began, at a load average of 600, and the checker
 
 ## Left
 
-- A node's identity is its configured host and port. Two live processes with that identity and different disks would be counted as one.
-  Telling them apart needs a registration of each disk in ZooKeeper.
+- Two live processes with one identity and different disks were counted as one: see [queue-disk-registration.md](queue-disk-registration.md).
 - The first sync of a disk that has just become slow still blocks the node's I/O thread.

@@ -31,6 +31,7 @@ final class CatchUp {
   private final QueueNodeSettings settings;
   private final DataDirectory directory;
   private final IdentityFile identity;
+  private final DiskRegistry disks;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
@@ -38,21 +39,27 @@ final class CatchUp {
   private final String bookieId;
   private final List<String> mismatches = new ArrayList<>();
   private volatile QueueMembership membership;
+  private boolean hasRenewedDiskId;
 
   /** Verifies the node's ZooKeeper files, so it precedes any answer to a peer. */
   CatchUp(
       QueueNodeSettings settings,
       DataDirectory directory,
       IdentityFile identity,
+      DiskRegistry disks,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles)
       throws IOException {
     this.settings = settings;
     this.directory = directory;
     this.identity = identity;
+    this.disks = disks;
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     initialProgress = store.getProgress();
+    if (disks.isDamaged() && directory.getState() == DiskState.ORIGINAL) {
+      directory.markCopied();
+    }
     ownHistory = loadOwnHistory();
     SiteIdentity storedSite = ownHistory.metadata().findCommittedSite();
     if (storedSite != null) {
@@ -101,8 +108,13 @@ final class CatchUp {
         identity.saveSite(site);
       }
       if (site.equals(getSite())) {
-        states = getDiskStates(copyFromPeers(peers, latest.metadata()));
-        if (mayServe(latest.metadata(), states)) {
+        exchangeDiskIds(peers, latest.metadata());
+        states =
+            getDiskStates(
+                copyFromPeers(peers, latest.metadata()).stream()
+                    .filter(this::hasCurrentDiskIds)
+                    .toList());
+        if (!needsNewDiskId() && mayServe(latest.metadata(), states)) {
           long acceptedEpoch = histories.stream().mapToLong(History::acceptedEpoch).max().orElse(0);
           zooKeeperFiles.install(latest, acceptedEpoch);
           directory.markCurrent();
@@ -114,6 +126,63 @@ final class CatchUp {
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);
     }
+  }
+
+  /** Q5: learns the IDs that {@code peers} know, and registers this disk if it replaces another. */
+  private void exchangeDiskIds(List<Peer> peers, QueueMetadata metadata) throws IOException {
+    long registeredId = 0;
+    for (Peer peer : peers) {
+      registeredId = Math.max(registeredId, peer.status().getDiskId(bookieId));
+      disks.registerDisks(peer.status().diskIds());
+    }
+    if (registeredId > disks.getOwnId()) {
+      hasRenewedDiskId = false;
+      if (directory.getState() == DiskState.ORIGINAL) {
+        LOG.warn("Another disk has served as queue node {} since this one", bookieId);
+        directory.markCopied();
+      }
+      if (directory.getState() == DiskState.COPIED && isLaterDiskRunning()) {
+        throw new DiskRegistry.SupersededException(bookieId);
+      }
+    }
+    // A disk that cannot finish its catch-up must not supersede one that could serve.
+    if (needsNewDiskId() && mayServe(metadata, getDiskStates(peers))) {
+      disks.renewOwnId(registeredId);
+      hasRenewedDiskId = true;
+    }
+    if (hasRenewedDiskId) {
+      peers.forEach(this::registerOwnDisk);
+    }
+  }
+
+  /** Without this check, two processes that restart on exit would supersede each other in turn. */
+  private boolean isLaterDiskRunning() {
+    try {
+      RepairClient client = new RepairClient(settings.getAddress(), getSite(), settings.tls());
+      return client.fetchStatus().getDiskId(bookieId) > disks.getOwnId();
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
+  private boolean needsNewDiskId() {
+    return directory.getState() != DiskState.ORIGINAL && !hasRenewedDiskId;
+  }
+
+  private void registerOwnDisk(Peer peer) {
+    RepairClient client = new RepairClient(peer.address(), getSite(), settings.tls());
+    try {
+      client.registerDisk(bookieId, disks.getOwnId());
+    } catch (IOException e) {
+      LOG.debug("Cannot register this disk with queue node {}", client, e);
+    }
+  }
+
+  /** Returns false if the peer's disk is superseded, or its status precedes this disk's new ID. */
+  private boolean hasCurrentDiskIds(Peer peer) {
+    String peerId = peer.address().getBookieId();
+    return peer.status().getDiskId(peerId) >= disks.getDiskId(peerId)
+        && (!hasRenewedDiskId || peer.status().getDiskId(bookieId) == disks.getOwnId());
   }
 
   private SiteIdentity getSite() {

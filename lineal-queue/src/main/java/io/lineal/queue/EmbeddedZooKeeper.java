@@ -77,6 +77,8 @@ final class EmbeddedZooKeeper implements Closeable {
   private final QueueNodeSettings settings;
   private final Supplier<QueueNodeIdentity> identity;
   private final Path directory;
+  private Map<String, Long> diskIds;
+  private boolean closed;
   private long electionStartNanos = System.nanoTime();
   private volatile Run run;
   private volatile @Nullable SiteRecord site;
@@ -95,11 +97,13 @@ final class EmbeddedZooKeeper implements Closeable {
   EmbeddedZooKeeper(
       QueueNodeSettings settings,
       Supplier<QueueNodeIdentity> identity,
+      Map<String, Long> diskIds,
       Path directory,
       QueueMembership membership)
       throws IOException {
     this.settings = settings;
     this.identity = identity;
+    this.diskIds = diskIds;
     this.directory = directory;
     run = startPeer(membership);
   }
@@ -109,7 +113,8 @@ final class EmbeddedZooKeeper implements Closeable {
   }
 
   /** Q3: restarts the peer if {@code membership} has other voters. */
-  void setMembership(QueueMembership membership) throws IOException, InterruptedException {
+  synchronized void setMembership(QueueMembership membership)
+      throws IOException, InterruptedException {
     Run previous = run;
     if (listServerIds(membership).equals(listServerIds(previous.membership()))) {
       run = new Run(previous.peer(), previous.database(), membership);
@@ -118,8 +123,21 @@ final class EmbeddedZooKeeper implements Closeable {
     LOG.info(
         "Restarting ZooKeeper with the voters {}",
         membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList());
-    previous.peer().shutdown();
-    if (!previous.peer().join(STOP_TIMEOUT)) {
+    restartPeer(membership);
+  }
+
+  /** Q5: restarts the peer, because its leader may hold votes of a superseded disk. */
+  synchronized void setDiskIds(Map<String, Long> diskIds) throws IOException, InterruptedException {
+    if (!closed) {
+      LOG.info("Restarting ZooKeeper with the disk IDs {}", diskIds);
+      this.diskIds = diskIds;
+      restartPeer(run.membership());
+    }
+  }
+
+  private void restartPeer(QueueMembership membership) throws IOException, InterruptedException {
+    run.peer().shutdown();
+    if (!run.peer().join(STOP_TIMEOUT)) {
       throw new IOException("the ZooKeeper peer did not stop within " + STOP_TIMEOUT);
     }
     run = startPeer(membership);
@@ -143,7 +161,7 @@ final class EmbeddedZooKeeper implements Closeable {
     }
     FileTxnSnapLog files = new SyncedSnapLog(directory.toFile());
     ZKDatabase database = new ZooKeeperClientCheck.Database(files, identity);
-    QuorumPeer peer = new ZooKeeperPeer(identity);
+    QuorumPeer peer = new ZooKeeperPeer(identity, diskIds);
     peer.setMyid(getServerId(self));
     peer.setLearnerType(getLearnerType(self));
     peer.setTxnFactory(files);
@@ -252,15 +270,17 @@ final class EmbeddedZooKeeper implements Closeable {
 
   /** Returns null while this peer may hold uncommitted changes. */
   @Nullable QueueMetadata readMetadata() throws IOException {
-    if (!isServing()) {
+    Run current = run;
+    if (!isServing(current)) {
       return null;
     }
-    QueueMetadata metadata = QueueMetadata.read(run.database().getDataTree());
-    return isServing() ? metadata : null;
+    QueueMetadata metadata = QueueMetadata.read(current.database().getDataTree());
+    return isServing(current) ? metadata : null;
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    closed = true;
     run.peer().shutdown();
   }
 

@@ -1,5 +1,7 @@
 package io.lineal.queue;
 
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -8,8 +10,12 @@ import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Building blocks of the metadata and repair formats. */
 public final class Encoding {
@@ -67,5 +73,30 @@ public final class Encoding {
     byte[] bytes = new byte[length];
     input.readFully(bytes);
     return bytes;
+  }
+
+  static void writeNumbers(DataOutput output, Map<String, Long> numbers) throws IOException {
+    writeList(
+        output,
+        numbers.entrySet(),
+        (out, entry) -> {
+          out.writeUTF(entry.getKey());
+          out.writeLong(entry.getValue());
+        });
+  }
+
+  static Map<String, Long> readNumbers(DataInput input) throws IOException {
+    return readList(input, in -> Map.entry(in.readUTF(), in.readLong())).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
+  }
+
+  static byte[] appendChecksum(byte[] body) {
+    return Bytes.concat(body, Hashing.crc32c().hashBytes(body).asBytes());
+  }
+
+  /** Reverses {@link #appendChecksum}. Returns null if the checksum does not match. */
+  static byte @Nullable [] removeChecksum(byte[] bytes) {
+    byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
+    return Arrays.equals(bytes, appendChecksum(body)) ? body : null;
   }
 }

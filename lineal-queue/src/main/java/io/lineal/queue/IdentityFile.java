@@ -1,13 +1,10 @@
 package io.lineal.queue;
 
-import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
-import com.google.common.primitives.Bytes;
 import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,9 +30,8 @@ final class IdentityFile {
   }
 
   private void loadIdentity() throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - Integer.BYTES));
-    if (Arrays.equals(bytes, appendChecksum(body))) {
+    byte[] body = Encoding.removeChecksum(Files.readAllBytes(file));
+    if (body != null) {
       QueueNodeIdentity stored = QueueNodeIdentity.read(ByteStreams.newDataInput(body));
       identity.checkMatch(stored, "data directory " + directory);
       identity = stored;
@@ -57,12 +53,8 @@ final class IdentityFile {
           "data directory " + directory + " belongs to " + site + "; expected " + identity.site());
     }
     if (identity.site().incarnation() == null) {
-      DurableFiles.write(file, appendChecksum(found.encode()));
+      DurableFiles.write(file, Encoding.appendChecksum(found.encode()));
       identity = found;
     }
-  }
-
-  private static byte[] appendChecksum(byte[] body) {
-    return Bytes.concat(body, Hashing.crc32c().hashBytes(body).asBytes());
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class Maintenance implements Closeable {
     Map<QueueNodeAddress, NodeStatus> statuses =
         repair.repairFromPeers(zooKeeper.getMembership(), isHeld);
     statuses.put(self, ownStatus.get());
+    checkOwnDisk(statuses);
     // Read after the inventories, so that no entry which they lack is trimmed only there.
     QueueMetadata metadata = zooKeeper.readMetadata();
     if (metadata == null) {
@@ -77,6 +79,15 @@ final class Maintenance implements Closeable {
       if (zooKeeper.isLeading()) {
         storeNextStep(new QueuePlanner(membership, metadata.chains(), statuses));
       }
+    }
+  }
+
+  /** Q5: no vote of a superseded disk counts, so its node stops rather than appear to be ready. */
+  private void checkOwnDisk(Map<QueueNodeAddress, NodeStatus> statuses) throws IOException {
+    String bookieId = self.getBookieId();
+    long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(bookieId);
+    if (statuses.values().stream().anyMatch(status -> status.getDiskId(bookieId) > ownId)) {
+      throw new DiskRegistry.SupersededException(bookieId);
     }
   }
 

@@ -7,11 +7,11 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * What a queue node tells its peers.
  *
+ * @param diskIds {@link DiskRegistry#getDiskIds}, read before {@code inventory}
  * @param progress grows with every write to the node's journal
  * @param observedProgress by bookie ID, the last progress that this node saw there. A node whose
  *     own progress is lower has been rolled back.
@@ -19,22 +19,22 @@ import java.util.stream.Collectors;
  */
 record NodeStatus(
     DiskState diskState,
+    Map<String, Long> diskIds,
     long progress,
     Map<String, Long> observedProgress,
     Inventory inventory,
     QueueMembership membership,
     boolean ready) {
 
+  long getDiskId(String bookieId) {
+    return diskIds.getOrDefault(bookieId, 0L);
+  }
+
   void write(DataOutput output) throws IOException {
     output.writeUTF(diskState.name());
+    Encoding.writeNumbers(output, diskIds);
     output.writeLong(progress);
-    Encoding.writeList(
-        output,
-        observedProgress.entrySet(),
-        (out, entry) -> {
-          out.writeUTF(entry.getKey());
-          out.writeLong(entry.getValue());
-        });
+    Encoding.writeNumbers(output, observedProgress);
     Encoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
     Encoding.writeList(
         output,
@@ -51,19 +51,15 @@ record NodeStatus(
   static NodeStatus read(DataInput input) throws IOException {
     return new NodeStatus(
         readDiskState(input),
+        Encoding.readNumbers(input),
         input.readLong(),
-        readObservedProgress(input),
+        Encoding.readNumbers(input),
         new Inventory(
             Encoding.readList(input, DataInput::readLong),
             Encoding.readList(input, in -> new EntryAddress(in.readLong(), in.readLong())),
             Encoding.readList(input, NodeStatus::readRange)),
         QueueMembership.read(input),
         input.readBoolean());
-  }
-
-  private static Map<String, Long> readObservedProgress(DataInput input) throws IOException {
-    return Encoding.readList(input, in -> Map.entry(in.readUTF(), in.readLong())).stream()
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
   }
 
   private static DiskState readDiskState(DataInput input) throws IOException {

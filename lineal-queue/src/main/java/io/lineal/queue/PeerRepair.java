@@ -18,14 +18,17 @@ final class PeerRepair {
 
   private final QueueNodeSettings settings;
   private final IdentityFile identity;
+  private final DiskRegistry disks;
   private final LedgerStore store;
   private final Set<QueueNodeAddress> mismatchedPeers = new HashSet<>();
   private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
   private Map<QueueNodeAddress, NodeStatus> previousStatuses = Map.of();
 
-  PeerRepair(QueueNodeSettings settings, IdentityFile identity, LedgerStore store) {
+  PeerRepair(
+      QueueNodeSettings settings, IdentityFile identity, DiskRegistry disks, LedgerStore store) {
     this.identity = identity;
     this.settings = settings;
+    this.disks = disks;
     this.store = store;
   }
 
@@ -48,6 +51,7 @@ final class PeerRepair {
         try {
           NodeStatus status = peer.fetchStatus();
           mismatchedPeers.remove(address);
+          disks.registerDisks(status.diskIds());
           if (status.diskState() == DiskState.CURRENT) {
             statuses.put(address, status);
             observedProgress.put(address.getBookieId(), status.progress());

@@ -18,6 +18,8 @@ public final class QueueFormats {
         LedgerChain.VERSION,
         "queue_identity",
         QueueNodeIdentity.VERSION,
+        "queue_disk_registry",
+        DiskRegistry.VERSION,
         "queue_membership",
         QueueMembership.FORMAT.version(),
         "queue_site_record",

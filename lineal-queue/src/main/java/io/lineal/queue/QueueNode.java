@@ -90,23 +90,21 @@ public final class QueueNode implements AutoCloseable {
       throws IOException, InterruptedException {
     LedgerStore store = resources.register(openStore(directory));
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
-    CatchUp catchUp = new CatchUp(settings, directory, identity, store, zooKeeperFiles);
-    PeerRepair repair = new PeerRepair(settings, identity, store);
-    Supplier<NodeStatus> status = () -> getStatus(directory, store, repair, catchUp);
+    DiskRegistry disks =
+        new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
+    CatchUp catchUp = new CatchUp(settings, directory, identity, disks, store, zooKeeperFiles);
+    PeerRepair repair = new PeerRepair(settings, identity, disks, store);
+    Supplier<NodeStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
     RepairServer repairServer =
-        new RepairServer(identity, store, zooKeeperFiles, status, this::isServing, settings.tls());
+        new RepairServer(
+            identity, disks, store, zooKeeperFiles, status, this::isServing, settings.tls());
     resources.register(listener);
     createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
     catchUp.run();
 
     EmbeddedZooKeeper zooKeeper =
-        resources.register(
-            new EmbeddedZooKeeper(
-                settings,
-                identity::getIdentity,
-                directory.getZooKeeperDirectory(),
-                catchUp.getMembership()));
-    resources.register(startLedgerServer(store, zooKeeper));
+        resources.register(startZooKeeper(directory, disks, identity, catchUp.getMembership()));
+    resources.register(startLedgerServer(store, disks, zooKeeper));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
 
@@ -121,8 +119,36 @@ public final class QueueNode implements AutoCloseable {
     }
   }
 
-  private LedgerServer startLedgerServer(LedgerStore store, EmbeddedZooKeeper zooKeeper)
+  private EmbeddedZooKeeper startZooKeeper(
+      DataDirectory directory,
+      DiskRegistry disks,
+      IdentityFile identity,
+      QueueMembership membership)
       throws IOException {
+    // Q5: the lock defers registrations, which the peer would miss until it is the listener.
+    synchronized (disks) {
+      EmbeddedZooKeeper zooKeeper =
+          new EmbeddedZooKeeper(
+              settings,
+              identity::getIdentity,
+              disks.getDiskIds(),
+              directory.getZooKeeperDirectory(),
+              membership);
+      disks.setListener(
+          diskIds -> {
+            try {
+              zooKeeper.setDiskIds(diskIds);
+            } catch (IOException | InterruptedException | RuntimeException e) {
+              termination.completeExceptionally(e);
+              throw new IllegalStateException("cannot restart the ZooKeeper peer", e);
+            }
+          });
+      return zooKeeper;
+    }
+  }
+
+  private LedgerServer startLedgerServer(
+      LedgerStore store, DiskRegistry disks, EmbeddedZooKeeper zooKeeper) throws IOException {
     QueueNodeAddress address = settings.getAddress();
     Supplier<@Nullable Hello> identity =
         () -> {
@@ -130,7 +156,11 @@ public final class QueueNode implements AutoCloseable {
           return site == null ? null : site.createHello(address.getBookieId());
         };
     return new LedgerServer(
-        settings.getListenAddress(address.bookiePort()), store, identity, settings.tls());
+        settings.getListenAddress(address.bookiePort()),
+        store,
+        identity,
+        disks::getDiskIds,
+        settings.tls());
   }
 
   private LedgerStore openStore(DataDirectory directory) throws IOException {
@@ -144,12 +174,17 @@ public final class QueueNode implements AutoCloseable {
   }
 
   private NodeStatus getStatus(
-      DataDirectory directory, LedgerStore store, PeerRepair repair, CatchUp catchUp) {
+      DataDirectory directory,
+      DiskRegistry disks,
+      LedgerStore store,
+      PeerRepair repair,
+      CatchUp catchUp) {
     EmbeddedZooKeeper zooKeeper = servingZooKeeper;
     QueueMembership membership =
         zooKeeper == null ? catchUp.getMembership() : zooKeeper.getMembership();
     return new NodeStatus(
         directory.getState(),
+        disks.getDiskIds(),
         store.getProgress(),
         repair.getObservedProgress(),
         store.getInventory(),

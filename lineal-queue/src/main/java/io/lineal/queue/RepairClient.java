@@ -58,6 +58,21 @@ final class RepairClient {
     return sendRequest(createRequest(RepairServer.ZOOKEEPER_IMAGE_REQUEST), ZooKeeperImage::read);
   }
 
+  /** Q5: asks the node to record {@code diskId} as the disk of {@code bookieId}. */
+  void registerDisk(String bookieId, long diskId) throws IOException {
+    byte[] request =
+        Encoding.encode(
+            RepairServer.VERSION,
+            expected,
+            (output, receiver) -> {
+              output.writeByte(RepairServer.REGISTRATION_REQUEST);
+              output.write(receiver.encode());
+              output.writeUTF(bookieId);
+              output.writeLong(diskId);
+            });
+    openResponse(request).close();
+  }
+
   /** Makes {@code store} durably cover {@code inventory}. Returns the number of copied entries. */
   long copyMissing(Inventory inventory, LedgerStore store)
       throws IOException, InterruptedException {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets the other queue nodes read this node's state, also before it has caught up. A connection
  * carries one request, {@code version:1 type:1 arguments}, and its response, which starts with the
- * {@link QueueNodeIdentity} of this node (Q4). Nothing is modified.
+ * {@link QueueNodeIdentity} of this node (Q4). Only a registration modifies anything.
  */
 final class RepairServer {
   static final int VERSION = 2;
@@ -30,12 +31,14 @@ final class RepairServer {
   static final int STATUS_REQUEST = 2;
   static final int ZOOKEEPER_IMAGE_REQUEST = 3;
   static final int ENTRIES_REQUEST = 4;
+  static final int REGISTRATION_REQUEST = 5;
   static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
   private static final int MAX_CONNECTION_COUNT = 32;
 
   private final IdentityFile identity;
+  private final DiskRegistry disks;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final Supplier<NodeStatus> status;
@@ -45,12 +48,14 @@ final class RepairServer {
 
   RepairServer(
       IdentityFile identity,
+      DiskRegistry disks,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles,
       Supplier<NodeStatus> status,
       BooleanSupplier ready,
       @Nullable NodeTls tls) {
     this.identity = identity;
+    this.disks = disks;
     this.store = store;
     this.zooKeeperFiles = zooKeeperFiles;
     this.status = status;
@@ -83,6 +88,7 @@ final class RepairServer {
         case STATUS_REQUEST -> status.get().write(output);
         case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
         case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);
+        case REGISTRATION_REQUEST -> registerDisk(input);
         default -> throw new IOException("request type " + type + " is unknown");
       }
       output.flush();
@@ -91,6 +97,12 @@ final class RepairServer {
     } finally {
       connectionPermits.release();
     }
+  }
+
+  /** The request names its receiver, because the address may have led to another node. */
+  private void registerDisk(DataInputStream input) throws IOException {
+    QueueNodeIdentity.read(input).checkMatch(identity.getIdentity(), "this address");
+    disks.registerDisks(Map.of(input.readUTF(), input.readLong()));
   }
 
   /** Ends the connection early at an entry that is absent, trimmed or corrupt. */

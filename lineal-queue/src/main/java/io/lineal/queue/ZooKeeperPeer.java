@@ -1,5 +1,7 @@
 package io.lineal.queue;
 
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import io.lineal.net.Dialer;
 import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
@@ -9,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -26,9 +29,12 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperPeer.class);
 
   private final Supplier<QueueNodeIdentity> identity;
+  private final Map<String, Long> diskIds;
 
-  ZooKeeperPeer(Supplier<QueueNodeIdentity> identity) throws IOException {
+  ZooKeeperPeer(Supplier<QueueNodeIdentity> identity, Map<String, Long> diskIds)
+      throws IOException {
     this.identity = identity;
+    this.diskIds = diskIds;
   }
 
   @Override
@@ -77,10 +83,11 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
   private void verifyPeer(Socket socket, String bookieId, Dialer dialer) throws IOException {
     QueueNodeIdentity expected = new QueueNodeIdentity(identity.get().site(), bookieId);
     socket.getOutputStream().write(expected.encode());
+    DataInputStream input = new DataInputStream(socket.getInputStream());
     expected.checkMatch(
-        QueueNodeIdentity.read(new DataInputStream(socket.getInputStream())),
-        "address " + socket.getInetAddress().getHostAddress());
+        QueueNodeIdentity.read(input), "address " + socket.getInetAddress().getHostAddress());
     dialer.confirmAddress();
+    verifyDiskIds(socket, input);
   }
 
   private void acceptPeer(Socket socket, DataInputStream input) throws IOException {
@@ -88,6 +95,21 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
     QueueNodeIdentity own = identity.get();
     socket.getOutputStream().write(own.encode());
     expected.checkMatch(own, "this address");
+    verifyDiskIds(socket, input);
+  }
+
+  /**
+   * Q5: all peers of a quorum agree on every disk, so none counts a disk that it has superseded.
+   */
+  private void verifyDiskIds(Socket socket, DataInputStream input) throws IOException {
+    ByteArrayDataOutput output = ByteStreams.newDataOutput();
+    Encoding.writeNumbers(output, diskIds);
+    socket.getOutputStream().write(output.toByteArray());
+    Map<String, Long> reportedIds = Encoding.readNumbers(input);
+    if (!reportedIds.equals(diskIds)) {
+      throw new QueueNodeIdentity.MismatchException(
+          "the peer has the disk IDs " + reportedIds + "; expected " + diskIds);
+    }
   }
 
   /**

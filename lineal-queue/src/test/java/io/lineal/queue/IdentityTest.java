@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,6 +124,7 @@ class IdentityTest {
     return new EmbeddedZooKeeper(
         settings,
         () -> identity,
+        Map.of(),
         site.getDirectory(index),
         QueueMembership.createUnstored(site.getAddresses()));
   }

@@ -4,6 +4,7 @@ import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.ledger.Message.Hello;
 import io.lineal.queue.ledger.Message.Read;
 import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.Message.Welcome;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -169,6 +170,21 @@ public final class LedgerClient {
               operation.handleLinkChange(member);
             }
           });
+    }
+
+    @Override
+    public boolean admitDisk(Welcome welcome) {
+      boolean isCurrent = true;
+      for (NodeLink link : List.copyOf(links.values())) {
+        Welcome other = link.getWelcome();
+        if (other != null) {
+          isCurrent &= !other.supersedes(welcome);
+          if (welcome.supersedes(other)) {
+            link.close("another disk has been registered as " + other.identity());
+          }
+        }
+      }
+      return isCurrent;
     }
 
     @Override

@@ -72,7 +72,12 @@ final class LedgerRecovery extends Query<Long> {
 
   @Override
   void handleLinkChange(int member) {
-    pendingCopies.values().forEach(copy -> sendCopy(member, copy));
+    votes.remove(member);
+    answered.remove(member);
+    for (Copy copy : pendingCopies.values()) {
+      copy.stored().remove(member);
+      sendCopy(member, copy);
+    }
     sendRequest(member);
   }
 

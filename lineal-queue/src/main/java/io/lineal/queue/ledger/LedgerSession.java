@@ -21,10 +21,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A queue node's side of one connection: checks the handshake, then answers from the store. */
@@ -37,6 +39,8 @@ public final class LedgerSession {
   }
 
   private final Hello identity;
+  private final Supplier<Map<String, Long>> diskIds;
+  private final Map<String, Long> announcedDiskIds;
   private final EntryStore store;
   private final Executor readExecutor;
   private final Executor recoveryExecutor;
@@ -51,11 +55,14 @@ public final class LedgerSession {
    */
   public LedgerSession(
       Hello identity,
+      Supplier<Map<String, Long>> diskIds,
       EntryStore store,
       Executor readExecutor,
       Executor recoveryExecutor,
       Consumer<Message> output) {
     this.identity = identity;
+    this.diskIds = diskIds;
+    this.announcedDiskIds = diskIds.get();
     this.store = store;
     this.readExecutor = readExecutor;
     this.recoveryExecutor = recoveryExecutor;
@@ -95,9 +102,17 @@ public final class LedgerSession {
     }
   }
 
+  /**
+   * Q5: returns false once a disk has been replaced. The caller then closes the connection instead
+   * of sending a reply, which the client could count together with one of the old disk.
+   */
+  public boolean isWelcomeCurrent() {
+    return announcedDiskIds.equals(diskIds.get());
+  }
+
   /** A client that expects another node gets the answer too, so that it can log what it found. */
   private void verifyHello(Hello expected) throws IOException {
-    output.accept(identity);
+    output.accept(new Message.Welcome(identity, announcedDiskIds));
     verified = expected.equals(identity);
     if (!verified) {
       throw new IOException("the client expects " + expected + ", but this is " + identity);

@@ -2,6 +2,7 @@ package io.lineal.queue.ledger;
 
 import io.lineal.queue.journal.EntryAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -9,16 +10,30 @@ import java.util.UUID;
  * protocol tolerates replies that are late, repeated or out of order.
  */
 public sealed interface Message {
-  /**
-   * The first message in each direction. The client names the queue node that it expects, and the
-   * node names itself. Both sides close the connection unless the two are equal.
-   */
+  /** The client's first message, which names the queue node that it expects. */
   record Hello(String clusterName, String siteName, UUID incarnation, String nodeId)
       implements Message {
     @Override
     public String toString() {
       return "queue node %s of site %s in cluster %s (incarnation %s)"
           .formatted(nodeId, siteName, clusterName, incarnation);
+    }
+  }
+
+  /**
+   * The node's first message. Both sides close the connection unless {@code identity} is expected.
+   *
+   * @param diskIds Q5: by node ID, the node's own disk and the latest that it knows of the others
+   */
+  record Welcome(Hello identity, Map<String, Long> diskIds) implements Message {
+    long getDiskId(String nodeId) {
+      return diskIds.getOrDefault(nodeId, 0L);
+    }
+
+    /** Returns true if this node knows of a later disk than the one that sent {@code other}. */
+    boolean supersedes(Welcome other) {
+      String nodeId = other.identity().nodeId();
+      return getDiskId(nodeId) > other.getDiskId(nodeId);
     }
   }
 

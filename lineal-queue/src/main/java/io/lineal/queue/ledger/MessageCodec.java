@@ -16,13 +16,16 @@ import io.lineal.queue.ledger.Message.Ping;
 import io.lineal.queue.ledger.Message.Read;
 import io.lineal.queue.ledger.Message.Tail;
 import io.lineal.queue.ledger.Message.TailRequest;
+import io.lineal.queue.ledger.Message.Welcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** A frame is {@code length:4 type:1 fields}, big-endian. Only a hello carries the version. */
@@ -45,6 +48,7 @@ public final class MessageCodec {
   private static final byte FAILURE = 9;
   private static final byte TAIL_REQUEST = 10;
   private static final byte TAIL = 11;
+  private static final byte WELCOME = 12;
 
   private MessageCodec() {}
 
@@ -66,13 +70,17 @@ public final class MessageCodec {
 
   private static void writeMessage(ByteBuf out, Message message) {
     switch (message) {
-      case Hello hello -> {
-        out.writeByte(HELLO).writeByte(VERSION);
-        writeText(out, hello.clusterName());
-        writeText(out, hello.siteName());
-        out.writeLong(hello.incarnation().getMostSignificantBits());
-        out.writeLong(hello.incarnation().getLeastSignificantBits());
-        writeText(out, hello.nodeId());
+      case Hello hello -> writeHello(out.writeByte(HELLO), hello);
+      case Welcome welcome -> {
+        writeHello(out.writeByte(WELCOME), welcome.identity());
+        out.writeInt(welcome.diskIds().size());
+        welcome
+            .diskIds()
+            .forEach(
+                (nodeId, diskId) -> {
+                  writeText(out, nodeId);
+                  out.writeLong(diskId);
+                });
       }
       case Ping _ -> out.writeByte(PING);
       case Add add -> {
@@ -130,6 +138,7 @@ public final class MessageCodec {
     byte type = in.readByte();
     return switch (type) {
       case HELLO -> readHello(in);
+      case WELCOME -> new Welcome(readHello(in), readDiskIds(in));
       case PING -> new Ping();
       case ADD -> new Add(in.readLong(), readEntry(in), in.readBoolean());
       case FENCE -> new Fence(in.readLong(), in.readLong());
@@ -148,6 +157,23 @@ public final class MessageCodec {
       case TAIL -> new Tail(in.readLong(), new EntryAddress(in.readLong(), in.readLong()));
       default -> throw new IOException("a frame has the unknown type " + type);
     };
+  }
+
+  private static void writeHello(ByteBuf out, Hello hello) {
+    out.writeByte(VERSION);
+    writeText(out, hello.clusterName());
+    writeText(out, hello.siteName());
+    out.writeLong(hello.incarnation().getMostSignificantBits());
+    out.writeLong(hello.incarnation().getLeastSignificantBits());
+    writeText(out, hello.nodeId());
+  }
+
+  private static Map<String, Long> readDiskIds(ByteBuf in) throws IOException {
+    Map<String, Long> diskIds = new HashMap<>();
+    for (int remainingCount = in.readInt(); remainingCount > 0; remainingCount--) {
+      diskIds.put(readText(in), in.readLong());
+    }
+    return diskIds;
   }
 
   private static Hello readHello(ByteBuf in) throws IOException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.queue.ledger.Message.Hello;
 import io.lineal.queue.ledger.Message.Ping;
 import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.Message.Welcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class NodeLink implements Network.Listener {
     /** The link has become verified, or has lost its connection and the requests in flight. */
     void handleLinkChange(NodeLink link);
 
+    /** Q5: closes the links that {@code welcome} supersedes. Returns false if one supersedes it. */
+    boolean admitDisk(Welcome welcome);
+
     void handleReply(NodeLink link, Reply reply);
   }
 
@@ -39,6 +43,7 @@ final class NodeLink implements Network.Listener {
   private final Listener listener;
   private State state = State.DISCONNECTED;
   private Network.@Nullable Connection connection;
+  private @Nullable Welcome welcome;
   private long silentTicks;
   private long retryTicks;
 
@@ -54,6 +59,11 @@ final class NodeLink implements Network.Listener {
 
   boolean isVerified() {
     return state == State.VERIFIED;
+  }
+
+  /** Returns null unless the link is verified. */
+  @Nullable Welcome getWelcome() {
+    return isVerified() ? welcome : null;
   }
 
   boolean isReachable() {
@@ -129,7 +139,14 @@ final class NodeLink implements Network.Listener {
       if (message instanceof Reply reply) {
         listener.handleReply(this, reply);
       }
-    } else if (state == State.VERIFYING && message.equals(expected)) {
+    } else if (state == State.VERIFYING
+        && message instanceof Welcome received
+        && received.identity().equals(expected)) {
+      if (!listener.admitDisk(received)) {
+        close("another disk has been registered as " + expected);
+        return;
+      }
+      welcome = received;
       state = State.VERIFIED;
       silentTicks = 0;
       requireNonNull(connection).confirmIdentity();

@@ -19,7 +19,10 @@ abstract class Operation {
 
   abstract void handleReply(int member, Reply reply);
 
-  /** The requests to {@code member} that have no reply will get none, and may be sent again. */
+  /**
+   * The requests to {@code member} that have no reply will get none, and may be sent again. Its
+   * votes in undecided rounds are void, because its disk may have been replaced (Q5).
+   */
   abstract void handleLinkChange(int member);
 
   abstract void handleTick();

@@ -156,7 +156,10 @@ public final class QuorumWriter extends Operation {
   @Override
   void handleLinkChange(int member) {
     backlogs.get(member).clear();
-    pendingEntries.forEach(pending -> pending.inFlight.remove(member));
+    for (PendingEntry pending : pendingEntries) {
+      pending.inFlight.remove(member);
+      pending.stored.remove(member);
+    }
     sendPendingEntries();
   }
 

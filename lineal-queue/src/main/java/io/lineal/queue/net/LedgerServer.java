@@ -20,6 +20,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -46,6 +47,7 @@ public final class LedgerServer implements Closeable {
   private final ExecutorService recoveryPool = createPool("ledger-recovery-");
   private final LedgerStore store;
   private final Supplier<@Nullable Hello> identity;
+  private final Supplier<Map<String, Long>> diskIds;
   private final @Nullable NodeTls tls;
   private boolean syncScheduled;
 
@@ -53,16 +55,19 @@ public final class LedgerServer implements Closeable {
    * Listens on {@code address}.
    *
    * @param identity gives null while the queue has no incarnation, and then no client is served
+   * @param diskIds gives the {@link Message.Welcome#diskIds}
    * @param tls null for plaintext
    */
   public LedgerServer(
       InetSocketAddress address,
       LedgerStore store,
       Supplier<@Nullable Hello> identity,
+      Supplier<Map<String, Long>> diskIds,
       @Nullable NodeTls tls)
       throws IOException {
     this.store = store;
     this.identity = identity;
+    this.diskIds = diskIds;
     this.tls = tls;
     ChannelFuture bound =
         new ServerBootstrap()
@@ -147,11 +152,14 @@ public final class LedgerServer implements Closeable {
       this.channel = channel;
       reads = new ReadQueue(channel, readPool);
       recoveryReads = new ReadQueue(channel, recoveryPool);
-      session = new LedgerSession(ownIdentity, store, reads, recoveryReads, this::sendMessage);
+      session =
+          new LedgerSession(ownIdentity, diskIds, store, reads, recoveryReads, this::sendMessage);
     }
 
     private void sendMessage(Message message) {
-      if (channel.isActive() && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
+      if (channel.isActive()
+          && session.isWelcomeCurrent()
+          && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
         var _ =
             channel.writeAndFlush(
                 MessageCodec.encode(message, channel.alloc()), channel.voidPromise());

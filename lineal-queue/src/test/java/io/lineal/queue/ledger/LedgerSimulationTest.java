@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Competing leaders under random faults, with the invariants of {@link LogModel}. Then the faults
@@ -24,13 +24,14 @@ final class LedgerSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("lineal.queue.seeds", 2000);
   private static final int STEP_COUNT = 60;
 
-  @Test
-  void losesNoCommittedEntry() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNoCommittedEntry(boolean replacesDisks) {
     long ledgerCount = 0;
     long survivorCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try {
-        LogModel model = runSeed(seed, null);
+        LogModel model = runSeed(seed, null, replacesDisks);
         ledgerCount += model.getLastLedgerId();
         survivorCount += model.getUncommittedSurvivorCount();
       } catch (RuntimeException e) {
@@ -49,19 +50,22 @@ final class LedgerSimulationTest {
     assertThatThrownBy(
             () -> {
               for (int seed = 0; seed < SEED_COUNT; seed++) {
-                runSeed(seed, bug);
+                runSeed(seed, bug, bug == Bug.DISK_NOT_REGISTERED);
               }
             })
         .isInstanceOf(Violation.class);
   }
 
-  private static LogModel runSeed(int seed, @Nullable Bug bug) {
+  private static LogModel runSeed(int seed, @Nullable Bug bug, boolean replacesDisks) {
     Simulation simulation = new Simulation(seed, List.of(3, 3, 3, 5, 1).get(seed % 5), bug);
     simulation.faultRate = simulation.drawElement(List.of(0.0, 0.01, 0.03, 0.1, 0.2));
     LogModel model = new LogModel(simulation);
     List<LedgerClient> clients =
         Stream.generate(() -> SimulatedNetwork.startClient(simulation)).limit(3).toList();
     for (int step = 0; step < STEP_COUNT; step++) {
+      if (replacesDisks && simulation.nodes.size() > 1 && simulation.random.nextInt(15) == 0) {
+        simulation.replaceDisk(simulation.drawElement(simulation.nodes));
+      }
       runRandomStep(simulation, model, simulation.drawElement(clients));
       simulation.runFor(simulation.random.nextLong(1L << simulation.random.nextInt(10, 20)));
     }
@@ -98,6 +102,8 @@ final class LedgerSimulationTest {
   private static void checkLiveness(Simulation simulation, LogModel model, LedgerClient client) {
     simulation.faultRate = 0;
     simulation.runFor(SECOND);
+    simulation.supersededNodes.forEach(SimulatedNode::crash);
+    simulation.supersededNodes.clear();
     simulation.nodes.stream().limit(simulation.nodes.size() / 2).forEach(SimulatedNode::crash);
     simulation.runFor(5 * SECOND);
 

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -46,6 +47,8 @@ final class MessageCodecTest {
     for (Message message :
         List.of(
             new Message.Hello(text, "site", new UUID(number, ~number), "node"),
+            new Message.Welcome(
+                new Message.Hello("cluster", text, new UUID(1, 2), "node"), Map.of(text, number)),
             new Message.Ping(),
             new Message.Add(number, entry, flag),
             new Message.Fence(number, ~number),

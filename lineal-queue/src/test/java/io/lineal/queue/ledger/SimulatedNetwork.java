@@ -9,9 +9,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The network of one client. It is worse than TCP: besides breaking connections and leading to the
@@ -46,7 +48,10 @@ final class SimulatedNetwork implements Network {
     SimulatedNode node =
         isAddressStale
             ? simulation.drawElement(simulation.nodes)
-            : simulation.nodes.get(simulation.getEnsemble().indexOf(nodeId));
+            : simulation.drawElement(
+                Stream.concat(simulation.nodes.stream(), simulation.supersededNodes.stream())
+                    .filter(candidate -> candidate.id.equals(nodeId))
+                    .toList());
     SimulatedConnection connection = new SimulatedConnection(nodeId, node, listener);
     if (node.running) {
       connection.reportEvent(simulation.drawLatency(), listener::handleOpened);
@@ -75,7 +80,13 @@ final class SimulatedNetwork implements Network {
       Executor readThread = task -> node.schedule(simulation.drawLatency(), task);
       String claimedId = simulation.bug == Bug.IDENTITY_NOT_CHECKED ? expectedNodeId : node.id;
       session =
-          new LedgerSession(createHello(claimedId), node, readThread, readThread, this::sendReply);
+          new LedgerSession(
+              createHello(claimedId),
+              () -> Map.copyOf(node.diskIds),
+              node,
+              readThread,
+              readThread,
+              this::sendReply);
     }
 
     @Override
@@ -105,6 +116,10 @@ final class SimulatedNetwork implements Network {
     }
 
     private void sendReply(Message reply) {
+      if (!session.isWelcomeCurrent()) {
+        reportClosed(simulation.drawLatency());
+        return;
+      }
       transmitMessage(
           reply,
           received -> {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ final class SimulatedNode implements EntryStore {
   private record Write(Runnable apply, int sizeBytes, CompletableFuture<@Nullable Void> durable) {}
 
   final String id;
+  final Map<String, Long> diskIds = new TreeMap<>();
 
   /** Grows with each crash, which ends the connections and the pending work of the process. */
   int processNumber;
@@ -46,6 +48,16 @@ final class SimulatedNode implements EntryStore {
   SimulatedNode(Simulation simulation, String id) {
     this.simulation = simulation;
     this.id = id;
+  }
+
+  void copyState(SimulatedNode peer) {
+    peer.diskIds.forEach((nodeId, diskId) -> diskIds.merge(nodeId, diskId, Math::max));
+    entries.putAll(peer.entries);
+    durableFence = Math.max(durableFence, peer.durableFence);
+    fence = durableFence;
+    if (trimPoint.isBefore(peer.trimPoint)) {
+      trimPoint = peer.trimPoint;
+    }
   }
 
   void crash() {

@@ -1,6 +1,7 @@
 package io.lineal.queue.ledger;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -18,6 +19,7 @@ final class Simulation {
     ADD_ACKNOWLEDGED_BEFORE_SYNC,
     FENCE_LOST_IN_CRASH,
     IDENTITY_NOT_CHECKED,
+    DISK_NOT_REGISTERED,
     RECOVERY_READ_DOES_NOT_FENCE,
     RECOVERY_COPY_DISCARDED,
     CORRUPT_ENTRY_REPORTED_ABSENT,
@@ -29,6 +31,9 @@ final class Simulation {
   final Random random;
   final @Nullable Bug bug;
   final List<SimulatedNode> nodes = new ArrayList<>();
+
+  /** The nodes whose disks were replaced. They still run, and stale addresses lead to them. */
+  final List<SimulatedNode> supersededNodes = new ArrayList<>();
 
   /** The probability of each fault of a message, a connection attempt or a disk operation. */
   double faultRate;
@@ -48,6 +53,22 @@ final class Simulation {
 
   List<String> getEnsemble() {
     return nodes.stream().map(node -> node.id).toList();
+  }
+
+  /** Q5: an empty disk registers with as few peers as F5 allows, and copies their state. */
+  void replaceDisk(SimulatedNode oldNode) {
+    supersededNodes.add(oldNode);
+    SimulatedNode newNode = new SimulatedNode(this, oldNode.id);
+    List<SimulatedNode> peers = new ArrayList<>(nodes);
+    peers.remove(oldNode);
+    Collections.shuffle(peers, random);
+    for (SimulatedNode peer : peers.subList(0, nodes.size() / 2 + 1)) {
+      if (bug != Bug.DISK_NOT_REGISTERED) {
+        peer.diskIds.put(newNode.id, (long) supersededNodes.size());
+      }
+      newNode.copyState(peer);
+    }
+    nodes.set(nodes.indexOf(oldNode), newNode);
   }
 
   long getTime() {

@@ -1,0 +1,103 @@
+package io.lineal.queue;
+
+import com.google.common.collect.Maps;
+import io.lineal.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Q5: the ID of this node's disk, and the latest that it knows of each other node. A disk with a
+ * higher ID supersedes one with a lower. A disk that has never registered has ID 0. Thread-safe.
+ */
+final class DiskRegistry {
+  static final int VERSION = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskRegistry.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  static final class SupersededException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    SupersededException(String bookieId) {
+      super(
+          "another process has registered its disk as queue node "
+              + bookieId
+              + "; run only one of them");
+    }
+  }
+
+  private final Path file;
+  private final String ownBookieId;
+  private final boolean damaged;
+  private Consumer<Map<String, Long>> listener = _ -> {};
+  private volatile Map<String, Long> diskIds = Map.of();
+
+  DiskRegistry(Path directory, String ownBookieId) throws IOException {
+    this.ownBookieId = ownBookieId;
+    file = directory.resolve("disks");
+    damaged = Files.exists(file) && !tryLoad();
+  }
+
+  private boolean tryLoad() throws IOException {
+    byte[] body = Encoding.removeChecksum(Files.readAllBytes(file));
+    if (body == null) {
+      LOG.warn("{} is damaged; it will be copied from other queue nodes", file);
+      return false;
+    }
+    diskIds = Map.copyOf(Encoding.decode(VERSION, body, Encoding::readNumbers));
+    return true;
+  }
+
+  /** Returns true if the node has forgotten registrations, because its file was damaged. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Returns the IDs by bookie ID. The result is the same instance until an ID changes. */
+  Map<String, Long> getDiskIds() {
+    return diskIds;
+  }
+
+  long getOwnId() {
+    return getDiskId(ownBookieId);
+  }
+
+  long getDiskId(String bookieId) {
+    return diskIds.getOrDefault(bookieId, 0L);
+  }
+
+  /** {@code listener} gets each change before {@link #getDiskIds} returns it. */
+  synchronized void setListener(Consumer<Map<String, Long>> listener) {
+    this.listener = listener;
+  }
+
+  /** The random low half orders two disks that replace the same one at the same time. */
+  synchronized void renewOwnId(long highestKnownId) throws IOException {
+    long generation = (Math.max(highestKnownId, getOwnId()) >> Integer.SIZE) + 1;
+    long ownId = (generation << Integer.SIZE) | Integer.toUnsignedLong(RANDOM.nextInt());
+    saveLaterIds(Map.of(ownBookieId, ownId));
+  }
+
+  /** Durably records the disks of other nodes, unless later ones are known. */
+  synchronized void registerDisks(Map<String, Long> reportedIds) throws IOException {
+    saveLaterIds(Maps.filterKeys(reportedIds, bookieId -> !ownBookieId.equals(bookieId)));
+  }
+
+  private void saveLaterIds(Map<String, Long> reportedIds) throws IOException {
+    Map<String, Long> merged = new HashMap<>(diskIds);
+    reportedIds.forEach((bookieId, diskId) -> merged.merge(bookieId, diskId, Math::max));
+    if (!merged.equals(diskIds)) {
+      DurableFiles.write(
+          file, Encoding.appendChecksum(Encoding.encode(VERSION, merged, Encoding::writeNumbers)));
+      listener.accept(merged);
+      diskIds = Map.copyOf(merged);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.lineal.queue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Q5: node 0 has two disks. */
+@Timeout(60)
+final class DiskReplacementTest {
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(2);
+
+  @TempDir Path directory;
+  private TestSite site;
+  private BlockingWriter writer;
+
+  @BeforeEach
+  void startSite() throws IOException {
+    site = new TestSite(directory, 3);
+    site.startAll();
+    writer = site.open(site.joinClient(), 0);
+    writer.commit("a");
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  /** The old process keeps its connections, and its ports stay open after it has noticed. */
+  @Test
+  void runningNodeLosesItsVotesToAReplacementAtAnotherAddress() throws IOException {
+    Path newDisk = directory.resolve("replacement");
+    try (QueueNode _ = startAtAnotherAddress(newDisk)) {
+      await().atMost(TaskQueue.TIMEOUT).until(() -> Files.exists(newDisk.resolve("stamp")));
+      writer.commit("b");
+    }
+
+    // The replacement and node 2 are a majority, which would lack what the other two commit.
+    site.stopNode(2);
+    writer.send(new byte[1], 1);
+
+    assertThat(writer.awaitOutcome()).isFalse();
+    await().atMost(TaskQueue.TIMEOUT).during(OBSERVATION_TIME).until(() -> !site.isReady(1));
+    assertSuperseded(site.getNode(0));
+  }
+
+  @Test
+  void returningHostExitsAndItsReplacementKeepsVoting() throws IOException {
+    site.stopNode(0);
+    Path oldDisk = Files.move(site.getDirectory(0), directory.resolve("old"));
+    site.start(0);
+
+    try (QueueNode oldNode = startAtAnotherAddress(oldDisk)) {
+      assertSuperseded(oldNode);
+    }
+
+    site.stopNode(2);
+    writer.commit("b");
+    site.awaitReady(0, 1);
+  }
+
+  @Test
+  void supersededDiskServesOnlyAfterCopyingFromBothPeers() throws IOException {
+    site.stopNode(0);
+    Path oldDisk = Files.move(site.getDirectory(0), directory.resolve("old"));
+    site.start(0);
+    site.stopNode(0);
+    TestFiles.delete(site.getDirectory(0));
+    Files.move(oldDisk, site.getDirectory(0));
+    // A restart drops the write position that node 1 has observed, which is other evidence.
+    site.stopNode(1);
+    site.start(1);
+    site.stopNode(2);
+
+    site.startNode(0);
+
+    await().during(OBSERVATION_TIME).until(() -> !site.isReady(0));
+    site.start(2);
+    site.awaitReady(0, 1);
+    site.stopNode(1);
+    site.awaitReady(0, 2);
+    assertThat(site.open(site.joinClient(), 0).readTexts()).containsExactly("a");
+  }
+
+  private QueueNode startAtAnotherAddress(Path dataDirectory) throws IOException {
+    return QueueNode.start(
+        new QueueNodeSettings(
+            TestSite.SITE, site.getAddresses(), 0, "127.0.0.2", dataDirectory, null));
+  }
+
+  private static void assertSuperseded(QueueNode node) {
+    assertThatThrownBy(node::awaitTermination)
+        .hasCauseInstanceOf(DiskRegistry.SupersededException.class);
+  }
+}
