@@ -81,8 +81,22 @@ disk read at a time. That needs slow reads to fall below the write rate, which i
 With a store of 64 records and loads of 20 ms, the simulator shows it every time: 98 of 1,000 changes in 2 s. `KeyPrefetcher` halves
 its window at such a miss and requests the keys again, and applies all 1,000 in that time (`BacklogScenarioTest`). I did not repeat the run on real processes.
 
+## When writes stopped reading
+
+Since an update of an uncached record needs no read ([log-structured-store.md](log-structured-store.md)), the scenarios make 25 reads a second
+instead of 50, against a slow disk's 20. Two of them failed. I guessed that a standby with a slow disk now looked healthy. The traces showed other causes.
+
+| Scenario | Cause | Change |
+| --- | --- | --- |
+| An overload moved the leader twice | The lighter load left the second leader a second without a late read, so its probe started. The loads behind those 64 scans waited 3 s, only loads counted as completions, and a *stalled* leader always leaves | The probe's reads count as completions. The scenario runs at both rates |
+| A slow leader was replaced after 3.14 s, not within 3 | A backlog that grows by 5 reads a second takes 2.8 s to reach 600 ms, as specified. The leadership never returned | That scenario's writes all read again |
+
+The monitor also did not count deltas, so a full cache that took only deltas looked stalled (`MonitoredStoreTest`).
+
 ## Limits
 
 - The floors are per replica and fixed. A disk that serves over 500 reads a second is slow only once a read has waited 3 s.
+- A disk that becomes slow under a standby shows only once that standby reads, or its writes fall behind. It can get the leadership once before that.
+- A slow leader that stays also runs the probe, which delays its loads by 64 reads each time.
 - A node that stays impaired keeps its replicas. Only a silent one has them moved after `failover.rebuild_delay`.
 - An idle leader appends for a silent standby for 10 minutes. A longer cut with no writes costs a failover that often.

@@ -16,7 +16,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** H1 to H4 at site 0, which takes 50 writes per second. Each one misses the cache. */
+/**
+ * H1 to H4 at site 0, which takes 50 writes per second. Each one misses the cache, and half of them
+ * load their record.
+ */
 class HealthScenarioTest extends ScriptedScenario {
   private static final long WRITE_INTERVAL = 20 * MILLISECOND;
   private static final long MAX_WRITE_GAP = 2 * SECOND;
@@ -81,6 +84,7 @@ class HealthScenarioTest extends ScriptedScenario {
 
   @Test
   void slowDiskOfAnIdleStandbyGetsNoLeadership() {
+    preferred.getStore().setRequiresLoads(true);
     preferred.getDevice().startFault(DiskDevice.Fault.SLOW);
     writeFor(3 * SECOND);
     long epoch = standby.getStatus().epoch();
@@ -106,8 +110,10 @@ class HealthScenarioTest extends ScriptedScenario {
   }
 
   /** The disks keep up with a standby's load, but not with the reads of a leader. */
-  @Test
-  void overloadThatFollowsTheLeaderMovesItOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overloadThatFollowsTheLeaderMovesItOnce(boolean requiresLoads) {
+    cluster.getNodes(0).forEach(node -> node.getStore().setRequiresLoads(requiresLoads));
     long epoch = preferred.getStatus().epoch();
     for (int second = 0; second < 120; second++) {
       Runnable repair = cluster.selectLeader(0).getDevice().startFault(DiskDevice.Fault.SLOW);

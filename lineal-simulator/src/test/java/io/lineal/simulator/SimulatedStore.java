@@ -49,6 +49,7 @@ final class SimulatedStore implements RecordStore {
   private int unwrittenChangeCount;
   private int capacity = Integer.MAX_VALUE;
   private long loadLatencyNanos;
+  private boolean requiresLoads;
 
   /** {@code onChange} sees each value that could survive a crash. */
   SimulatedStore(
@@ -76,6 +77,11 @@ final class SimulatedStore implements RecordStore {
   /** Adds {@code nanos} to every load. Loads still run in parallel. */
   void setLoadLatency(long nanos) {
     loadLatencyNanos = nanos;
+  }
+
+  /** If {@code requiresLoads} is true, every write to an uncached record loads it first. */
+  void setRequiresLoads(boolean requiresLoads) {
+    this.requiresLoads = requiresLoads;
   }
 
   /** Must be called after each task of the process. */
@@ -133,7 +139,10 @@ final class SimulatedStore implements RecordStore {
   /** Refuses half of the versions, and all that a slow disk should delay. */
   @Override
   public boolean peekUncached(Key key, int deltaLength, byte[] header) {
-    if (disk.getValue(key) == null || loadLatencyNanos > 0 || !device.acceptsWrites()) {
+    if (disk.getValue(key) == null
+        || requiresLoads
+        || loadLatencyNanos > 0
+        || !device.acceptsWrites()) {
       return false;
     }
     byte[] value = getValue(key);

@@ -37,6 +37,12 @@ final class MonitoredStore extends ForwardingStore {
   }
 
   @Override
+  public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
+    monitor.countChange(length);
+    store.putDelta(key, source, sourceOffset, length);
+  }
+
+  @Override
   public void flush(long durationNanos, Runnable onDurable) {
     store.flush(durationNanos, startCheckpointStep(durationNanos, onDurable));
   }

@@ -17,16 +17,19 @@ final class ReadProbe {
   private final RunClock clock;
   private final SlotRange slots;
   private final long timeoutNanos;
+  private final Runnable onRead;
   private int burstCount;
   private int pendingScanCount;
   private long nextBurstNanos;
   private boolean required;
 
-  ReadProbe(RecordStore store, RunClock clock, SlotRange slots, long timeoutNanos) {
+  ReadProbe(
+      RecordStore store, RunClock clock, SlotRange slots, long timeoutNanos, Runnable onRead) {
     this.store = store;
     this.clock = clock;
     this.slots = slots;
     this.timeoutNanos = timeoutNanos;
+    this.onRead = onRead;
   }
 
   /** Returns true from {@link #require} until a burst has ended within the timeout. */
@@ -57,6 +60,7 @@ final class ReadProbe {
   }
 
   private void finishScan(long startNanos) {
+    onRead.run();
     if (--pendingScanCount == 0) {
       required = clock.getNanosSince(startNanos) >= timeoutNanos;
       nextBurstNanos = clock.getNanos() + INTERVAL_NANOS;

@@ -29,7 +29,7 @@ final class StoreMonitor {
   private final SustainedCondition recovery;
   private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
   private long completedLoadCount;
-  private long loadCompletionNanos;
+  private long readCompletionNanos;
   private long changeCount;
   private @Nullable Sample fullSample;
   private Impairment fullImpairment = Impairment.NONE;
@@ -52,7 +52,7 @@ final class StoreMonitor {
   StoreMonitor(RecordStore store, RunClock clock, SlotRange slots) {
     this.store = store;
     this.clock = clock;
-    this.readProbe = new ReadProbe(store, clock, slots, WAIT_TIMEOUT_NANOS);
+    this.readProbe = new ReadProbe(store, clock, slots, WAIT_TIMEOUT_NANOS, this::recordRead);
     this.diskStall = new SustainedCondition(clock, STALLED_DISK_TIMEOUT_NANOS);
     this.recovery = new SustainedCondition(clock, RECOVERY_NANOS);
   }
@@ -72,7 +72,12 @@ final class StoreMonitor {
   void finishLoad(LoadGroup group) {
     group.pendingCount--;
     completedLoadCount++;
-    loadCompletionNanos = clock.getNanos();
+    recordRead();
+  }
+
+  /** The probe's reads count too, since a load that waits behind them is slow, not stalled. */
+  private void recordRead() {
+    readCompletionNanos = clock.getNanos();
   }
 
   void countChange(int length) {
@@ -125,7 +130,7 @@ final class StoreMonitor {
     if (oldest == null || clock.getNanosSince(oldest.start.nanos) < WAIT_TIMEOUT_NANOS) {
       return Impairment.NONE;
     }
-    if (clock.getNanosSince(loadCompletionNanos) >= WAIT_TIMEOUT_NANOS) {
+    if (clock.getNanosSince(readCompletionNanos) >= WAIT_TIMEOUT_NANOS) {
       return Impairment.READS_STALLED;
     }
     return isRateLow(oldest.start, completedLoadCount)
