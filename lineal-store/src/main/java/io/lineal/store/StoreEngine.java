@@ -69,6 +69,7 @@ public final class StoreEngine implements AutoCloseable {
     this.dataDirectory = dataDirectory;
     this.cacheBytes = cacheBytes;
     DurableFiles.createDirectories(dataDirectory);
+    RocksDbConversion.deleteLibrary(dataDirectory);
   }
 
   /** Returns a reader for the stores of one event loop. It is closed with this engine. */

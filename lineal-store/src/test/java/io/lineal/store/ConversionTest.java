@@ -42,6 +42,7 @@ final class ConversionTest {
 
   ConversionTest(@TempDir Path dataDirectory) throws IOException, RocksDBException {
     directory = Files.createDirectory(dataDirectory.resolve("partition-0"));
+    Files.createFile(dataDirectory.resolve("librocksdbjni-linux64.so"));
     fixture = new StoreFixture(dataDirectory, 1 << 20);
     try (Options options = new Options().setCreateIfMissing(true);
         FlushOptions flushing = new FlushOptions();
@@ -84,6 +85,7 @@ final class ConversionTest {
       assertThat(files.map(file -> file.getFileName().toString()))
           .allMatch(name -> name.startsWith("manifest.") || name.endsWith(".segment"));
     }
+    assertThat(directory.getParent()).isDirectoryNotContaining("glob:**.so");
   }
 
   @Test

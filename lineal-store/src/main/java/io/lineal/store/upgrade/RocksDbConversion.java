@@ -6,6 +6,7 @@ import io.lineal.store.OfflineStore;
 import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.log.RecordLog;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -49,6 +50,15 @@ public final class RocksDbConversion {
       return files
           .map(file -> file.getFileName().toString())
           .anyMatch(name -> name.equals(RocksDbState.FILE_NAME) || name.endsWith(".sst"));
+    }
+  }
+
+  /** Deletes the native library that the build of version 1 unpacked beside its stores. */
+  public static void deleteLibrary(Path dataDirectory) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(dataDirectory, "librocksdbjni*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
     }
   }
 
