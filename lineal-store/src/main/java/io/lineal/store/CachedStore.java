@@ -333,10 +333,11 @@ final class CachedStore implements PartitionStore {
 
     @Override
     public void addRecord(Key key, byte[] record, int length) {
-      cache.addClean(key, record, length);
       if (RecordFormat.isDamaged(record, 0)) {
-        reportDamage(key);
+        reportDamage(key); // The listener may not be set yet, so only a load caches a stand-in.
+        return;
       }
+      cache.addClean(key, record, length);
       evictor.scheduleIfNeeded();
     }
 

@@ -15,6 +15,7 @@ import io.lineal.store.disk.CorruptStoreException;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -88,6 +89,22 @@ final class DiskFaultTest {
     machine.blocking.put(key, RecordFormat.createDamaged(2, 1, 2));
 
     assertThat(machine.store.findOutline(key, 0)).isNull();
+  }
+
+  /** The core takes a stand-in for a tombstone unless its listener has reported damage. */
+  @Test
+  void listenerThatIsSetAfterWarmingIsToldOfStandIn() throws IOException {
+    Key key = createKey(0);
+    machine.blocking.put(key, RecordFormat.createDamaged(2, 1, 2));
+    machine.blocking.flush();
+    restartMachine();
+    machine.runFor(Duration.ofSeconds(5));
+    List<Key> reportedKeys = new ArrayList<>();
+
+    machine.store.setDamageListener(reportedKeys::add);
+
+    assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
+    assertThat(reportedKeys).contains(key);
   }
 
   @Test
