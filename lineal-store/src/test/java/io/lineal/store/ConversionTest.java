@@ -12,8 +12,10 @@ import io.lineal.store.disk.CorruptStoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +23,8 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -97,12 +101,10 @@ final class ConversionTest {
 
   @Test
   void damagedStoreIsKeptUntilItsReplacementIsComplete() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      Path file = files.filter(path -> path.toString().endsWith(".sst")).findAny().orElseThrow();
-      byte[] bytes = Files.readAllBytes(file);
-      bytes[bytes.length / 16 * 15] ^= 1;
-      Files.write(file, bytes);
-    }
+    Path file = findFile("*.sst");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 16 * 15] ^= 1;
+    Files.write(file, bytes);
     assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
 
     fixture.engine.startReplacement(0);
@@ -111,6 +113,41 @@ final class ConversionTest {
     assertThat(directory.resolveSibling("partition-0.replaced/version-1/state")).exists();
     fixture.engine.deleteReplaced(0);
     assertThat(directory.resolveSibling("partition-0.replaced")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.sst", "state", "MANIFEST-*", "CURRENT"})
+  void flippedBitIsReported(String filePattern) throws IOException {
+    Path file = findFile(filePattern);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 16 * 15] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.sst", "state", "MANIFEST-*", "CURRENT"})
+  void truncatedFileIsReported(String filePattern) throws IOException {
+    Path file = findFile(filePattern);
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, bytes.length - 3));
+
+    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.sst", "state", "MANIFEST-*", "CURRENT"})
+  void missingFileIsReported(String filePattern) throws IOException {
+    Files.delete(findFile(filePattern));
+
+    assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
+  }
+
+  private Path findFile(String pattern) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, pattern)) {
+      return files.iterator().next();
+    }
   }
 
   private void writeState(long sequenceNumber) throws IOException {

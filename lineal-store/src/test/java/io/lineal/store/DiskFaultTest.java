@@ -7,7 +7,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -105,6 +108,47 @@ final class DiskFaultTest {
 
     assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
     assertThat(reportedKeys).contains(key);
+  }
+
+  @Test
+  void cleanerDoesNotReplaceUnreadableRecordByItsCachedStandIn() throws IOException {
+    directory.getBytes("0.segment")[100] ^= 1;
+    restartMachine();
+    Key key = verifyRecords(machine).getFirst();
+    machine.damagedKeys.clear();
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofSeconds(3));
+    assertThat(machine.damagedKeys).containsExactly(key);
+
+    directory.getBytes("0.segment")[100] ^= 1;
+    machine.runFor(Duration.ofSeconds(6));
+
+    assertThat(machine.blocking.get(key)).isEqualTo(createRecord(key, 1, RECORD_BYTES));
+  }
+
+  @Test
+  void damagedDeltaGivesStandInOfItsVersion() throws IOException {
+    Key key = createKey(0);
+    machine.blocking.put(key, createRecordWithField(1, "a".repeat(RECORD_BYTES)));
+    putRecords(1, RECORD_COUNT, 1);
+    byte[] delta = createRecordWithField(2, "changed value");
+    assertThat(machine.store.find(key)).isEqualTo(RecordStore.NOT_CACHED);
+    assertThat(machine.store.peekUncached(key, delta.length, new byte[delta.length])).isTrue();
+    machine.store.putDelta(key, delta, 0, delta.length);
+    machine.blocking.flush();
+    for (String name : directory.listFiles()) {
+      int offset = new String(directory.getBytes(name), ISO_8859_1).indexOf("changed value");
+      if (offset >= 0) {
+        directory.getBytes(name)[offset] ^= 1;
+      }
+    }
+
+    restartMachine();
+
+    assertThat(machine.store.findOutline(key, 0)).isNull();
+    assertThat(machine.store.peekUncached(key, delta.length, new byte[delta.length])).isFalse();
+    assertThat(machine.blocking.get(key)).isEqualTo(RecordFormat.createDamaged(2, 1, 2));
+    assertThat(machine.damagedKeys).containsOnly(key);
   }
 
   @Test
@@ -251,6 +295,17 @@ final class DiskFaultTest {
     assertThat(isInFiles(key)).isFalse();
     restartMachine();
     assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  private static byte[] createRecordWithField(long version, String value) {
+    byte[] record =
+        new ByteSink(0)
+            .put(new byte[RecordFormat.HEADER_BYTES])
+            .put(new FieldsBuilder().set(new byte[] {'f'}, value.getBytes(ISO_8859_1)).build())
+            .finish();
+    RecordFormat.setState(record, version, 0, true);
+    RecordFormat.setLastMutation(record, 1, version);
+    return record;
   }
 
   private boolean isInFiles(Key key) {

@@ -25,6 +25,7 @@ final class SimulatedDirectory implements StoreDirectory {
   private Runnable onChange = () -> {};
   private boolean full;
   private boolean failingSyncs;
+  private boolean corruptingSectors;
 
   /** A write of one sector, or a truncation if {@code bytes} is empty. */
   private record Change(int offset, byte[] bytes) {
@@ -62,6 +63,11 @@ final class SimulatedDirectory implements StoreDirectory {
     failingSyncs = failing;
   }
 
+  /** Makes a power loss leave random bytes in the first unsynced sector of each file. */
+  void enableSectorCorruption() {
+    corruptingSectors = true;
+  }
+
   /** Returns the file's bytes, which a test may change. */
   byte[] getBytes(String name) {
     return requireNonNull(files.get(name)).bytes;
@@ -83,6 +89,11 @@ final class SimulatedDirectory implements StoreDirectory {
         byte[] bytes = file.durableBytes.clone();
         for (Change change : file.unsyncedChanges) {
           bytes = random.nextDouble() < keptFraction ? change.applyTo(bytes) : bytes;
+        }
+        if (corruptingSectors && !file.unsyncedChanges.isEmpty()) {
+          byte[] sector = new byte[SECTOR_BYTES];
+          random.nextBytes(sector);
+          bytes = new Change(file.unsyncedChanges.getFirst().offset(), sector).applyTo(bytes);
         }
         image.files.put(name, new Contents(bytes));
       }
