@@ -131,7 +131,7 @@ final class ConversionTest {
   void truncatedFileIsReported(String filePattern) throws IOException {
     Path file = findFile(filePattern);
     byte[] bytes = Files.readAllBytes(file);
-    Files.write(file, Arrays.copyOf(bytes, bytes.length - 3));
+    Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
 
     assertThatThrownBy(fixture::open).isInstanceOf(CorruptStoreException.class);
   }

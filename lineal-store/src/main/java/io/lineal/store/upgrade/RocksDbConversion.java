@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -36,20 +35,20 @@ public final class RocksDbConversion {
     this.directory = directory;
     state = RocksDbState.read(directory);
     RecordLog.checkSlots(directory, state.slots(), slots);
-    if (!Files.exists(directory.resolve("CURRENT"))) {
-      throw new CorruptStoreException(directory + " lacks the file CURRENT", null);
+    if (!hasFile(directory, "CURRENT") || !hasFile(directory, "MANIFEST-*")) {
+      throw new CorruptStoreException(directory + " lacks the file CURRENT or MANIFEST", null);
     }
   }
 
   /** Returns true if {@code directory} has a version 1 store whose creation was completed. */
   public static boolean isRocksDbStore(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return false;
-    }
-    try (Stream<Path> files = Files.list(directory)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .anyMatch(name -> name.equals(RocksDbState.FILE_NAME) || name.endsWith(".sst"));
+    return Files.isDirectory(directory)
+        && (hasFile(directory, RocksDbState.FILE_NAME) || hasFile(directory, "*.sst"));
+  }
+
+  private static boolean hasFile(Path directory, String pattern) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, pattern)) {
+      return files.iterator().hasNext();
     }
   }
 
