@@ -14,7 +14,6 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +34,8 @@ final class FeedConsumer {
   /** W4: the first cursor with which each watermark was reached. */
   private final NavigableMap<Long, SequenceVector> cursorsByWatermark = new TreeMap<>();
 
-  /** W4: the sites that a watermark may have left out, because they were drained. */
-  private final BitSet drainedSites = new BitSet();
+  /** W4: by site, the last watermark before its first drain. Later ones may leave it out. */
+  private final Map<Integer, Long> watermarksBeforeDrain = new TreeMap<>();
 
   private @Nullable FeedCursor position;
   private int site;
@@ -90,9 +89,7 @@ final class FeedConsumer {
       // A reissued version has the highest time, to which nothing can be added.
       Map.Entry<Long, SequenceVector> passed =
           cursorsByWatermark.ceilingEntry(
-              Math.max(
-                  commit.commitMillis,
-                  commit.commitMillis + getToleratedSkewMillis(commit.origin)));
+              Math.max(commit.commitMillis, commit.commitMillis + getToleratedSkewMillis(commit)));
       require(
           passed == null || passed.getValue().covers(commit.origin, commit.sequence),
           "watermark overstated",
@@ -105,10 +102,10 @@ final class FeedConsumer {
   }
 
   /** While a drained site is off, the watermark follows the clocks of the others. */
-  private long getToleratedSkewMillis(int origin) {
-    return drainedSites.get(origin)
+  private long getToleratedSkewMillis(Commit commit) {
+    return commit.commitMillis > watermarksBeforeDrain.getOrDefault(commit.origin, Long.MAX_VALUE)
         ? Configuration.getWallOriginMillis(cluster.getSiteCount() - 1)
-            - Configuration.getWallOriginMillis(origin)
+            - Configuration.getWallOriginMillis(commit.origin)
         : 0;
   }
 
@@ -200,7 +197,7 @@ final class FeedConsumer {
     for (int origin = 0; origin < cluster.getSiteCount(); origin++) {
       if (cluster.timelines.getMembership(node.site).getMember(origin).isDrained()
           || cluster.timelines.getMembership(origin).getMember(origin).isDrained()) {
-        drainedSites.set(origin);
+        watermarksBeforeDrain.putIfAbsent(origin, watermarkMillis);
       }
     }
     if (page.watermarkMillis() > watermarkMillis) {
