@@ -1,0 +1,72 @@
+# A second reading of the store and of the changed tests
+
+## Problem
+
+The [log-structured store](log-structured-store.md) replaced RocksDB, and its author wrote its tests. A reader who wrote neither
+read the code against what Linux promises, planted bugs, and read the tests that were changed between 0.1.0 and 69b13c4.
+
+## Bugs
+
+| Bug | Effect | Test |
+| --- | --- | --- |
+| An outline came from the index while a later stand-in was cached | A write ordered from a stale version | `changedStandInHasNoOutline` |
+| The warmer cached a stand-in before the replica had set its damage listener | The core, which looks for stand-ins only after a report, takes it for a tombstone | `listenerThatIsSetAfterWarmingIsToldOfStandIn` |
+| A version 1 store without its `MANIFEST` gave a plain I/O error | The replica restarts for ever, where 0.1.0 copied it from a peer | `ConversionTest.missingFileIsReported` |
+
+## Found by reading, not reproduced or fixed
+
+- The cleaner reads up to 192 KiB at once. One unreadable sector fails that read, so its intact, uncached neighbours keep their
+  segment beyond the 24 hours. Recovery likewise turns a whole run of deltas into stand-ins.
+- A damaged delta is reported only when its key is read or warmed. The cleaner merges it into a stand-in silently, and reports that a day later.
+- A delta that arrives within 5 s of a transient read error makes the stand-in permanent. A peer must then have the record.
+- A write thread can close a descriptor between `getDescriptor` and `io_submit`. If its number is reused meanwhile, the read goes to another file.
+  The store discards the result.
+- `DurableFiles.createDirectories` does not sync the parent of a directory that a killed process created.
+
+## Planted bugs
+
+One at a time, against the store's 69 tests of faults, contract, engine, model and crashes. They caught 14 of 20, and now catch all.
+
+| Bug | Caught by | Test added |
+| --- | --- | --- |
+| No sync of a sealed segment | `DiskFaultTest`, `PowerLossTest` | |
+| No sync of the directory after a segment's creation | The same | |
+| No sync of a manifest | The same | |
+| No sync of the directory in recovery | `PowerLossTest`, only its last seed | |
+| A segment released before the manifest that drops it is durable | `PowerLossTest` | |
+| Deltas combined in reverse order | `PowerLossTest` | |
+| A flush omits the deltas | `PowerLossTest` | |
+| The cleaner drops a removal | `PowerLossTest` | |
+| A read ignores that its record has moved | `PowerLossTest` | |
+| A failed sync is repeated | `DiskFaultTest` | |
+| A miss ignores the checksum | `DiskFaultTest` | |
+| The cleaner ignores a record's checksum | `DiskFaultTest` | |
+| The cleaner ignores a summary's checksum | `DiskFaultTest` | |
+| Checksums without salt and offset | `DiskFaultTest` | |
+| Recovery does not sync the manifest that it read | None | `ManifestCrashTest` |
+| Recovery overwrites the intact manifest first | None | `ManifestCrashTest` |
+| Recovery ignores a delta's checksum | None | `damagedDeltaGivesStandInOfItsVersion` |
+| A damaged delta is merged as if it were intact | None | The same |
+| The cleaner writes a cached stand-in over its record | None | `cleanerDoesNotReplaceUnreadableRecordByItsCachedStandIn` |
+| A short asynchronous read counts as complete | None | `AioReaderTest` |
+
+`PowerLossTest` kills a process only between operations, and one operation writes both manifests. No test had damaged a delta.
+
+## Changed tests and checkers
+
+| Change | Verdict |
+| --- | --- |
+| `CorruptionTest` deleted | **Weaker, restored.** `DiskFaultTest` covers the new format, but the conversion still reads the old one. Its 12 cases of damage are now in `ConversionTest`. They truncate a file to half, not by 3 bytes, because this fixture's manifest ends with a record that names no data |
+| The simulator's watermark check tolerates the clock skew of a drained site | **Weaker than W4 requires, narrowed.** It also excused watermarks from before the drain |
+| `OrderCheck` and `FaultyHistoryTest` leave `ANY` reads out of P12; `SessionTokenTest` | Justified by the changelog. The token's version is recorded as such a read's minimum, which P5 checks |
+| P14 | Stricter: it covers a session's `ANY` reads of unlisted keys too, and counts batches separately |
+| P6, `Timeline`, `WriteGaps` | Stricter: default reads must be linearizable, and an outage that never ends counts |
+| `FeedScenarioTest`, `HandoverScenarioTest` | Only additions |
+| `needsANewEpochOnceItsLedgerIsFull` deleted | Justified: the limit was that of BookKeeper's client, and went with it |
+| `SecuredPortsTest` | As strict, for the new protocol |
+| `StoreEngineTest`: two tests of range rewrites deleted | Justified: rewrites are gone, and `DiskFaultTest` checks the new bound on space |
+| `CoverageTest` deleted | Its ranges and its failure moved to `TimeRangeTest` and `BackupTest`. A backup no longer ends by the watermark (W4) |
+| `HostResolverTest`, the Redis read levels | Moved |
+| `ImporterTest` no longer expects a padded header or an array value to be refused | Follows the importer's wider input |
+| `SimulatedStore` allows a put after a peek | Follows the contract of `RecordStore` |
+| The rest | Format versions, signatures, locales and added faults |
