@@ -76,6 +76,6 @@ At five sites with seed 2, on 13ddba6: `full-disk --rate 3000` 1.4 s, `slow-disk
 The new checks found two faults:
 
 - `slow-queue-node`: while the slow node copied what it had missed, leaders took it for unreachable. After a70e92f, seeds 1, 2
-  and 3 gave 1.1, 3.3 and 3.9 s, so two still failed. Their cause was not found.
+  and 3 gave 1.1, 3.3 and 3.9 s, so two still failed. [queue-protocol.md](queue-protocol.md#a-slow-node-that-fills-a-spare-segment) has the likely cause.
 - `rolling-restart`: a draining node sent `Connection: close`, and still ran the later requests of that pipeline. A client
   that sends them again writes twice. The check omits such requests from its history, so five applied ones broke P9.

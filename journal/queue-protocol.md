@@ -67,6 +67,21 @@ The noise hides what each change gains. The last was made for the first run's lo
 every replica of the site alternated between ready and not ready while commits went on. One more run of the last build failed with a gap of 58 s.
 That gap ended before the fault began, at a load average of 600, and the checker's own threads completed no call for 40 s.
 
+## A slow node that fills a spare segment
+
+At three sites the scenario still failed in some runs. A failed run's history shows latencies of 0.4 to 1 s, and 5 s after the kill one write
+that timed out. The suspect is the 32 MiB of zeros for a new spare, which compete with the journal for the 20 IOPS. The fill now pauses after
+each slow write for three times its duration, while another spare remains.
+
+| Build | Seed | A spare was filled while the node was needed | Longest write gap |
+| --- | --- | --- | --- |
+| Before | 2 | Not traced | 3,112 ms |
+| Before, with tracing | 2 | No | 995 ms |
+| With the pauses and tracing | 3 | Yes; the journal's longest write meanwhile took 501 ms | 1,304 ms |
+| The same | 2 | No | 1,099 ms |
+
+No traced run failed, so the cause is likely, not proved. If a disk stays slow until its last spare is taken, the fill does not pause.
+
 ## Left
 
 - Two live processes with one identity and different disks were counted as one: see [queue-disk-registration.md](queue-disk-registration.md).

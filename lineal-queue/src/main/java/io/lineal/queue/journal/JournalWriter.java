@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class JournalWriter {
   private static final int MAX_BATCH_BYTES = LedgerStore.MAX_PAYLOAD_BYTES + BLOCK_BYTES;
   private static final int MAX_QUEUED_BYTES = 24 << 20;
-  private static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long SLOW_WRITE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long SLOW_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Request(JournalRecord record, CompletableFuture<@Nullable Void> durable) {}

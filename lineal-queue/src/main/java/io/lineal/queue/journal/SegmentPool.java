@@ -32,6 +32,7 @@ final class SegmentPool implements Closeable {
   private static final String SUFFIX = ".segment";
   private static final int MIN_SPARE_COUNT = 2;
   private static final int FILL_CHUNK_BYTES = 1 << 20;
+  private static final int FILL_PAUSE_FACTOR = 3;
 
   /**
    * Surplus spares are deleted only when no spare was needed for this long. Under load they would
@@ -109,7 +110,7 @@ final class SegmentPool implements Closeable {
   }
 
   /** Creates or deletes at most one spare. Returns true if another call has work to do at once. */
-  boolean adjustSpares() throws IOException {
+  boolean adjustSpares() throws IOException, InterruptedException {
     if (spares.size() < MIN_SPARE_COUNT) {
       return tryCreateSpare();
     }
@@ -122,7 +123,7 @@ final class SegmentPool implements Closeable {
     return false;
   }
 
-  private boolean tryCreateSpare() {
+  private boolean tryCreateSpare() throws InterruptedException {
     try {
       spares.add(createSpare());
       diskFull = false;
@@ -135,12 +136,14 @@ final class SegmentPool implements Closeable {
     return !diskFull;
   }
 
-  private Segment createSpare() throws IOException {
+  private Segment createSpare() throws IOException, InterruptedException {
     Path temporary = directory.resolve("spare.tmp");
     try (FileChannel channel = DirectIo.openForWriting(temporary)) {
       for (long offset = 0; offset < SEGMENT_BYTES; ) {
         zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, SEGMENT_BYTES - offset));
+        long startNanos = System.nanoTime();
         offset += channel.write(zeros, offset);
+        pauseAfterSlowFill(System.nanoTime() - startNanos);
       }
       channel.write(SegmentFormat.encodeHeader(Header.SPARE), 0);
     }
@@ -153,6 +156,16 @@ final class SegmentPool implements Closeable {
     Segment segment = new Segment(number, path);
     segments.put(number, segment);
     return segment;
+  }
+
+  /** Leaves most of a slow disk to the journal's writes, unless the last spare has been taken. */
+  private void pauseAfterSlowFill(long fillNanos) throws InterruptedException {
+    if (fillNanos > JournalWriter.SLOW_WRITE_NANOS) {
+      long endNanos = System.nanoTime() + FILL_PAUSE_FACTOR * fillNanos;
+      while (!spares.isEmpty() && System.nanoTime() - endNanos < 0) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   @Override
