@@ -24,6 +24,9 @@ final class DamagedRecordTest {
   private static final int RECORD_COUNT = 400;
   private static final int VALUE_BYTES = 10_000;
 
+  /** The first checkpoint starts once half of the retention is logged. */
+  private static final int MIN_CHECKPOINTED_RECORD_COUNT = 100;
+
   @ParameterizedTest(name = "{0} sites, bytes {1} and {2}")
   @CsvSource({"1, 50000, 150000", "2, 50000, 50000"})
   void everyRecordIsRepairedFromAnIntactReplica(
@@ -60,7 +63,9 @@ final class DamagedRecordTest {
               .isEqualTo(createValue(index));
         }
         assertThat(cluster.getCounter(node, "repaired_records")).isOne();
-        assertThat(cluster.getCounter(node, "completed_copies")).isZero();
+        // A standby whose checkpoint is older than its leader's copies the records after it.
+        assertThat(cluster.getCounter(node, "copied_records"))
+            .isLessThanOrEqualTo(RECORD_COUNT - MIN_CHECKPOINTED_RECORD_COUNT);
       }
     }
   }
