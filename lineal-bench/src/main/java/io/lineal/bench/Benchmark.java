@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
@@ -28,6 +29,7 @@ public final class Benchmark {
   private final Workload workload;
   private final int exclusiveConnectionCount;
   private final PrintWriter progress;
+  private OptionalLong memoryCapBytes = OptionalLong.empty();
 
   /** What a run measured, and what its checks found. */
   public record Outcome(RunRecord record, GeneratorUse generator, Findings findings) {}
@@ -63,6 +65,11 @@ public final class Benchmark {
     this.progress = progress;
   }
 
+  /** Fails each later run in which a storage node, with its page cache, exceeds {@code bytes}. */
+  public void setMemoryCap(long bytes) {
+    memoryCapBytes = OptionalLong.of(bytes);
+  }
+
   /** Offers {@code rate} operations per second. */
   public Report run(double rate) throws IOException, InterruptedException {
     return run(rate, new TrafficListener() {});
@@ -88,7 +95,8 @@ public final class Benchmark {
             rate,
             workload.warmupSeconds(),
             workload.durationSeconds()));
-    RunRecord record = new RunRecord(workload, rate);
+    RunRecord record =
+        new RunRecord(workload, rate, driver.listSettingDifferences(), memoryCapBytes);
     GeneratorUse generator = measureTraffic(state, rate, record, listener);
     listener.onEnd();
     long failoverCount = Math.max(0, driver.getFailoverCount() - initialFailoverCount);

@@ -3,6 +3,7 @@ package io.lineal.bench;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.generator.Traffic;
+import io.lineal.bench.report.CpuTicks;
 import io.lineal.bench.report.Observation;
 import io.lineal.bench.report.ProgressDisplay;
 import io.lineal.bench.report.RunRecord;
@@ -18,6 +19,9 @@ import java.util.Queue;
 /** Follows running traffic second by second: samples resources and collects the tallies. */
 final class Measurement {
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Counting a node's cached pages visits all its files, which is too slow for every second. */
+  private static final int MEMORY_INTERVAL_SECONDS = 10;
 
   private final Driver driver;
   private final Workload workload;
@@ -75,9 +79,16 @@ final class Measurement {
   private Observation observeSecond(int second) throws IOException {
     long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     Observation observation =
-        new Observation(System.nanoTime(), cpuNanos, driver.sampleResources());
+        new Observation(
+            System.nanoTime(), cpuNanos, CpuTicks.readCurrent(), driver.sampleResources());
     if (second >= workload.warmupSeconds()) {
       record.addObservation(observation);
+    }
+    if (second == workload.warmupSeconds() || second == totalSeconds) {
+      driver.sampleStorage().ifPresent(record::addStorageSample);
+    }
+    if (second > 0 && (totalSeconds - second) % MEMORY_INTERVAL_SECONDS == 0) {
+      record.addNodeMemory(driver.sampleNodeMemory());
     }
     return observation;
   }

@@ -16,6 +16,7 @@ import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Units;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -76,6 +78,14 @@ final class BenchCommand implements Callable<Integer> {
       description = "Uses N clients that each have one request in flight, instead of pipelining.")
   private int connectionCount;
 
+  @Option(
+      names = "--memory-cap",
+      paramLabel = "SIZE",
+      converter = SizeConverter.class,
+      description =
+          "Fails the run if a storage node, with its page cache, exceeds SIZE, such as 4608MiB.")
+  private @Nullable Long memoryCapBytes;
+
   @ArgGroup(exclusive = false)
   private @Nullable FaultOptions faultOptions;
 
@@ -87,11 +97,22 @@ final class BenchCommand implements Callable<Integer> {
 
   private record JsonReport(@JsonUnwrapped Report report, List<RateSearch.Trial> trials) {}
 
+  static final class SizeConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return Lineal.createConverter(Units::parseSize).convert(text);
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (directory != null && configFile != null) {
       throw new ParameterException(
           spec.commandLine(), "--directory and --config cannot be used together");
+    }
+    if (memoryCapBytes != null && (configFile != null || faultOptions != null)) {
+      throw new ParameterException(
+          spec.commandLine(), "--memory-cap excludes --config and --fault");
     }
     if (!(rate >= 1 && rate <= MAX_RATE)) {
       throw workloadOptions.createRangeError("--rate", rate, 1, MAX_RATE);
@@ -124,10 +145,15 @@ final class BenchCommand implements Callable<Integer> {
     try (driver) {
       PrintWriter progress = spec.commandLine().getErr();
       RateSearch.Runner runner =
-          (runRate, seconds) ->
-              new Benchmark(
-                      driver, workload.withDurationSeconds(seconds), connectionCount, progress)
-                  .run(runRate);
+          (runRate, seconds) -> {
+            Benchmark benchmark =
+                new Benchmark(
+                    driver, workload.withDurationSeconds(seconds), connectionCount, progress);
+            if (memoryCapBytes != null) {
+              benchmark.setMemoryCap(memoryCapBytes);
+            }
+            return benchmark.run(runRate);
+          };
       RateSearch search = new RateSearch(workload.durationSeconds(), runner, this::printTrial);
       Report report =
           findMax ? search.findMaxRate(rate) : runner.runWorkload(rate, workload.durationSeconds());

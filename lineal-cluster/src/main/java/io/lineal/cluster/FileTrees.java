@@ -13,8 +13,15 @@ import java.util.stream.Stream;
 
 /** Operations on directory trees. None follows a symbolic link. */
 public final class FileTrees {
+  private static final int READ_COUNT_COLUMN = 0;
   private static final int WRITTEN_SECTORS_COLUMN = 6;
   private static final int SECTOR_BYTES = 512;
+
+  /** A quantity of one file. */
+  @FunctionalInterface
+  public interface FileMeasure {
+    long measureFile(Path file, BasicFileAttributes attributes) throws IOException;
+  }
 
   private FileTrees() {}
 
@@ -40,13 +47,19 @@ public final class FileTrees {
 
   /** Sums the file sizes under {@code root}, while a running node adds and deletes files. */
   public static long computeSize(Path root) throws IOException {
+    return sumFiles(root, (_, attributes) -> attributes.size());
+  }
+
+  /** Sums {@code measure} over the files under {@code root}, and skips those that disappear. */
+  public static long sumFiles(Path root, FileMeasure measure) throws IOException {
     AtomicLong totalBytes = new AtomicLong();
     Files.walkFileTree(
         root,
         new SimpleFileVisitor<>() {
           @Override
-          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-            totalBytes.addAndGet(attributes.size());
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            totalBytes.addAndGet(measure.measureFile(file, attributes));
             return FileVisitResult.CONTINUE;
           }
 
@@ -68,6 +81,15 @@ public final class FileTrees {
    * write (journal/benchmark-method.md).
    */
   public static long readDeviceWrittenBytes(Path root) throws IOException {
+    return readDeviceCounter(root, WRITTEN_SECTORS_COLUMN) * SECTOR_BYTES;
+  }
+
+  /** Returns the reads of the same block device, or 0. */
+  public static long readDeviceReadCount(Path root) throws IOException {
+    return readDeviceCounter(root, READ_COUNT_COLUMN);
+  }
+
+  private static long readDeviceCounter(Path root, int column) throws IOException {
     long device = (long) Files.getAttribute(root, "unix:dev");
     long major = device >>> 8 & 0xfff;
     long minor = (device & 0xff) | (device >>> 12 & 0xffffff00L);
@@ -76,6 +98,6 @@ public final class FileTrees {
       return 0;
     }
     String[] columns = Files.readString(statistics).strip().split("\\s+", -1);
-    return Long.parseLong(columns[WRITTEN_SECTORS_COLUMN]) * SECTOR_BYTES;
+    return Long.parseLong(columns[column]);
   }
 }

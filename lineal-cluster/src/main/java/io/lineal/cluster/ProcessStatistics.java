@@ -24,6 +24,10 @@ public final class ProcessStatistics {
     return readField(process, "VmRSS").map(Units::parseSize).orElse(0L);
   }
 
+  public static long getPeakResidentBytes(ProcessHandle process) {
+    return readField(process, "VmHWM").map(Units::parseSize).orElse(0L);
+  }
+
   private static Optional<String> readField(ProcessHandle process, String field) {
     try {
       return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status")).stream()

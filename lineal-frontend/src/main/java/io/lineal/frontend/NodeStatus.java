@@ -12,5 +12,6 @@ import java.util.List;
 public record NodeStatus(
     List<ReplicaStatus> replicas,
     long cacheBytes,
+    List<StoreStatus> stores,
     ReplicaLatencies latencies,
     List<QueueNodeStatus> queueNodes) {}

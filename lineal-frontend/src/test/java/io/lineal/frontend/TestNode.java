@@ -182,7 +182,12 @@ public final class TestNode implements NodeView, AutoCloseable {
             new SiteCondition(
                 SiteCondition.State.SERVING, 0, 0, List.of(), List.of(), RestorePhase.NONE));
     return CompletableFuture.completedFuture(
-        new NodeStatus(List.of(replica), 2048, new ReplicaLatencies("eu", "eu-a"), List.of()));
+        new NodeStatus(
+            List.of(replica),
+            2048,
+            List.of(new StoreStatus(0, 10, 350, 64, 900, 70, 80, 3000, 2000)),
+            new ReplicaLatencies("eu", "eu-a"),
+            List.of()));
   }
 
   @Override

@@ -159,6 +159,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
                 new NodeStatus(
                     reports.stream().map(ReplicaReport::status).toList(),
                     reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum(),
+                    reports.stream().flatMap(report -> report.toStoreStatus().stream()).toList(),
                     latencies,
                     queueMonitor.getStatuses()));
   }

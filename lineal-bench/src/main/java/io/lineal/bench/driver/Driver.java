@@ -6,6 +6,7 @@ import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A running store. Methods may block unless they say otherwise. Sites are numbered from 0. */
@@ -75,6 +76,21 @@ public interface Driver extends AutoCloseable {
 
   /** Returns the servers' resource use, or nothing if they run on other machines. */
   Optional<ResourceSample> sampleResources() throws IOException;
+
+  /** Returns the counters of the stores, if they have any. */
+  default Optional<StorageSample> sampleStorage() throws IOException {
+    return Optional.empty();
+  }
+
+  /** Returns the memory of each storage node that runs on this machine, by name. */
+  default Map<String, NodeMemory> sampleNodeMemory() throws IOException {
+    return Map.of();
+  }
+
+  /** Returns the settings that differ from those of a production node. */
+  default List<String> listSettingDifferences() {
+    return List.of();
+  }
 
   @Override
   void close();

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -49,7 +50,11 @@ public final class LinealDriver implements Driver {
 
   private record NodeReport(List<ReplicaReport> replicas) {}
 
-  private record ReplicaReport(int partition, List<Long> cursor, Map<String, Long> counters) {}
+  private record ReplicaReport(
+      int partition,
+      List<Long> cursor,
+      Map<String, Long> counters,
+      @Nullable StoreCounters store) {}
 
   private LinealDriver(ClusterConfig config, Share share, @Nullable LocalResources resources)
       throws IOException {
@@ -193,6 +198,32 @@ public final class LinealDriver implements Driver {
   @Override
   public Optional<ResourceSample> sampleResources() throws IOException {
     return resources == null ? Optional.empty() : Optional.of(resources.sampleResources());
+  }
+
+  @Override
+  public Optional<StorageSample> sampleStorage() throws IOException {
+    OptionalLong deviceReadCount =
+        resources == null ? OptionalLong.empty() : OptionalLong.of(resources.readDeviceReadCount());
+    Map<String, StoreCounters> stores = new HashMap<>();
+    for (Map.Entry<Integer, NodeReport> node : fetchReports().entrySet()) {
+      for (ReplicaReport replica : node.getValue().replicas()) {
+        if (replica.store() != null) {
+          stores.put(node.getKey() + "/" + replica.partition(), replica.store());
+        }
+      }
+    }
+    return Optional.of(new StorageSample(stores, deviceReadCount));
+  }
+
+  @Override
+  public Map<String, NodeMemory> sampleNodeMemory() throws IOException {
+    return resources == null ? Map.of() : resources.sampleNodeMemory();
+  }
+
+  @Override
+  public List<String> listSettingDifferences() {
+    boolean pinned = getCpuPlan().filter(plan -> !plan.getGeneratorCpus().isEmpty()).isPresent();
+    return SettingDifferences.listDifferences(config, pinned);
   }
 
   @Override

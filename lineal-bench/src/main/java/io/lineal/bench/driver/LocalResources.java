@@ -4,10 +4,13 @@ import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.ProcessStatistics;
 import io.lineal.cluster.Role;
+import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the resource use of a local cluster's processes. */
 final class LocalResources {
@@ -15,6 +18,7 @@ final class LocalResources {
   private final ProcessGroup storage;
   private final ProcessGroup queue;
   private final ProcessGroup proxy;
+  private final Map<String, ProcessHandle> storageProcesses = new HashMap<>();
 
   LocalResources(LocalCluster cluster) {
     this.cluster = cluster;
@@ -37,6 +41,33 @@ final class LocalResources {
         cluster.getDiskBytes(Role.QUEUE),
         FileTrees.readDeviceWrittenBytes(cluster.getDirectory()),
         cluster.getWan().getForwardedBytes());
+  }
+
+  long readDeviceReadCount() throws IOException {
+    return FileTrees.readDeviceReadCount(cluster.getDirectory());
+  }
+
+  Map<String, NodeMemory> sampleNodeMemory() throws IOException {
+    Map<String, NodeMemory> nodes = new HashMap<>();
+    for (StorageNodeConfig node : cluster.getConfig().getStorageNodes()) {
+      ProcessHandle process = storageProcesses.compute(node.name(), this::findProcess);
+      if (process != null) {
+        nodes.put(
+            node.name(),
+            new NodeMemory(
+                ProcessStatistics.getPeakResidentBytes(process),
+                PageCache.computeCachedBytes(node.dataDirectory())));
+      }
+    }
+    return nodes;
+  }
+
+  private @Nullable ProcessHandle findProcess(String name, @Nullable ProcessHandle previous) {
+    if (previous != null && previous.isAlive()) {
+      return previous;
+    }
+    OptionalLong pid = cluster.getPid(name);
+    return pid.isEmpty() ? null : ProcessHandle.of(pid.orElseThrow()).orElse(null);
   }
 
   /** The processes of one role. One that has exited keeps its last CPU time. */

@@ -5,7 +5,8 @@ import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /** The resource use of the generator and of the servers at one instant. */
-public record Observation(long nanos, long generatorCpuNanos, Optional<ResourceSample> servers) {
+public record Observation(
+    long nanos, long generatorCpuNanos, CpuTicks machineTicks, Optional<ResourceSample> servers) {
   public double computeGeneratorCores(Observation earlier) {
     return (double) (generatorCpuNanos - earlier.generatorCpuNanos) / (nanos - earlier.nanos);
   }

@@ -1,6 +1,8 @@
 package io.lineal.bench.report;
 
+import io.lineal.bench.driver.NodeMemory;
 import io.lineal.bench.driver.ResourceSample;
+import io.lineal.bench.driver.StorageSample;
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
@@ -9,10 +11,14 @@ import io.lineal.bench.report.Report.Latency;
 import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,23 +26,49 @@ import org.jspecify.annotations.Nullable;
 /** Accumulates the measured seconds of a run into windows, and builds the report. */
 public final class RunRecord {
   private static final int WINDOW_SECONDS = 10;
+  private static final double MAX_UNDISTURBED_STOLEN_FRACTION = 0.01;
 
   private final Workload workload;
   private final double rate;
+  private final List<String> settingDifferences;
+  private final OptionalLong memoryCapBytes;
   private final Tally total = new Tally();
   private final List<Window> windows = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
+  private final List<StorageSample> storageSamples = new ArrayList<>();
+  private final Map<String, NodeMemory> peakMemory = new TreeMap<>();
   private Tally windowTally = new Tally();
   private int secondCount;
 
   public RunRecord(Workload workload, double rate) {
+    this(workload, rate, List.of(), OptionalLong.empty());
+  }
+
+  public RunRecord(
+      Workload workload,
+      double rate,
+      List<String> settingDifferences,
+      OptionalLong memoryCapBytes) {
     this.workload = workload;
     this.rate = rate;
+    this.settingDifferences = settingDifferences;
+    this.memoryCapBytes = memoryCapBytes;
   }
 
   /** Adds the observation at the start of the measured period, or at the end of its next second. */
   public void addObservation(Observation observation) {
     observations.add(observation);
+  }
+
+  /** Adds the sample at the start of the measured period, and then the one at its end. */
+  public void addStorageSample(StorageSample sample) {
+    storageSamples.add(sample);
+  }
+
+  public void addNodeMemory(Map<String, NodeMemory> nodes) {
+    BinaryOperator<NodeMemory> chooseLarger =
+        BinaryOperator.maxBy(Comparator.comparingLong(NodeMemory::getTotalBytes));
+    nodes.forEach((name, memory) -> peakMemory.merge(name, memory, chooseLarger));
   }
 
   /** Adds the next measured second, after its observation if the run has observations. */
@@ -60,6 +92,10 @@ public final class RunRecord {
     List<String> failedLimits = LimitRules.checkRun(total, windows);
     failedLimits.addAll(flatness.findFailedLimits());
     failedLimits.addAll(findings.failures());
+    MemoryUse memory =
+        new MemoryUse(peakMemory, memoryCapBytes.isPresent() ? memoryCapBytes.orElseThrow() : null);
+    failedLimits.addAll(memory.findFailedLimits());
+    Double stolenFraction = computeStolenFraction();
     double goodRate = computeRate(Counter.GOOD_OPERATIONS);
     Optional<Double> serverCores = computeServerCores(observations);
     return new Report(
@@ -68,6 +104,9 @@ public final class RunRecord {
         goodRate,
         serverCores.orElse(null),
         serverCores.map(cores -> goodRate / cores).orElse(null),
+        stolenFraction,
+        stolenFraction != null && stolenFraction > MAX_UNDISTURBED_STOLEN_FRACTION,
+        settingDifferences,
         mapClasses(this::summarizeLatency),
         failedLimits,
         rate,
@@ -78,11 +117,30 @@ public final class RunRecord {
         Resources.summarizeObservations(
                 observations, findings.audit().storedCopyCount(), computeRate(Counter.COMMITS))
             .orElse(null),
+        summarizeStorage(),
+        memory,
         flatness,
         findings.audit(),
         findings.violations(),
         windows,
         workload);
+  }
+
+  private @Nullable Double computeStolenFraction() {
+    if (observations.isEmpty()) {
+      return null;
+    }
+    CpuTicks start = observations.getFirst().machineTicks();
+    return observations.getLast().machineTicks().computeStolenFraction(start);
+  }
+
+  private @Nullable StorageUse summarizeStorage() {
+    return storageSamples.isEmpty()
+        ? null
+        : StorageUse.compareSamples(
+            storageSamples.getFirst(),
+            storageSamples.getLast(),
+            total.getCount(Counter.GOOD_OPERATIONS));
   }
 
   private Window createWindow(int startSecond) {

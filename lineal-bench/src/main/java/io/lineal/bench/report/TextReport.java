@@ -1,10 +1,13 @@
 package io.lineal.bench.report;
 
+import io.lineal.bench.driver.NodeMemory;
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.verify.Audit;
+import io.lineal.config.Units;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Formats a {@link Report} for a terminal. */
 public final class TextReport {
@@ -21,9 +24,12 @@ public final class TextReport {
   public static String format(Report report) {
     TextReport formatter = new TextReport(report);
     formatter.appendSummary();
+    formatter.appendConditions();
     formatter.appendLatencies();
     formatter.appendCounts();
     formatter.appendResources();
+    formatter.appendStorage();
+    formatter.appendNodeMemory();
     formatter.appendChecks();
     formatter.appendVerdict();
     return formatter.text.toString();
@@ -43,6 +49,18 @@ public final class TextReport {
     } else {
       appendLine(
           "%,.0f good operations/s, %,.0f per server core", report.goodOpsPerSecond(), perCore);
+    }
+  }
+
+  private void appendConditions() {
+    if (!report.settingDifferences().isEmpty()) {
+      appendLine("Unlike production: %s", String.join(", ", report.settingDifferences()));
+    }
+    Double stolenFraction = report.stolenCpuFraction();
+    if (stolenFraction != null) {
+      appendLine(
+          "%.2f%% of CPU time stolen: %s",
+          100 * stolenFraction, report.disturbed() ? "DISTURBED" : "undisturbed");
     }
   }
 
@@ -104,6 +122,38 @@ public final class TextReport {
         resources.diskBytesPerRecord(),
         resources.diskBytesPerWrite());
     appendLine("WAN        %,d bytes per write", resources.wanBytesPerWrite());
+  }
+
+  private void appendStorage() {
+    StorageUse storage = report.storage();
+    if (storage == null) {
+      return;
+    }
+    Double deviceReads = storage.deviceReadsPerOperation();
+    appendLine(
+        "Disk reads %.3f per operation by the stores, for %.3f misses%s",
+        storage.storeReadsPerOperation(),
+        storage.missesPerOperation(),
+        deviceReads == null
+            ? ""
+            : String.format(Locale.ROOT, "; %.3f at the block device", deviceReads));
+    appendLine(
+        "Stores     %.1f index bytes per record; disk space %.2f times the live bytes",
+        storage.indexBytesPerRecord(), storage.diskBytesPerLiveByte());
+  }
+
+  private void appendNodeMemory() {
+    Long capBytes = report.memory().capBytes();
+    String cap =
+        capBytes == null ? "no cap" : String.format(Locale.ROOT, "cap %,d", capBytes / Units.MIB);
+    for (Map.Entry<String, NodeMemory> node : report.memory().nodes().entrySet()) {
+      appendLine(
+          "Node peak  %s: %,d MiB, of which page cache %,d; %s",
+          node.getKey(),
+          node.getValue().getTotalBytes() / Units.MIB,
+          node.getValue().pageCacheBytes() / Units.MIB,
+          cap);
+    }
   }
 
   private void appendChecks() {

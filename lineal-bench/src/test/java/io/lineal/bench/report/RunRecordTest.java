@@ -82,6 +82,7 @@ class RunRecordTest {
     ResourceSample sample =
         new ResourceSample(
             3.0 * second, second, second, 1000, 1000, diskBytes.applyAsLong(second), 0, 0, 0);
-    return new Observation(second * 1_000_000_000L, 0, Optional.of(sample));
+    return new Observation(
+        second * 1_000_000_000L, 0, new CpuTicks(second, 0), Optional.of(sample));
   }
 }

@@ -4,6 +4,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.QueueNodeStatus;
+import io.lineal.frontend.StoreStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -21,6 +22,7 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     int standbyCount = node.config().replicaCount() - 1;
     addGauge("configured.standbys", "Standbys that each leader should have", tags, standbyCount);
     status.replicas().forEach(this::addReplica);
+    status.stores().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
   }
 
@@ -53,6 +55,18 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
         addLag(lag, tags.and("origin", node.getSiteName(lag.site())));
       }
     }
+  }
+
+  private void addStore(StoreStatus store) {
+    Tags tags = Tags.of("partition", Integer.toString(store.partition()));
+    addGauge("store.records", "Records, tombstones included", tags, store.recordCount());
+    addGauge("store.index.bytes", "Memory of the key index", tags, store.indexBytes());
+    addGauge("store.dirty.bytes", "Cached changes not yet written", tags, store.dirtyBytes());
+    addGauge("store.disk.bytes", "Size of the segment files", tags, store.diskBytes());
+    addGauge("store.live.bytes", "Current records in those files", tags, store.liveBytes());
+    addCounter("store.hits", "Lookups answered from memory", tags, store.hitCount());
+    addCounter("store.misses", "Lookups that needed the disk", tags, store.missCount());
+    addCounter("store.disk.reads", "Reads for any purpose", tags, store.diskReadCount());
   }
 
   private void addCounters(ReplicaStatus.Counters totals, Tags tags) {

@@ -267,6 +267,21 @@ final class HttpApiTest {
   }
 
   @Test
+  void exportsStoreCounters() throws Exception {
+    String labels = "{node=\"eu-a\",partition=\"0\",site=\"eu\"} ";
+    assertThat(sendGet("/metrics").body())
+        .contains(
+            "lineal_store_records" + labels + "10.0",
+            "lineal_store_index_bytes" + labels + "350.0",
+            "lineal_store_dirty_bytes" + labels + "64.0",
+            "lineal_store_hits_total" + labels + "900.0",
+            "lineal_store_misses_total" + labels + "70.0",
+            "lineal_store_disk_reads_total" + labels + "80.0",
+            "lineal_store_disk_bytes" + labels + "3000.0",
+            "lineal_store_live_bytes" + labels + "2000.0");
+  }
+
+  @Test
   void exportsLagOnlyWhileTheReplicaLeads() throws Exception {
     sendRequest("PUT", PATH, "{}", "If-Match", "*");
     assertThat(sendGet("/metrics").body())
