@@ -23,3 +23,7 @@ pin. And the search for free ports covered the fixed ports of three classes, so 
 With three JVMs, `lineal-cli` passed in both of two runs, in 4:08 and 5:25, on a machine that seven other jobs
 kept at a load of 55 to 80. From the earlier run's times I expected 13 to 14 minutes for the whole. It took 19.5 on a busy host, with the
 stock clients' test added; the installation test alone takes 7.
+
+With the upgrade test and the sandbox scenarios, the tests alone took 14:10, of which `lineal-cli` had 7:08. From 32 cores, a second Maven run
+now tests that module beside all the others. In one run at a load of over 20 they took 5:58 and 8:57. The longest chain is now
+`lineal-queue`, `lineal-server` (3:06 each), `lineal-bench` and `lineal-acceptance`.
