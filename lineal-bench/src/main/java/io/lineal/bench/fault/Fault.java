@@ -7,6 +7,7 @@ import java.util.Locale;
 public enum Fault {
   KILL_STORAGE,
   FREEZE_STORAGE,
+  WIPE_STORAGE,
   KILL_QUEUE,
   FREEZE_QUEUE,
   KILL_STORAGE_AND_ZOOKEEPER,

@@ -1,5 +1,6 @@
 package io.lineal.bench.fault;
 
+import io.lineal.bench.fault.NodeFailure.Action;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.bench.Benchmark;
@@ -59,7 +60,7 @@ public final class FaultBenchmark {
     try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory());
         Probes probes = new Probes(config)) {
       Scenario scenario =
-          createScenario(new FaultContext(cluster, site, plan.duration(), probes, progress));
+          createScenario(new FaultContext(cluster, workload, site, plan.duration(), probes, progress));
       Injector injector = new Injector(scenario, probes);
       Report load = new Benchmark(driver, workload, 0, progress).run(rate, injector);
       List<Figure> figures = new ArrayList<>(injector.figures);
@@ -87,14 +88,15 @@ public final class FaultBenchmark {
 
   private Scenario createScenario(FaultContext context) {
     return switch (plan.fault()) {
-      case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, /* freezes= */ false);
-      case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, /* freezes= */ true);
-      case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, /* freezes= */ false);
-      case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, /* freezes= */ true);
+      case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.KILL);
+      case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.FREEZE);
+      case WIPE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.WIPE);
+case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.KILL);
+      case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.FREEZE);
       case KILL_STORAGE_AND_ZOOKEEPER ->
-          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, /* freezes= */ false);
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Action.KILL);
       case FREEZE_STORAGE_AND_ZOOKEEPER ->
-          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, /* freezes= */ true);
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Action.FREEZE);
       case CUT_SITE -> new SiteCut(context, Interruption.NONE);
       case CUT_SITE_KILL_SOURCE -> new SiteCut(context, Interruption.KILL_SOURCE);
       case CUT_SITE_KILL_RECEIVER -> new SiteCut(context, Interruption.KILL_RECEIVER);

@@ -1,5 +1,6 @@
 package io.lineal.bench.fault;
 
+import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.SiteConfig;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
 
 /** What every scenario works with. {@code site} is the site that fails. */
 record FaultContext(
-    LocalCluster cluster, SiteConfig site, Duration duration, Probes probes, PrintWriter progress) {
+    LocalCluster cluster, Workload workload, SiteConfig site, Duration duration, Probes probes, PrintWriter progress) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Returns the site that follows {@code site} in the configuration. */

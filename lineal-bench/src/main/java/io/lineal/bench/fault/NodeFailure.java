@@ -1,5 +1,10 @@
 package io.lineal.bench.fault;
 
+import static java.util.Objects.requireNonNullElse;
+import io.lineal.bench.report.Report.Window;
+import io.lineal.bench.report.RunRecord;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import io.lineal.bench.report.Report;
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.LocalCluster;
@@ -14,14 +19,19 @@ import java.util.Locale;
 final class NodeFailure implements Scenario {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration MAX_REJOIN_TIME = Duration.ofSeconds(60);
-  private static final double MAX_GAP_MILLIS = 1000;
+  private static final double MAX_RECOVERY_SECONDS = 30;
+ 
+ private static final double MAX_GAP_MILLIS = 1000;
   private static final double MAX_DOUBLE_FAILURE_GAP_MILLIS = 3000;
 
   private final FaultContext context;
   private final LocalCluster cluster;
   private final Target target;
-  private final boolean freezes;
+  private final Action action;
+ private final List<Interval> rejoins = new ArrayList<>();
   private final List<Probe> writers = new ArrayList<>();
+ private final NavigableSet<Double> failureSeconds = new TreeSet<>();
+ private long loadStartNanos;
 
   enum Target {
     STORAGE,
@@ -29,11 +39,15 @@ final class NodeFailure implements Scenario {
     STORAGE_AND_ZOOKEEPER
   }
 
-  NodeFailure(FaultContext context, Target target, boolean freezes) {
+  enum Action { KILL, FREEZE,
+ /** A kill that also empties the data directory. */
+ WIPE }
+
+NodeFailure(FaultContext context, Target target, Action action) {
     this.context = context;
     this.cluster = context.cluster();
     this.target = target;
-    this.freezes = freezes;
+    this.action = action;
   }
 
   @Override
@@ -44,7 +58,8 @@ final class NodeFailure implements Scenario {
   @Override
   public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
     Thread.sleep(SETTLING_TIME);
-    double healthyMillis = measureGap(load.startNanos());
+    loadStartNanos = load.startNanos();
+double healthyMillis = measureGap(load.startNanos());
     double failureMillis = 0;
     double rejoinMillis = 0;
     int failureCount = 0;
@@ -62,7 +77,7 @@ final class NodeFailure implements Scenario {
               rejoin));
       failureMillis = Math.max(failureMillis, failure);
       rejoinMillis = Math.max(rejoinMillis, rejoin);
-    } while (load.contains(System.nanoTime() + cycleNanos));
+    } while (action != Action.WIPE && load.contains(System.nanoTime() + cycleNanos));
     double limit =
         target == Target.STORAGE_AND_ZOOKEEPER ? MAX_DOUBLE_FAILURE_GAP_MILLIS : MAX_GAP_MILLIS;
     return List.of(
@@ -77,7 +92,40 @@ final class NodeFailure implements Scenario {
     long errorCount = load.errorsByCause().values().stream().mapToLong(Long::longValue).sum();
     return target == Target.QUEUE
         ? List.of(Figure.createWithMax("failed requests", (double) errorCount, 0))
-        : List.of();
+        : summarizeRecoveries(load.windows()); }
+
+  private List<Figure> summarizeRecoveries(List<Window> windows) {
+    List<Window> failed = windows.stream().filter(window -> !window.failedLimits().isEmpty()).toList();
+    double readySeconds = rejoins.stream().mapToDouble(Interval::getMillis).max().orElseThrow() / 1e3;
+    String readyName = "longest time from a rejoin until the node is ready, s";
+    if (action != Action.WIPE) {
+      return List.of(
+          Figure.createWithMax(readyName, readySeconds, MAX_RECOVERY_SECONDS),
+          Figure.create("longest time from a failure until the limits hold, s",
+              failed.stream().mapToDouble(this::computeSecondsSinceFailure).max().orElse(0)));
+    }
+    double megabytes = context.workload().recordCount() / 1e6 * context.workload().record().sizeBytes();
+    return List.of(
+        Figure.create(readyName, readySeconds),
+        Figure.create("rebuild rate in that time, uncompressed MB/s", megabytes / readySeconds),
+        Figure.create("windows in that time", (double) windows.stream().filter(this::overlapsRejoin).count()),
+        Figure.create("of which missed a limit", (double) failed.stream().filter(this::overlapsRejoin).count()));
+  }
+
+  /** Returns the time from the last failure before the end of {@code window} to that end, or 0. */
+  private double computeSecondsSinceFailure(Window window) {
+    double endSecond = window.startSecond() + RunRecord.WINDOW_SECONDS;
+    return endSecond - requireNonNullElse(failureSeconds.floor(endSecond), endSecond);
+  }
+
+  private boolean overlapsRejoin(Window window) {
+    Interval rejoin = rejoins.getFirst();
+    return window.startSecond() < getLoadSecond(rejoin.endNanos())
+        && window.startSecond() + RunRecord.WINDOW_SECONDS > getLoadSecond(rejoin.startNanos());
+  }
+
+  private double getLoadSecond(long nanos) {
+    return (nanos - loadStartNanos) / 1e9;
   }
 
   private List<String> selectNodes(int index) throws IOException {
@@ -92,14 +140,15 @@ final class NodeFailure implements Scenario {
 
   private double failNodes(List<String> nodes) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    if (freezes) {
-      for (String node : nodes) {
+    failureSeconds.add(getLoadSecond(startNanos));
+if (action == Action.FREEZE) { for (String node : nodes) {
         cluster.freezeNode(node);
       }
     } else {
       cluster.killNode(nodes.toArray(String[]::new));
     }
-    Thread.sleep(context.duration());
+    if (action == Action.WIPE) { cluster.wipeNode(nodes.getFirst()); }
+Thread.sleep(context.duration());
     return measureGap(startNanos);
   }
 
@@ -107,14 +156,14 @@ final class NodeFailure implements Scenario {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (String node : nodes) {
-      if (freezes) {
-        cluster.resumeNode(node);
+      if (action == Action.FREEZE) { cluster.resumeNode(node);
       } else {
         cluster.startNode(node);
       }
     }
-    Thread.sleep(SETTLING_TIME);
-    context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
+    context.waitForStatus(load, nodes + " was ready", ClusterStatus::ready);
+rejoins.add(Interval.endNow(startNanos));
+Thread.sleep(SETTLING_TIME); context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
     Thread.sleep(SETTLING_TIME);
     return measureGap(startNanos);
   }

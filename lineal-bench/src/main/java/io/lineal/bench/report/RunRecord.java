@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Accumulates the measured seconds of a run into windows, and builds the report. */
 public final class RunRecord {
-  private static final int WINDOW_SECONDS = 10;
+  public static final int WINDOW_SECONDS = 10;
   private static final double MAX_UNDISTURBED_STOLEN_FRACTION = 0.01;
 
   private final Workload workload;
