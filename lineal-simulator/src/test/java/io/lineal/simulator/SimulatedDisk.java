@@ -7,6 +7,7 @@ import io.lineal.protocol.RecordFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,13 @@ final class SimulatedDisk {
     return history == null ? null : history.getLast().bytes;
   }
 
-  Iterable<Key> getKeys() {
+  /** Returns the index of the change that made the key's durable value, or else the maximum. */
+  long getAddress(Key key) {
+    Value durable = requireNonNull(values.get(key)).getFirst();
+    return durable.bytes == null ? Long.MAX_VALUE : durable.changeIndex;
+  }
+
+  Set<Key> getKeys() {
     return values.keySet();
   }
 

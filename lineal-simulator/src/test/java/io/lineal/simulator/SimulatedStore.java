@@ -6,6 +6,8 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.spi.FilePage;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
@@ -16,11 +18,14 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One process's cache over a {@link SimulatedDisk}. It rejects calls that the contract forbids. */
@@ -206,6 +211,11 @@ final class SimulatedStore implements RecordStore {
   }
 
   @Override
+  public boolean isFullyCached() {
+    return Set.copyOf(cachedKeys).containsAll(disk.getKeys());
+  }
+
+  @Override
   public boolean isFull() {
     return environment.loop.getNanos() < fullUntilNanos
         || (!device.acceptsWrites() && unwrittenChangeCount >= MAX_UNWRITTEN_CHANGE_COUNT);
@@ -222,17 +232,26 @@ final class SimulatedStore implements RecordStore {
   }
 
   @Override
-  public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
-    device.submitRead(() -> startScan(from, maxBytes, filter, onPage));
+  public void scanFiles(
+      FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
+    device.submitRead(() -> startScan(() -> readFilePage(from, filter), onPage));
   }
 
-  private void startScan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+  @Override
+  public void scan(
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
+    device.submitRead(() -> startScan(() -> readPage(from, minAddress, maxBytes, filter), onPage));
+  }
+
+  private <T> void startScan(Supplier<T> reader, Consumer<T> onPage) {
     environment.loop.schedule(
         drawLatency(),
         () -> {
-          ScanPage page = readPage(from, maxBytes, filter);
+          T page = reader.get();
           // The records are too small to fill a page of a copy, but a slow scan ends it too.
           long delayNanos = environment.drawFault(0.3) ? 500 * MILLISECOND : drawLatency();
           process.deliver(delayNanos, () -> onPage.accept(page));
@@ -290,19 +309,46 @@ final class SimulatedStore implements RecordStore {
     process.deliver(delayNanos, () -> device.submitWrite(() -> process.execute(finish)));
   }
 
+  /** Examines one key, and sometimes finishes early. */
+  private FilePage readFilePage(FilePosition from, MutationFilter filter) {
+    Key key =
+        disk.getKeys().stream()
+            .filter(candidate -> disk.getAddress(candidate) >= from.address())
+            .min(Comparator.comparingLong(disk::getAddress))
+            .orElse(null);
+    if (key == null
+        || disk.getAddress(key) >= from.endAddress()
+        || RecordFormat.isDamaged(getValue(key), 0)
+        || environment.drawFault(0.1)) {
+      return new FilePage(List.of(), FilePosition.finishAt(from.address()));
+    }
+    environment.count(Coverage.COPY_IN_FILE_ORDER);
+    byte[] record = getValue(key).clone();
+    return new FilePage(
+        isAccepted(filter, record) ? List.of(new ScanPage.Entry(key, record)) : List.of(),
+        new FilePosition(
+            disk.getAddress(key) + 1, Math.min(from.endAddress(), 2 * disk.getChangeCount())));
+  }
+
+  private static boolean isAccepted(MutationFilter filter, byte[] record) {
+    return filter.accepts(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
+  }
+
   /** Examines one to three keys, so that other changes interleave with a scan. */
-  private ScanPage readPage(ScanPosition from, int maxBytes, MutationFilter filter) {
+  private ScanPage readPage(
+      ScanPosition from, long minAddress, int maxBytes, MutationFilter filter) {
     List<ScanPage.Entry> entries = new ArrayList<>();
     int remainingKeyCount = environment.random.nextInt(1, 4);
     long remainingBytes = maxBytes;
     for (Key key : disk.getKeys()) {
       int slotOrder = Integer.compare(key.getSlot(), from.slot());
       if (slotOrder < 0
+          || disk.getAddress(key) < minAddress
           || (slotOrder == 0 && Arrays.compareUnsigned(key.getBytes(), from.afterKey()) <= 0)) {
         continue;
       }
       byte[] record = getValue(key);
-      if (filter.accepts(RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0))) {
+      if (isAccepted(filter, record)) {
         entries.add(new ScanPage.Entry(key, record.clone()));
         remainingBytes -= record.length;
       }

@@ -97,6 +97,21 @@ class SlowStandbyScenarioTest extends ScriptedScenario {
     assertThat(countUnappliedMutations()).isLessThan(APPLIED_PER_SECOND);
   }
 
+  @Test
+  void standbyReplaysTheQueueIfACopyWouldReadTheDisk() {
+    leader.getStore().setCapacity(KEY_COUNT / 10);
+    standby.setApplyTime(0);
+    standby.getProcess().pause();
+    offerWritesForOneSecond(0);
+    offerWritesForOneSecond(0);
+    standby.getProcess().resume();
+
+    offerWritesForOneSecond(0);
+
+    assertThat(standby.getStatus().counters().completedCopies()).isZero();
+    assertThat(countUnappliedMutations()).isLessThan(OFFERED_PER_SECOND / 10);
+  }
+
   /** Returns the number of writes that were acknowledged meanwhile. */
   private int offerWritesForOneSecond(int site) {
     int previousCount = Collections.frequency(replies, Status.OK);

@@ -1,6 +1,8 @@
 package io.lineal.store;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.spi.FilePage;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
@@ -9,6 +11,7 @@ import io.lineal.store.cache.RecordCache;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.log.CacheAccess;
 import io.lineal.store.log.Cleaner;
+import io.lineal.store.log.FileScanner;
 import io.lineal.store.log.IndexEntry;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
@@ -41,6 +44,7 @@ final class CachedStore implements PartitionStore {
   private final Evictor evictor;
   private final Loader loader;
   private final Warmer warmer;
+  private final FileScanner fileScanner;
   private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
   private Consumer<Key> damageListener = _ -> {};
@@ -66,6 +70,7 @@ final class CachedStore implements PartitionStore {
     initialMetadata = log.getMetadata();
     cleaner = new Cleaner(log, tasks, new Access());
     warmer = new Warmer(log, tasks, new Access());
+    fileScanner = new FileScanner(cache, log, tasks);
     writeBack = new WriteBack(cache, log, tasks, cleaner::isBehind);
     evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
@@ -195,10 +200,21 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
-  public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+  public void scanFiles(
+      FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
     checkOpen();
-    tasks.execute(() -> new Scanner(cache, log, maxBytes, filter, onPage).scan(from));
+    tasks.execute(() -> fileScanner.scan(from, maxBytes, filter, onPage));
+  }
+
+  @Override
+  public void scan(
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
+    checkOpen();
+    tasks.execute(() -> new Scanner(cache, log, minAddress, maxBytes, filter, onPage).scan(from));
   }
 
   @Override
@@ -276,7 +292,8 @@ final class CachedStore implements PartitionStore {
         });
   }
 
-  private boolean isFullyCached() {
+  @Override
+  public boolean isFullyCached() {
     return cache.getRecordCount() == log.getIndex().getKeyCount();
   }
 

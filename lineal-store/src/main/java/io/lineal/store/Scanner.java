@@ -24,6 +24,7 @@ final class Scanner {
 
   private final RecordCache cache;
   private final RecordLog log;
+  private final long minAddress;
   private final int maxBytes;
   private final MutationFilter filter;
   private final Consumer<ScanPage> onPage;
@@ -50,11 +51,13 @@ final class Scanner {
   Scanner(
       RecordCache cache,
       RecordLog log,
+      long minAddress,
       int maxBytes,
       MutationFilter filter,
       Consumer<ScanPage> onPage) {
     this.cache = cache;
     this.log = log;
+    this.minAddress = minAddress;
     this.maxBytes = maxBytes;
     this.filter = filter;
     this.onPage = onPage;
@@ -72,6 +75,15 @@ final class Scanner {
   }
 
   private boolean visitKey(Key key, IndexEntry entry) {
+    if (log.getAddress(entry) >= minAddress) {
+      selectIfAccepted(key, entry);
+    }
+    return ++visitedKeyCount < MAX_VISITED_KEY_COUNT
+        && unfinishedCount < MAX_READ_COUNT
+        && (pageBytes == 0 || pageBytes < maxBytes);
+  }
+
+  private void selectIfAccepted(Key key, IndexEntry entry) {
     long cell = cache.find(key);
     if (cell != RecordCache.NONE) {
       cache.read(cell, 0, header, 0, header.length);
@@ -84,9 +96,6 @@ final class Scanner {
       pageBytes += key.getBytes().length + entry.recordLength();
       unfinishedCount++;
     }
-    return ++visitedKeyCount < MAX_VISITED_KEY_COUNT
-        && unfinishedCount < MAX_READ_COUNT
-        && (pageBytes == 0 || pageBytes < maxBytes);
   }
 
   private void readRecord(Selection selection) {

@@ -1,12 +1,12 @@
 package io.lineal.bench.fault;
 
-import io.lineal.bench.fault.NodeFailure.Action;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.TrafficListener;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
+import io.lineal.bench.fault.NodeFailure.Action;
 import io.lineal.bench.fault.NodeFailure.Target;
 import io.lineal.bench.fault.SiteCut.Interruption;
 import io.lineal.bench.generator.Tally;
@@ -60,7 +60,8 @@ public final class FaultBenchmark {
     try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory());
         Probes probes = new Probes(config)) {
       Scenario scenario =
-          createScenario(new FaultContext(cluster, workload, site, plan.duration(), probes, progress));
+          createScenario(
+              new FaultContext(cluster, workload, site, plan.duration(), probes, progress));
       Injector injector = new Injector(scenario, probes);
       Report load = new Benchmark(driver, workload, 0, progress).run(rate, injector);
       List<Figure> figures = new ArrayList<>(injector.figures);
@@ -91,7 +92,7 @@ public final class FaultBenchmark {
       case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.KILL);
       case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.FREEZE);
       case WIPE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.WIPE);
-case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.KILL);
+      case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.KILL);
       case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.FREEZE);
       case KILL_STORAGE_AND_ZOOKEEPER ->
           new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Action.KILL);

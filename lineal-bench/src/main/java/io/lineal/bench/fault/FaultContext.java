@@ -12,7 +12,12 @@ import java.util.function.Predicate;
 
 /** What every scenario works with. {@code site} is the site that fails. */
 record FaultContext(
-    LocalCluster cluster, Workload workload, SiteConfig site, Duration duration, Probes probes, PrintWriter progress) {
+    LocalCluster cluster,
+    Workload workload,
+    SiteConfig site,
+    Duration duration,
+    Probes probes,
+    PrintWriter progress) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** Returns the site that follows {@code site} in the configuration. */

@@ -1,11 +1,10 @@
 package io.lineal.bench.fault;
 
 import static java.util.Objects.requireNonNullElse;
+
+import io.lineal.bench.report.Report;
 import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.report.RunRecord;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import io.lineal.bench.report.Report;
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
@@ -14,24 +13,26 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** Fails a site's nodes in turn for as long as the load lasts, and measures the write gaps. */
 final class NodeFailure implements Scenario {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration MAX_REJOIN_TIME = Duration.ofSeconds(60);
   private static final double MAX_RECOVERY_SECONDS = 30;
- 
- private static final double MAX_GAP_MILLIS = 1000;
+
+  private static final double MAX_GAP_MILLIS = 1000;
   private static final double MAX_DOUBLE_FAILURE_GAP_MILLIS = 3000;
 
   private final FaultContext context;
   private final LocalCluster cluster;
   private final Target target;
   private final Action action;
- private final List<Interval> rejoins = new ArrayList<>();
+  private final List<Interval> rejoins = new ArrayList<>();
   private final List<Probe> writers = new ArrayList<>();
- private final NavigableSet<Double> failureSeconds = new TreeSet<>();
- private long loadStartNanos;
+  private final NavigableSet<Double> failureSeconds = new TreeSet<>();
+  private long loadStartNanos;
 
   enum Target {
     STORAGE,
@@ -39,11 +40,14 @@ final class NodeFailure implements Scenario {
     STORAGE_AND_ZOOKEEPER
   }
 
-  enum Action { KILL, FREEZE,
- /** A kill that also empties the data directory. */
- WIPE }
+  enum Action {
+    KILL,
+    FREEZE,
+    /** A kill that also empties the data directory. */
+    WIPE
+  }
 
-NodeFailure(FaultContext context, Target target, Action action) {
+  NodeFailure(FaultContext context, Target target, Action action) {
     this.context = context;
     this.cluster = context.cluster();
     this.target = target;
@@ -59,7 +63,7 @@ NodeFailure(FaultContext context, Target target, Action action) {
   public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
     Thread.sleep(SETTLING_TIME);
     loadStartNanos = load.startNanos();
-double healthyMillis = measureGap(load.startNanos());
+    double healthyMillis = measureGap(load.startNanos());
     double failureMillis = 0;
     double rejoinMillis = 0;
     int failureCount = 0;
@@ -92,24 +96,32 @@ double healthyMillis = measureGap(load.startNanos());
     long errorCount = load.errorsByCause().values().stream().mapToLong(Long::longValue).sum();
     return target == Target.QUEUE
         ? List.of(Figure.createWithMax("failed requests", (double) errorCount, 0))
-        : summarizeRecoveries(load.windows()); }
+        : summarizeRecoveries(load.windows());
+  }
 
   private List<Figure> summarizeRecoveries(List<Window> windows) {
-    List<Window> failed = windows.stream().filter(window -> !window.failedLimits().isEmpty()).toList();
-    double readySeconds = rejoins.stream().mapToDouble(Interval::getMillis).max().orElseThrow() / 1e3;
+    List<Window> failed =
+        windows.stream().filter(window -> !window.failedLimits().isEmpty()).toList();
+    double readySeconds =
+        rejoins.stream().mapToDouble(Interval::getMillis).max().orElseThrow() / 1e3;
     String readyName = "longest time from a rejoin until the node is ready, s";
     if (action != Action.WIPE) {
       return List.of(
           Figure.createWithMax(readyName, readySeconds, MAX_RECOVERY_SECONDS),
-          Figure.create("longest time from a failure until the limits hold, s",
+          Figure.create(
+              "longest time from a failure until the limits hold, s",
               failed.stream().mapToDouble(this::computeSecondsSinceFailure).max().orElse(0)));
     }
-    double megabytes = context.workload().recordCount() / 1e6 * context.workload().record().sizeBytes();
+    double megabytes =
+        context.workload().recordCount() / 1e6 * context.workload().record().sizeBytes();
     return List.of(
         Figure.create(readyName, readySeconds),
         Figure.create("rebuild rate in that time, uncompressed MB/s", megabytes / readySeconds),
-        Figure.create("windows in that time", (double) windows.stream().filter(this::overlapsRejoin).count()),
-        Figure.create("of which missed a limit", (double) failed.stream().filter(this::overlapsRejoin).count()));
+        Figure.create(
+            "windows in that time", (double) windows.stream().filter(this::overlapsRejoin).count()),
+        Figure.create(
+            "of which missed a limit",
+            (double) failed.stream().filter(this::overlapsRejoin).count()));
   }
 
   /** Returns the time from the last failure before the end of {@code window} to that end, or 0. */
@@ -141,14 +153,17 @@ double healthyMillis = measureGap(load.startNanos());
   private double failNodes(List<String> nodes) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     failureSeconds.add(getLoadSecond(startNanos));
-if (action == Action.FREEZE) { for (String node : nodes) {
+    if (action == Action.FREEZE) {
+      for (String node : nodes) {
         cluster.freezeNode(node);
       }
     } else {
       cluster.killNode(nodes.toArray(String[]::new));
     }
-    if (action == Action.WIPE) { cluster.wipeNode(nodes.getFirst()); }
-Thread.sleep(context.duration());
+    if (action == Action.WIPE) {
+      cluster.wipeNode(nodes.getFirst());
+    }
+    Thread.sleep(context.duration());
     return measureGap(startNanos);
   }
 
@@ -156,14 +171,16 @@ Thread.sleep(context.duration());
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (String node : nodes) {
-      if (action == Action.FREEZE) { cluster.resumeNode(node);
+      if (action == Action.FREEZE) {
+        cluster.resumeNode(node);
       } else {
         cluster.startNode(node);
       }
     }
     context.waitForStatus(load, nodes + " was ready", ClusterStatus::ready);
-rejoins.add(Interval.endNow(startNanos));
-Thread.sleep(SETTLING_TIME); context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
+    rejoins.add(Interval.endNow(startNanos));
+    Thread.sleep(SETTLING_TIME);
+    context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
     Thread.sleep(SETTLING_TIME);
     return measureGap(startNanos);
   }

@@ -7,6 +7,7 @@ import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,12 +16,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fetches a replica's checkpoint copies, one at a time. The partition is split into slot ranges
  * with at most one page in flight each. The link (O4) and the memory (O1) limit their number.
  */
 public final class CopyReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyReceiver.class);
   private static final long MIN_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_PAGE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int PAGE_TIMEOUT_FACTOR = 3;
@@ -55,6 +59,18 @@ public final class CopyReceiver {
     /** Returns the log position that a source at this site must have reached, or 0. */
     long getMinPosition();
 
+    /** Returns the epoch of the only leader that may serve pages, or 0 for any. */
+    default long getSourceEpoch() {
+      return 0;
+    }
+
+    /**
+     * Returns {@link FilePosition#START} to begin in file order, which needs one epoch and range.
+     */
+    default FilePosition getFirstFilePosition() {
+      return FilePosition.NONE;
+    }
+
     /** Returns the nodes that can serve a page now. */
     List<Integer> getSourceNodes();
 
@@ -77,6 +93,7 @@ public final class CopyReceiver {
 
   private static final class Range {
     private final int endSlot;
+    private FilePosition filePosition;
     private ScanPosition position;
     private long pageId;
     private boolean awaitingPage;
@@ -88,7 +105,8 @@ public final class CopyReceiver {
     /** The expected size of the requested page, then its size until it is consumed. */
     private int heldBytes;
 
-    private Range(int firstSlot, int endSlot) {
+    private Range(int firstSlot, int endSlot, FilePosition filePosition) {
+      this.filePosition = filePosition;
       this.position = ScanPosition.atSlot(firstSlot);
       this.endSlot = endSlot;
     }
@@ -140,7 +158,10 @@ public final class CopyReceiver {
   public void start(Copy newCopy, List<SlotRange> slots) {
     cancel();
     copy = newCopy;
-    slots.forEach(range -> ranges.add(new Range(range.firstSlot(), range.endSlot())));
+    slots.forEach(
+        range ->
+            ranges.add(
+                new Range(range.firstSlot(), range.endSlot(), newCopy.getFirstFilePosition())));
     startNanos = host.getNanos();
     startProgress = getProgress();
     hasReceivedPage = false;
@@ -193,7 +214,15 @@ public final class CopyReceiver {
       host.metrics().copiedRecords++;
     }
     ScanPosition next = page.next();
-    int reachedSlot = next == null ? range.endSlot : next.slot();
+    if (page.filePosition().isFinished() && !range.filePosition.isFinished()) {
+      LOGGER.info(
+          "Partition {} continues its copy in key order, after {} records",
+          host.settings().partition(),
+          host.metrics().copiedRecords);
+    }
+    range.filePosition = page.filePosition();
+    int reachedSlot =
+        next == null || range.filePosition.address() > 0 ? range.endSlot : next.slot();
     current.consume(page.copies(), reachedSlot, () -> continueRange(current, range, next));
     sendRequests();
   }
@@ -276,6 +305,8 @@ public final class CopyReceiver {
             current.getBase(),
             current.getTarget(),
             current.getMinPosition(),
+            current.getSourceEpoch(),
+            range.filePosition,
             range.position,
             range.endSlot,
             pageBytes));

@@ -9,6 +9,8 @@ import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.spi.FilePage;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -17,6 +19,7 @@ import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,8 @@ public final class CopySource {
   private static final int MAX_REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
   private static final int MAX_LOCAL_SCAN_BYTES = 128 << 10;
   private static final int MIN_SCANS_PER_PAGE = 3;
+  // X6: the rate of a copy in file order, relative to that of one to another site.
+  private static final int FILE_RATE_FACTOR = 3;
 
   private static final int MAX_CONCURRENT_PAGES = 192;
 
@@ -39,6 +44,7 @@ public final class CopySource {
   private final long writeIdExpiryNanos;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private final RateLimiter rateLimiter;
+  private final RateLimiter fileRateLimiter;
   private int activePageCount;
   private int activeScanCount;
 
@@ -46,6 +52,8 @@ public final class CopySource {
     this.partition = partition;
     this.host = partition.host();
     this.rateLimiter = new RateLimiter(host.scheduler(), host.settings().copyBytesPerSecond());
+    this.fileRateLimiter =
+        new RateLimiter(host.scheduler(), FILE_RATE_FACTOR * host.settings().copyBytesPerSecond());
     this.writeIdExpiryNanos =
         host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
   }
@@ -113,10 +121,12 @@ public final class CopySource {
     private final int pageBytes;
     private final ByteSink copies;
     private final long deadlineNanos;
+    private FilePosition filePosition;
 
     private PageScan(int node, CopyRequest request) {
       this.node = node;
       this.request = request;
+      this.filePosition = request.filePosition();
       this.pageBytes = request.pageBytes();
       this.scanBytes =
           Math.min(
@@ -131,11 +141,54 @@ public final class CopySource {
      * X7: a standby's copy does not wait for spare time, since the log is not trimmed meanwhile.
      */
     private void startScan(ScanPosition from) {
-      if (isLocal()) {
+      if (!filePosition.isFinished()) {
+        scanFiles();
+      } else if (isLocal()) {
         scanRecords(from);
       } else {
         host.scheduler().executeInBackground(() -> scanRecords(from));
       }
+    }
+
+    private boolean isMissing(int origin, long sequence) {
+      return !request.base().covers(origin, sequence);
+    }
+
+    private void scanFiles() {
+      partition
+          .store()
+          .scanFiles(
+              filePosition,
+              scanBytes,
+              this::isMissing,
+              page -> {
+                int previousSize = copies.size();
+                addFileRecords(page);
+                fileRateLimiter.runAfterBytes(
+                    copies.size() - previousSize, CopySource.this::finishScan);
+              });
+    }
+
+    private void addFileRecords(FilePage page) {
+      List<Change> encoded =
+          page.entries().stream().map(this::encodeEntry).filter(Objects::nonNull).toList();
+      boolean isComplete = encoded.size() == page.entries().size();
+      if (isComplete) {
+        copies.ensureCapacity(pageBytes);
+        encoded.forEach(copy -> copy.write(copies));
+        filePosition = page.next();
+      }
+      if (isComplete && !isPageDue()) {
+        waitingScans.addFirst(() -> startScan(request.from()));
+      } else if (isComplete || copies.size() > 0) {
+        sendPage(request.from());
+      } else {
+        activePageCount--; // With no reply, the receiver backs off before it asks again.
+      }
+    }
+
+    private boolean isPageDue() {
+      return copies.size() + scanBytes > pageBytes || host.hasReached(deadlineNanos);
     }
 
     private void scanRecords(ScanPosition from) {
@@ -143,8 +196,9 @@ public final class CopySource {
           .store()
           .scan(
               from,
+              filePosition.address(),
               scanBytes,
-              (origin, sequence) -> !request.base().covers(origin, sequence),
+              this::isMissing,
               page -> {
                 int previousSize = copies.size();
                 addRecords(from, page);
@@ -176,7 +230,7 @@ public final class CopySource {
       ScanPosition next = page.next();
       if (next == null || next.slot() >= request.endSlot()) {
         sendPage(null);
-      } else if (copies.size() + scanBytes > pageBytes || host.hasReached(deadlineNanos)) {
+      } else if (isPageDue()) {
         sendPage(next);
       } else {
         // First in line: pages that all ended together would leave the link idle until then.
@@ -199,7 +253,12 @@ public final class CopySource {
       activePageCount--;
       host.send(
           node,
-          new CopyPage(request.receiverIncarnation(), request.pageId(), next, copies.finish()));
+          new CopyPage(
+              request.receiverIncarnation(),
+              request.pageId(),
+              filePosition,
+              next,
+              copies.finish()));
     }
   }
 }

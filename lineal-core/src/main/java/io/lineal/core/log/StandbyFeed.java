@@ -7,6 +7,7 @@ import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class StandbyFeed {
   private final SendWindow window;
   private final StandbyThrottle throttle;
   private final SendPacer pacer;
+  private final BacklogReader backlog;
   private @Nullable StandbyStatus status;
   private long statusNanos;
   private long progressNanos;
@@ -39,15 +41,16 @@ public final class StandbyFeed {
   private boolean confirming;
   private boolean prompt;
 
-  StandbyFeed(Partition partition, Appender appender, long epoch, int node) {
+  StandbyFeed(Partition partition, Appender appender, PartitionLog.Writer log, int node) {
     this.host = partition.host();
     this.state = partition.state();
     this.appender = appender;
-    this.epoch = epoch;
+    this.epoch = log.getEpoch();
     this.node = node;
     this.window = new SendWindow(host.settings().memoryLimits().getPushBytes());
     this.throttle = new StandbyThrottle(host);
     this.pacer = new SendPacer(host.scheduler(), this::resumePushing);
+    this.backlog = new BacklogReader(partition, log, this::resumePushing);
     this.statusNanos = host.getNanos();
   }
 
@@ -199,10 +202,7 @@ public final class StandbyFeed {
   void pushEntries() {
     while (status != null && window.isOpen() && pacer.isOpen()) {
       long position = pushedPosition + 1;
-      byte[] entry =
-          position > state.getPosition()
-              ? appender.findUnappliedEntry(position)
-              : state.getHistory().findEntry(position);
+      byte[] entry = findEntry(position);
       if (entry == null) {
         return;
       }
@@ -211,6 +211,14 @@ public final class StandbyFeed {
       pacer.add(entry.length);
       pushedPosition = position;
     }
+  }
+
+  private byte @Nullable [] findEntry(long position) {
+    if (position > state.getPosition()) {
+      return appender.findUnappliedEntry(position);
+    }
+    byte[] entry = state.getHistory().findEntry(position);
+    return entry != null ? entry : backlog.pollEntry(position, state.getPosition());
   }
 
   /** Once the epoch has ended, the state may hold entries of a later one. */
@@ -227,7 +235,8 @@ public final class StandbyFeed {
         new Heartbeat(
             epoch,
             state.getProgress(),
-            firstRetainedPosition,
+            Math.min(firstRetainedPosition, backlog.getFirstPosition()),
+            state.getWriteExpiry().getExpiredPosition(),
             status == null ? UNKNOWN : status.generation(),
             pushedPosition,
             status == null ? 0 : status.incarnation(),

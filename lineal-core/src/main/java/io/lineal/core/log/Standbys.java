@@ -4,6 +4,7 @@ import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,16 +19,22 @@ public final class Standbys {
   private final ReplicaHealth health;
   private final Appender appender;
   private final Lease lease;
+  private final PartitionLog.Writer log;
   private final long epoch;
   private final Map<Integer, StandbyFeed> feeds = new TreeMap<>();
 
   public Standbys(
-      Partition partition, ReplicaHealth health, Appender appender, Lease lease, long epoch) {
+      Partition partition,
+      ReplicaHealth health,
+      Appender appender,
+      Lease lease,
+      PartitionLog.Writer log) {
     this.partition = partition;
     this.health = health;
     this.appender = appender;
     this.lease = lease;
-    this.epoch = epoch;
+    this.log = log;
+    this.epoch = log.getEpoch();
   }
 
   public Collection<StandbyFeed> getFeeds() {
@@ -129,6 +136,6 @@ public final class Standbys {
   }
 
   private StandbyFeed getFeed(int node) {
-    return feeds.computeIfAbsent(node, _ -> new StandbyFeed(partition, appender, epoch, node));
+    return feeds.computeIfAbsent(node, _ -> new StandbyFeed(partition, appender, log, node));
   }
 }

@@ -5,6 +5,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.health.Impairment;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
@@ -22,6 +23,7 @@ public sealed interface Message {
    * Leader to standby.
    *
    * @param firstRetainedPosition the oldest entry that the leader can push
+   * @param expiredPosition T1: the write IDs of the entries up to it have expired
    * @param generation the last {@link StandbyStatus#generation} that the leader has acted on
    * @param pushedPosition the last entry pushed in that generation
    * @param standbyIncarnation the start of the standby to which {@code readyPosition} applies
@@ -31,6 +33,7 @@ public sealed interface Message {
       long epoch,
       Progress applied,
       long firstRetainedPosition,
+      long expiredPosition,
       long generation,
       long pushedPosition,
       long standbyIncarnation,
@@ -192,6 +195,8 @@ public sealed interface Message {
    * S2: asks for the records from {@code from} up to {@code endSlot} that {@code base} does not
    * cover. Only a source that has reached {@code target} and {@code minPosition} answers.
    *
+   * @param sourceEpoch S8: that of the only leader that may answer, or 0 for any
+   * @param filePosition unless it is finished, the page continues there instead of at {@code from}
    * @param pageBytes the size at which the page ends
    */
   record CopyRequest(
@@ -200,6 +205,8 @@ public sealed interface Message {
       SequenceVector base,
       SequenceVector target,
       long minPosition,
+      long sourceEpoch,
+      FilePosition filePosition,
       ScanPosition from,
       int endSlot,
       int pageBytes)
@@ -241,6 +248,11 @@ public sealed interface Message {
   record RepairReply(Key key, byte[] record) implements Message {}
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
-  record CopyPage(long receiverIncarnation, long pageId, @Nullable ScanPosition next, byte[] copies)
+  record CopyPage(
+      long receiverIncarnation,
+      long pageId,
+      FilePosition filePosition,
+      @Nullable ScanPosition next,
+      byte[] copies)
       implements Message {}
 }

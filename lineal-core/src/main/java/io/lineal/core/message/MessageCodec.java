@@ -27,6 +27,7 @@ import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -140,6 +141,7 @@ public final class MessageCodec {
           output.putByte(REPAIR_REPLY).putSized(reply.key().getBytes()).putSized(reply.record());
       case CopyPage page -> {
         output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
+        writeFilePosition(output, page.filePosition());
         writeOptionalPosition(output, page.next());
         output.putSized(page.copies());
       }
@@ -193,6 +195,7 @@ public final class MessageCodec {
           new CopyPage(
               input.getLong(),
               input.getLong(),
+              readFilePosition(input),
               readBoolean(input) ? readPosition(input) : null,
               readSized(input));
       default -> throw new IllegalStateException("peer message has unknown type " + type);
@@ -201,7 +204,8 @@ public final class MessageCodec {
 
   private static void writeHeartbeat(ByteSink output, Heartbeat heartbeat) {
     heartbeat.applied().write(output.putLong(heartbeat.epoch()));
-    output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.generation());
+    output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.expiredPosition());
+    output.putLong(heartbeat.generation());
     output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyIncarnation());
     output.putLong(heartbeat.readyPosition());
   }
@@ -210,6 +214,7 @@ public final class MessageCodec {
     return new Heartbeat(
         input.getLong(),
         Progress.read(input),
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         input.getLong(),
@@ -338,7 +343,9 @@ public final class MessageCodec {
     output.putLong(request.receiverIncarnation()).putLong(request.pageId());
     request.base().write(output);
     request.target().write(output);
-    writePosition(output.putLong(request.minPosition()), request.from());
+    output.putLong(request.minPosition()).putLong(request.sourceEpoch());
+    writeFilePosition(output, request.filePosition());
+    writePosition(output, request.from());
     output.putInt(request.endSlot()).putInt(request.pageBytes());
   }
 
@@ -349,6 +356,8 @@ public final class MessageCodec {
         SequenceVector.read(input),
         SequenceVector.read(input),
         input.getLong(),
+        input.getLong(),
+        readFilePosition(input),
         readPosition(input),
         input.getInt(),
         input.getInt());
@@ -368,6 +377,14 @@ public final class MessageCodec {
         IntStream.range(0, input.getInt())
             .mapToObj(_ -> new SlotRange(input.getInt(), input.getInt()))
             .toList());
+  }
+
+  private static void writeFilePosition(ByteSink output, FilePosition position) {
+    output.putLong(position.address()).putLong(position.endAddress());
+  }
+
+  private static FilePosition readFilePosition(ByteBuffer input) {
+    return new FilePosition(input.getLong(), input.getLong());
   }
 
   private static void writeOptionalPosition(ByteSink output, @Nullable ScanPosition position) {

@@ -42,8 +42,12 @@ final class DamagedRecordFilter extends ForwardingStore {
 
   @Override
   public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
-    store.scan(from, maxBytes, filter, page -> handlePage(from, page, onPage));
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
+    store.scan(from, minAddress, maxBytes, filter, page -> handlePage(from, page, onPage));
   }
 
   private void handlePage(ScanPosition from, ScanPage page, Consumer<ScanPage> onPage) {

@@ -1,5 +1,7 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.spi.FilePage;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
@@ -22,9 +24,19 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public void scanFiles(
+      FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
+    store.scanFiles(from, maxBytes, filter, onPage);
+  }
+
+  @Override
   public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
-    store.scan(from, maxBytes, filter, onPage);
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
+    store.scan(from, minAddress, maxBytes, filter, onPage);
   }
 
   @Override
@@ -70,6 +82,11 @@ public abstract class ForwardingStore implements RecordStore {
   @Override
   public void load(Key key, Runnable onCached) {
     store.load(key, onCached);
+  }
+
+  @Override
+  public boolean isFullyCached() {
+    return store.isFullyCached();
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Progress;
+import io.lineal.core.spi.FilePage;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -73,16 +75,25 @@ final class LostRecordFilter extends ForwardingStore {
   }
 
   @Override
+  public void scanFiles(
+      FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
+    store.scanFiles(from, maxBytes, excludeLost(filter), onPage);
+  }
+
+  @Override
   public void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage) {
+    store.scan(from, minAddress, maxBytes, excludeLost(filter), onPage);
+  }
+
+  private MutationFilter excludeLost(MutationFilter filter) {
     MutationFilter lost = lostMutations;
-    store.scan(
-        from,
-        maxBytes,
-        lost == null
-            ? filter
-            : (origin, sequence) ->
-                !lost.accepts(origin, sequence) && filter.accepts(origin, sequence),
-        onPage);
+    return lost == null
+        ? filter
+        : (origin, sequence) -> !lost.accepts(origin, sequence) && filter.accepts(origin, sequence);
   }
 }

@@ -18,6 +18,7 @@ public final class PartitionState {
   private final Records records;
   private final LostRecordFilter lostRecords;
   private final RecentWrites recentWrites;
+  private final WriteExpiry writeExpiry;
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
@@ -38,6 +39,7 @@ public final class PartitionState {
     this.records = records;
     this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(host::getNanos);
+    this.writeExpiry = new WriteExpiry(host);
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(siteCount, host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
@@ -116,6 +118,10 @@ public final class PartitionState {
     return recentWrites;
   }
 
+  public WriteExpiry getWriteExpiry() {
+    return writeExpiry;
+  }
+
   public HotKeyLimiter getHotKeyLimiter() {
     return hotKeyLimiter;
   }
@@ -146,7 +152,9 @@ public final class PartitionState {
       advanceCursor(change);
     }
     copiedBytes += inSequence ? 0 : change.getLength();
-    rememberWrites(change, key);
+    if (getPosition() >= writeExpiry.getExpiredPosition()) {
+      rememberWrites(change, key);
+    }
     if (change.getVersion() <= currentVersion && !isReissue(change, handle)) {
       return false; // C4, S2, S6: the record is ahead of the log.
     }
@@ -252,6 +260,7 @@ public final class PartitionState {
   void finishEntry(LogEntry entry) {
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     history.addEntry(getPosition(), entry.bytes());
+    writeExpiry.handleCommit(getPosition());
   }
 
   /** B7: adopts the progress of the local replica whose records have been copied. */

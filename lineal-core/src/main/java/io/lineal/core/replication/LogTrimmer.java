@@ -127,7 +127,11 @@ final class LogTrimmer {
         partition.state().getMembership().getMember(host.getSite()).phase()
             == Member.Phase.REBUILDING;
     long requiredSequence = sites.isEmpty() || isRebuilding ? Long.MAX_VALUE : sequences.getMax();
-    boolean anyCatchingUp = sites.stream().anyMatch(this::isCatchingUp);
+    // S7: a standby's checkpoint can already be a whole retention old when it stops.
+    boolean awaitsStandby =
+        !partition.store().isFullyCached()
+            && !standbys.getFeeds().stream().allMatch(StandbyFeed::isLive);
+    boolean anyCatchingUp = awaitsStandby || sites.stream().anyMatch(this::isCatchingUp);
     long retentionBytes =
         anyCatchingUp
             ? host.settings().getExtendedRetentionBytes()

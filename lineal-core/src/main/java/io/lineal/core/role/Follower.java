@@ -13,6 +13,7 @@ import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Applier;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.FilePosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,6 +91,7 @@ final class Follower {
   }
 
   void handleHeartbeat(Heartbeat heartbeat) {
+    partition.state().getWriteExpiry().raiseTo(heartbeat.expiredPosition());
     submitCommitted(heartbeat.applied().position());
     lagTimer.update(heartbeat.applied().position(), partition.state().getPosition());
     if (heartbeat.generation() == generation
@@ -289,6 +291,17 @@ final class Follower {
     @Override
     public long getMinPosition() {
       return target.position();
+    }
+
+    @Override
+    public long getSourceEpoch() {
+      return epoch;
+    }
+
+    /** Key order costs a disk read per record, and file order a pass over all records. */
+    @Override
+    public FilePosition getFirstFilePosition() {
+      return partition.state().getPosition() == 0 ? FilePosition.START : FilePosition.NONE;
     }
 
     @Override

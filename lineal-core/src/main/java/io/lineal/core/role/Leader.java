@@ -49,7 +49,7 @@ public final class Leader implements Role, Appender.Listener {
     this.activationNanos = activationNanos;
     this.lease = new Lease(host);
     this.appender = new Appender(partition, writer, lease, this);
-    this.standbys = new Standbys(partition, context.health(), appender, lease, writer.getEpoch());
+    this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
     this.replication =
         new Replication(partition, writer, appender, lease, standbys, context.copyReceiver());
     this.router =
@@ -146,7 +146,9 @@ public final class Leader implements Role, Appender.Listener {
         router.resumeWrites();
         replication.importChanges();
       }
-      case Message.CopyRequest request -> context.copySource().handleRequest(node, request);
+      case Message.CopyRequest request
+          when request.sourceEpoch() == 0 || request.sourceEpoch() == writer.getEpoch() ->
+          context.copySource().handleRequest(node, request);
       case Message.SiteStatus status -> {
         if (replication.handleStatus(node, status)) {
           router.routeAll();

@@ -75,6 +75,9 @@ public interface RecordStore {
    */
   boolean isFull();
 
+  /** Returns true if a scan needs no disk read. */
+  boolean isFullyCached();
+
   /** Returns true while the disk fails writes, or is very late with an operation. */
   default boolean isDiskStalled() {
     return false;
@@ -90,7 +93,25 @@ public interface RecordStore {
    * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each
    * key in the page's range that exists now is tested with its current or a later value.
    */
-  void scan(ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage);
+  default void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    scan(from, /* minAddress= */ 0, maxBytes, filter, onPage);
+  }
+
+  /** Like the other {@code scan}, without the keys that are stored below {@code minAddress}. */
+  void scan(
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage);
+
+  /**
+   * Returns the current values of the next keys by their address in the files, which takes few disk
+   * reads. A key's address only grows, so a key may be returned again. The scan may finish at any
+   * address, and does so before a damaged record: {@link #scan} has the remaining keys.
+   */
+  void scanFiles(FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage);
 
   /**
    * Makes every earlier change durable, spreading the work over about {@code durationNanos}. At

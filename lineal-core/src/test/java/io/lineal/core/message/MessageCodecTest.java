@@ -11,6 +11,7 @@ import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.health.Impairment;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -53,7 +54,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(783182397L);
+        .isEqualTo(2421486772L);
   }
 
   private List<Message> createMessages() {
@@ -63,6 +64,7 @@ class MessageCodecTest {
             drawLong(),
             new Progress(
                 drawLong(), drawLong(), drawVector(), drawVector(), drawVector(), drawMembership()),
+            drawLong(),
             drawLong(),
             drawLong(),
             drawLong(),
@@ -138,11 +140,17 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             drawLong(),
+            drawLong(),
+            new FilePosition(drawLong(), drawLong()),
             drawPosition(),
             random.nextInt(),
             random.nextInt()),
         new Message.CopyPage(
-            drawLong(), drawLong(), random.nextBoolean() ? drawPosition() : null, drawBytes()));
+            drawLong(),
+            drawLong(),
+            new FilePosition(drawLong(), drawLong()),
+            random.nextBoolean() ? drawPosition() : null,
+            drawBytes()));
   }
 
   private Request drawRequest() {

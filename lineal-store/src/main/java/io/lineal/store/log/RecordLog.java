@@ -146,6 +146,13 @@ public final class RecordLog {
     return metadata;
   }
 
+  /** Returns the address of a current entry. That of an unwritten one is above all others. */
+  public long getAddress(IndexEntry entry) {
+    return entry.isWritten()
+        ? segments.getSegment(entry.fileNumber()).getAddress(entry.offset())
+        : Long.MAX_VALUE;
+  }
+
   /** Returns false while appends should wait for the disk. */
   public boolean hasRoom() {
     return writer.getSubmittedBytes() < MAX_SUBMITTED_BYTES;

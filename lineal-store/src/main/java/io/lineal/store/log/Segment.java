@@ -66,6 +66,11 @@ public final class Segment {
     return requireNonNull(file);
   }
 
+  /** Returns a number that orders the entries of a store by when they were written. */
+  long getAddress(int offset) {
+    return ordinal * MAX_BYTES + offset;
+  }
+
   int getSummaryOffset() {
     return StoreFile.alignToBlock(dataLength);
   }

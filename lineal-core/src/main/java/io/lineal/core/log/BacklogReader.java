@@ -1,0 +1,83 @@
+package io.lineal.core.log;
+
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.PartitionLog;
+import io.lineal.core.spi.RecordStore;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * S7: reads the entries that one standby lacks, and the history no longer has, from the queue. That
+ * is far cheaper than a copy, which reads each changed record from the leader's disk.
+ */
+final class BacklogReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BacklogReader.class);
+  private static final int READ_BYTES = 512 << 10;
+  private static final long FAILURE_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Host host;
+  private final RecordStore store;
+  private final PartitionLog.Writer log;
+  private final Runnable onRead;
+  private List<byte[]> entries = List.of();
+  private long firstPosition;
+  private long resumeNanos;
+  private boolean reading;
+
+  BacklogReader(Partition partition, PartitionLog.Writer log, Runnable onRead) {
+    this.host = partition.host();
+    this.store = partition.store();
+    this.log = log;
+    this.onRead = onRead;
+    this.resumeNanos = host.getNanos();
+  }
+
+  /**
+   * Returns the oldest position that can be read. A standby that is further behind takes a copy.
+   */
+  long getFirstPosition() {
+    boolean hasAllPayloads = host.settings().importsByValue() || host.settings().siteCount() == 1;
+    // A copy from memory is cheap too, and sends a record once however often it has changed.
+    return hasAllPayloads && !store.isFullyCached() && host.hasReached(resumeNanos)
+        ? log.getFirstPosition()
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the entry at {@code position}, or else null, and then reads it if that is possible. */
+  byte @Nullable [] pollEntry(long position, long committedPosition) {
+    long index = position - firstPosition;
+    if (index >= 0 && index < entries.size()) {
+      return entries.get((int) index);
+    }
+    if (!reading && position >= getFirstPosition()) {
+      reading = true;
+      log.read(
+          position,
+          committedPosition,
+          READ_BYTES,
+          read -> handleEntries(position, read),
+          this::handleFailure);
+    }
+    return null;
+  }
+
+  private void handleEntries(long position, List<byte[]> read) {
+    reading = false;
+    firstPosition = position;
+    entries = read;
+    onRead.run();
+  }
+
+  private void handleFailure(Exception cause) {
+    LOGGER.info(
+        "Partition {} cannot read its log for a standby: {}",
+        host.settings().partition(),
+        cause.toString());
+    reading = false;
+    resumeNanos = host.getNanos() + FAILURE_PAUSE_NANOS;
+  }
+}
