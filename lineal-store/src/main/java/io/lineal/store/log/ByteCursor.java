@@ -28,10 +28,6 @@ final class ByteCursor {
     return getByte() | (getByte() << Byte.SIZE) | (getByte() << Short.SIZE);
   }
 
-  int getInt() {
-    return getInt24() | (getByte() << (3 * Byte.SIZE));
-  }
-
   long getVarint() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
@@ -50,10 +46,6 @@ final class ByteCursor {
 
   ByteCursor putInt24(int value) {
     return putByte(value).putByte(value >>> Byte.SIZE).putByte(value >>> Short.SIZE);
-  }
-
-  ByteCursor putInt(int value) {
-    return putInt24(value).putByte(value >>> (3 * Byte.SIZE));
   }
 
   ByteCursor putVarint(long value) {

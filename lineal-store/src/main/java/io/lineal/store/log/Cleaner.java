@@ -31,7 +31,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     this.tasks = tasks;
     this.cache = cache;
     this.policy = new CleaningPolicy(tasks, log.getSegmentBytes());
-    this.walk = new SegmentWalk(log, tasks, this);
+    this.walk = new SegmentWalk(log, tasks, cache, this);
   }
 
   public void start() {

@@ -38,6 +38,9 @@ public final class KeyIndex {
   /** The position in {@link #leaves} of the one that {@link #leaf} holds. */
   private int position = NO_LEAF;
 
+  /** The key at whose entry {@link #leaf}'s cursor is. One operation looks a key up repeatedly. */
+  private @Nullable Key foundKey;
+
   private long keyCount;
 
   /** Receives keys in order, and returns false to stop after one. It must not use the index. */
@@ -54,7 +57,10 @@ public final class KeyIndex {
   }
 
   public @Nullable IndexEntry find(Key key) {
-    return seek(key.getSlot(), key.getBytes()) ? leaf.getValue() : null;
+    if (!key.equals(foundKey) && seek(key.getSlot(), key.getBytes())) {
+      foundKey = key;
+    }
+    return foundKey == null ? null : leaf.getValue();
   }
 
   /** Returns the entry that was replaced, if any. */
@@ -76,6 +82,7 @@ public final class KeyIndex {
     IndexEntry previous = find(key);
     if (previous != null) {
       keyCount--;
+      foundKey = null;
       leaf.remove(target);
       storeLeaf(position);
       mergeSparseLeaf();
@@ -115,10 +122,12 @@ public final class KeyIndex {
 
   void release() {
     memory.release();
+    foundKey = null;
     position = NO_LEAF;
   }
 
   private boolean seek(int slot, byte[] key) {
+    foundKey = null;
     target[0] = (byte) (slot >>> Byte.SIZE);
     target[1] = (byte) slot;
     System.arraycopy(key, 0, target, Short.BYTES, key.length);
@@ -174,6 +183,7 @@ public final class KeyIndex {
   }
 
   private void splitLeaf() {
+    foundKey = null;
     int length = leaf.getLength();
     int nextLength = IndexLeaf.BYTES;
     if (position < leafCount - 1) {

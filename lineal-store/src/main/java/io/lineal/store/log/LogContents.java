@@ -6,7 +6,6 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.memory.PagePool;
-import org.jspecify.annotations.Nullable;
 
 /** Which entries of the log are current: the key index, the deltas, and each segment's counts. */
 final class LogContents {
@@ -85,17 +84,6 @@ final class LogContents {
   void markDeltaWritten(long cell, IndexEntry entry) {
     moveDelta(deltas.getLocation(cell), DeltaTable.encodeLocation(entry));
     deltas.markWritten(cell, DeltaTable.encodeLocation(entry));
-  }
-
-  /** Returns the key's entry if it is still at {@code entry}'s location in {@code segment}. */
-  @Nullable IndexEntry findIfUnmoved(Key key, IndexEntry entry, Segment segment) {
-    IndexEntry current = segment.retired ? null : index.find(key);
-    return current != null
-            && current.isWritten()
-            && current.fileNumber() == entry.fileNumber()
-            && current.offset() == entry.offset()
-        ? current
-        : null;
   }
 
   void release() {

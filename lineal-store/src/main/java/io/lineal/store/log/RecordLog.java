@@ -269,17 +269,19 @@ public final class RecordLog {
     if (writer.findBuffer(segment, entry.offset()) != null) {
       return false;
     }
+    int liveBytes = segment.durable ? segment.recordBytes : -1;
     tasks.read(
         segment.getFile(),
         entry.offset(),
         entry.length(),
         (bytes, length) -> {
-          IndexEntry current = contents.findIfUnmoved(key, entry, segment);
-          if (current == null) {
+          // A sealed segment only loses entries, so an unchanged count saves an index lookup.
+          if (segment.recordBytes != liveBytes && !isCurrent(key, entry, segment)) {
             readRecord(key, callback);
           } else if (codec.isIntact(bytes, 0, length, segment, entry.offset())) {
             decodeRecord(key, bytes, 0, callback);
           } else {
+            IndexEntry current = requireNonNull(index.find(key));
             byte[] record =
                 RecordFormat.createDamaged(
                     current.version(), current.getOrigin(), current.sequence());
@@ -375,7 +377,11 @@ public final class RecordLog {
 
   /** Returns true if the index still refers to {@code entry}, and its file was not reused. */
   boolean isCurrent(Key key, IndexEntry entry, Segment segment) {
-    return contents.findIfUnmoved(key, entry, segment) != null;
+    IndexEntry current = segment.retired ? null : index.find(key);
+    return current != null
+        && current.isWritten()
+        && current.fileNumber() == entry.fileNumber()
+        && current.offset() == entry.offset();
   }
 
   List<Segment> getSealedSegments() {

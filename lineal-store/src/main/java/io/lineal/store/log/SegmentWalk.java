@@ -18,6 +18,7 @@ final class SegmentWalk {
 
   private final RecordLog log;
   private final StoreTasks tasks;
+  private final CacheAccess cache;
   private final Visitor visitor;
   private final Summary summary = new Summary();
   private final EntryCodec codec = new EntryCodec();
@@ -27,7 +28,7 @@ final class SegmentWalk {
     /** Returns false to postpone the next step. */
     boolean isReady();
 
-    /** Returns true if {@link #visitRecord} should get the stored form of a live record. */
+    /** Returns true if {@link #visitRecord} should get the stored form of a cached, live record. */
     boolean needsRecord(Key key);
 
     /** Handles the intact entry at {@code offset} of {@code bytes}. */
@@ -43,7 +44,8 @@ final class SegmentWalk {
     void finishSegment(Segment segment);
   }
 
-  SegmentWalk(RecordLog log, StoreTasks tasks, Visitor visitor) {
+  SegmentWalk(RecordLog log, StoreTasks tasks, CacheAccess cache, Visitor visitor) {
+    this.cache = cache;
     this.log = log;
     this.tasks = tasks;
     this.visitor = visitor;
@@ -117,8 +119,11 @@ final class SegmentWalk {
         visitor.visitDelta(item.key(), item.entry());
       } else if (item.entry().isRemoval()) {
         visitor.visitRemoval(item.key(), item.entry(), segment);
-      } else if (log.isCurrent(item.key(), item.entry(), segment)
-          && visitor.needsRecord(item.key())) {
+      } else if (!cache.isCached(item.key())
+          || (log.isCurrent(item.key(), item.entry(), segment)
+              && visitor.needsRecord(item.key()))) {
+        // An uncached record is looked up once, after the read. Its neighbours need that read
+        // anyway.
         needed.add(item);
       }
     }

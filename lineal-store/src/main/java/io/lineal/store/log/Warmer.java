@@ -16,7 +16,7 @@ public final class Warmer implements SegmentWalk.Visitor {
   public Warmer(RecordLog log, StoreTasks tasks, CacheAccess cache) {
     this.log = log;
     this.cache = cache;
-    this.walk = new SegmentWalk(log, tasks, this);
+    this.walk = new SegmentWalk(log, tasks, cache, this);
   }
 
   /** Fills the room that the cache has, unless that is being done. */
