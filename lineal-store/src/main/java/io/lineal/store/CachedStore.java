@@ -16,6 +16,7 @@ import io.lineal.store.log.IndexEntry;
 import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
 import io.lineal.store.memory.PagePool;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -28,12 +29,14 @@ final class CachedStore implements PartitionStore {
   private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
 
   private static final double MAX_DELTA_MEMORY_FRACTION = 0.5;
-  private static final double DELTA_MERGE_FRACTION = 0.9;
 
   /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
   private static final double OUTLINE_DELTA_FRACTION = 0.98;
 
   private static final double WARM_FRACTION = 0.9;
+
+  private static final long LOAN_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long IDLE_LOAN_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
   private final SlotRange slots;
   private final RecordCache cache;
@@ -45,6 +48,7 @@ final class CachedStore implements PartitionStore {
   private final Loader loader;
   private final Warmer warmer;
   private final FileScanner fileScanner;
+  private final MemoryLoan loan;
   private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
   private Consumer<Key> damageListener = _ -> {};
@@ -60,12 +64,14 @@ final class CachedStore implements PartitionStore {
       RecordLog log,
       StoreTasks tasks,
       long memoryBytes,
+      MemoryLoan loan,
       Runnable onClose) {
     this.slots = slots;
     this.cache = new RecordCache(pool);
     this.log = log;
     this.tasks = tasks;
     this.memoryBytes = memoryBytes;
+    this.loan = loan;
     this.onClose = onClose;
     initialMetadata = log.getMetadata();
     cleaner = new Cleaner(log, tasks, new Access());
@@ -80,6 +86,7 @@ final class CachedStore implements PartitionStore {
     log.start();
     cleaner.start();
     warmer.start();
+    tasks.schedule(LOAN_PERIOD_NANOS, this::adjustLoan);
   }
 
   @Override
@@ -240,6 +247,11 @@ final class CachedStore implements PartitionStore {
   }
 
   @Override
+  public void setLeading(boolean leading) {
+    loan.setLeading(leading);
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     return new StoreStatistics(
         log.getIndex().getKeyCount(),
@@ -261,6 +273,7 @@ final class CachedStore implements PartitionStore {
       tasks.stop();
       filesClosed = log.close();
       cache.release();
+      loan.cancel();
       onClose.run();
     }
   }
@@ -292,19 +305,29 @@ final class CachedStore implements PartitionStore {
         });
   }
 
+  private void adjustLoan() {
+    loan.adjust(getRecordMemoryBytes(), !isFullyCached() && isAbove(WARM_FRACTION));
+    evictor.scheduleIfNeeded();
+    tasks.schedule(isFullyCached() ? IDLE_LOAN_PERIOD_NANOS : LOAN_PERIOD_NANOS, this::adjustLoan);
+  }
+
   @Override
   public boolean isFullyCached() {
     return cache.getRecordCount() == log.getIndex().getKeyCount();
   }
 
   private boolean isAbove(double fraction) {
-    long capacityBytes = getRecordMemoryBytes();
-    return cache.isAbove(fraction, Math.max(capacityBytes - getDeltaBytes(), capacityBytes / 4));
+    long shareBytes = getRecordMemoryBytes();
+    long capacityBytes = shareBytes + loan.getBorrowedBytes() - getDeltaBytes();
+    return cache.isAbove(fraction, Math.max(capacityBytes, shareBytes / 10));
   }
 
   private boolean areDeltasAbove(double fraction) {
-    long capacityBytes = (long) (getRecordMemoryBytes() * MAX_DELTA_MEMORY_FRACTION);
-    return log.getDeltaCells().isAbove(fraction, capacityBytes);
+    return log.getDeltaCells().isAbove(fraction, getMaxDeltaBytes());
+  }
+
+  private long getMaxDeltaBytes() {
+    return (long) (getRecordMemoryBytes() * MAX_DELTA_MEMORY_FRACTION);
   }
 
   private long getDeltaBytes() {
@@ -344,8 +367,8 @@ final class CachedStore implements PartitionStore {
     }
 
     @Override
-    public boolean needsDeltaMemory() {
-      return areDeltasAbove(DELTA_MERGE_FRACTION);
+    public double getDeltaMemoryUsage() {
+      return getDeltaBytes() / (getMaxDeltaBytes() + 1.0);
     }
 
     @Override

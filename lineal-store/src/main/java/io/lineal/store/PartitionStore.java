@@ -8,6 +8,9 @@ public interface PartitionStore extends RecordStore, AutoCloseable {
   /** Makes {@code key} absent. Like {@link #put}, it invalidates handles. */
   void remove(Key key);
 
+  /** Says whether the store's replica serves reads, and may therefore use standbys' memory. */
+  void setLeading(boolean leading);
+
   StoreStatistics getStatistics();
 
   /**

@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -44,6 +45,7 @@ public final class StoreEngine implements AutoCloseable {
   private final Path dataDirectory;
   private final long cacheBytes;
   private final PagePool pagePool = new PagePool();
+  private final AtomicLong offeredBytes = new AtomicLong();
   private final ExecutorService readThreads = createReadThreads();
 
   /** Each store has at most one write in progress. */
@@ -198,7 +200,8 @@ public final class StoreEngine implements AutoCloseable {
             pagePool,
             tasks,
             writeThreads);
-    return new CachedStore(slots, pagePool, log, tasks, memoryBytes, onClose);
+    return new CachedStore(
+        slots, pagePool, log, tasks, memoryBytes, new MemoryLoan(offeredBytes), onClose);
   }
 
   private synchronized void divideCache() {

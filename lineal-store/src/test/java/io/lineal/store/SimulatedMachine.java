@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,9 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
     StoreTasks tasks =
         new StoreTasks(this, new ThreadedReader(disk, disk), cause -> failure = cause);
     RecordLog log = RecordLog.open(directory, SLOTS, SEGMENT_BYTES, pool, tasks, disk);
-    store = new CachedStore(SLOTS, pool, log, tasks, cacheBytes, () -> {});
+    store =
+        new CachedStore(
+            SLOTS, pool, log, tasks, cacheBytes, new MemoryLoan(new AtomicLong()), () -> {});
     store.setDamageListener(damagedKeys::add);
     store.start();
     blocking = new BlockingStore(store, this::runUntil);

@@ -275,6 +275,7 @@ public final class ReplicaRunner {
         status.healthy(),
         status.epoch(),
         status.position());
+    store.setLeading(status.leader());
     environment.publishClusterId(replica.getClusterId());
     environment.publishState(
         new ReplicaState(

@@ -9,8 +9,8 @@ public interface CacheAccess {
   /** Returns true while adding records evicts none, and some are not cached. */
   boolean needsWarming();
 
-  /** Returns true while the deltas have nearly all the memory that they may use. */
-  boolean needsDeltaMemory();
+  /** Returns the size of the deltas, as a fraction of the memory that they may use. */
+  double getDeltaMemoryUsage();
 
   /** Caches the start of {@code record} as the stored value of a key that is not cached. */
   void addRecord(Key key, byte[] record, int length);

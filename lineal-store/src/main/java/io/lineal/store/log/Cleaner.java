@@ -20,11 +20,18 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   private static final long MAX_SPARE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** Without a backlog a segment is cleaned slowly, because a burst would delay clients' reads. */
+  private static final long STEP_PERIOD_NANOS = Duration.ofMillis(6).toNanos();
+
+  /** Bounds the deltas that a restart must read, however much memory they may use. */
+  private static final double MAX_OUTDATED_FRACTION = 0.25;
+
   private final RecordLog log;
   private final StoreTasks tasks;
   private final CacheAccess cache;
   private final CleaningPolicy policy;
   private final SegmentWalk walk;
+  private long stepNanos;
 
   public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache) {
     this.log = log;
@@ -32,6 +39,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
     this.cache = cache;
     this.policy = new CleaningPolicy(tasks, log.getSegmentBytes());
     this.walk = new SegmentWalk(log, tasks, cache, this);
+    stepNanos = tasks.getNanos();
   }
 
   public void start() {
@@ -45,7 +53,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
-    return log.hasRoom();
+    boolean ready =
+        log.hasRoom() && (policy.hasBacklog() || tasks.getNanos() - stepNanos > STEP_PERIOD_NANOS);
+    if (ready) {
+      stepNanos = tasks.getNanos();
+    }
+    return ready;
   }
 
   @Override
@@ -97,6 +110,13 @@ public final class Cleaner implements SegmentWalk.Visitor {
         .orElse(false);
   }
 
+  /** Returns how near the deltas are to either of their limits, from 0 to 1. */
+  private double computeDeltaUsage(List<Segment> segments) {
+    long outdatedBytes = segments.stream().mapToLong(segment -> segment.outdatedBytes).sum();
+    double countUsage = outdatedBytes / (MAX_OUTDATED_FRACTION * log.getLiveBytes() + 1);
+    return Math.min(1, Math.max(countUsage, cache.getDeltaMemoryUsage()));
+  }
+
   private void cleanNextSegment() {
     List<Segment> candidates = new ArrayList<>();
     boolean hasRetired = false;
@@ -115,7 +135,8 @@ public final class Cleaner implements SegmentWalk.Visitor {
     } else if (idleNanos > MAX_SPARE_NANOS) {
       log.deleteSpareFiles();
     }
-    Segment victim = policy.selectVictim(candidates, log.getLiveBytes(), cache.needsDeltaMemory());
+    policy.addMergeBudget(log.getTotalOutdatedBytes(), computeDeltaUsage(candidates));
+    Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
     if (victim == null) {
       tasks.schedule(POLL_NANOS, this::cleanNextSegment);
     } else {

@@ -12,10 +12,13 @@ final class CleaningPolicy {
 
   private static final double MAX_SPACE_FACTOR = 1.55;
 
-  private static final double MAX_OUTDATED_FRACTION = 0.25;
+  /**
+   * The records that are rewritten for each new delta, when the deltas are at their limit. After a
+   * bulk load no segment is worth cleaning yet, so waiting for one would let the deltas overflow.
+   */
+  private static final double MAX_MERGE_RATIO = 3.2;
 
-  /** Above this, merging deltas would write more than reading their records at each update. */
-  private static final double MAX_MERGED_LIVE_FRACTION = 0.65;
+  private static final int BACKLOG_SEGMENT_COUNT = 2;
 
   /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
@@ -27,6 +30,9 @@ final class CleaningPolicy {
   private final StoreTasks tasks;
   private final int segmentBytes;
   private long oldSegmentNanos;
+  private long budgetedOutdatedBytes;
+  private long mergeBudgetBytes;
+  private boolean backlog;
   private boolean behind;
 
   CleaningPolicy(StoreTasks tasks, int segmentBytes) {
@@ -40,26 +46,34 @@ final class CleaningPolicy {
     return behind;
   }
 
+  /** Returns true if more segments than the selected one were due at the last selection. */
+  boolean hasBacklog() {
+    return backlog;
+  }
+
+  /** Allows cleaning for the deltas since the last call, in proportion to {@code deltaUsage}. */
+  void addMergeBudget(long totalOutdatedBytes, double deltaUsage) {
+    mergeBudgetBytes +=
+        (long) (MAX_MERGE_RATIO * deltaUsage * (totalOutdatedBytes - budgetedOutdatedBytes));
+    budgetedOutdatedBytes = totalOutdatedBytes;
+  }
+
   /** Selects among {@code candidates}, oldest first, of a store with {@code liveBytes} in all. */
-  @Nullable Segment selectVictim(
-      List<Segment> candidates, long liveBytes, boolean needsDeltaMemory) {
+  @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
     long deadBytes = 0;
-    long outdatedBytes = 0;
     Segment emptiest = null;
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
-      outdatedBytes += segment.outdatedBytes;
       if (emptiest == null || getLiveFraction(segment) < getLiveFraction(emptiest)) {
         emptiest = segment;
       }
     }
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
-    if (deadBytes > (TARGET_SPACE_FACTOR - 1) * liveBytes + segmentBytes) {
-      return emptiest;
-    }
-    if ((needsDeltaMemory || outdatedBytes > MAX_OUTDATED_FRACTION * liveBytes)
-        && emptiest != null
-        && getLiveFraction(emptiest) < MAX_MERGED_LIVE_FRACTION) {
+    long dueBytes =
+        Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
+    backlog = dueBytes > (1L + BACKLOG_SEGMENT_COUNT) * segmentBytes;
+    if (emptiest != null && dueBytes > segmentBytes) {
+      mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
       return emptiest;
     }
     markSmallSegments(candidates);

@@ -14,6 +14,9 @@ final class LogContents {
   final SegmentTable segments = new SegmentTable();
   final FieldNames fieldNames = new FieldNames();
 
+  /** The sum of the stored lengths of records, each time that one got its first delta. */
+  long totalOutdatedBytes;
+
   LogContents(PagePool pool) {
     index = new KeyIndex(pool);
     deltas = new DeltaTable(pool);
@@ -95,6 +98,7 @@ final class LogContents {
   private void advanceRecord(Key key, IndexEntry record, long cell) {
     if (cell == RecordCache.NONE) {
       segments.getSegment(record.fileNumber()).outdatedBytes += record.length();
+      totalOutdatedBytes += record.length();
     }
     index.put(key, record);
   }

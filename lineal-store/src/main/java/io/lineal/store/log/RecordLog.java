@@ -388,6 +388,10 @@ public final class RecordLog {
     return segments.getSealedSegments();
   }
 
+  long getTotalOutdatedBytes() {
+    return contents.totalOutdatedBytes;
+  }
+
   int getSegmentBytes() {
     return segmentBytes;
   }
