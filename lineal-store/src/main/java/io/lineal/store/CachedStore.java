@@ -28,7 +28,7 @@ final class CachedStore implements PartitionStore {
   /** The index cannot shrink, so a store whose index outgrows the rest exceeds its memory. */
   private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
 
-  private static final double MAX_DELTA_MEMORY_FRACTION = 0.5;
+  private static final double MAX_DELTA_MEMORY_FRACTION = 0.7;
 
   /** Leaves room for the writes in flight, since a load would delay all that commit after one. */
   private static final double OUTLINE_DELTA_FRACTION = 0.98;
@@ -319,7 +319,7 @@ final class CachedStore implements PartitionStore {
   private boolean isAbove(double fraction) {
     long shareBytes = getRecordMemoryBytes();
     long capacityBytes = shareBytes + loan.getBorrowedBytes() - getDeltaBytes();
-    return cache.isAbove(fraction, Math.max(capacityBytes, shareBytes / 10));
+    return cache.isAbove(fraction, Math.max(capacityBytes, shareBytes / 16));
   }
 
   private boolean areDeltasAbove(double fraction) {

@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * small steps, because a cache that is suddenly above its limit postpones writes.
  */
 final class MemoryLoan {
-  /** Leaves a standby the memory of its deltas, and a tenth for records that it writes back. */
-  private static final double MAX_LENT_FRACTION = 0.4;
+  /** Leaves a standby the memory of its deltas, and a little for records that it writes back. */
+  private static final double MAX_LENT_FRACTION = 0.23;
 
   private static final int STEPS_PER_SHARE = 1024;
   private static final int MAX_OFFERED_STEP_COUNT = 8;

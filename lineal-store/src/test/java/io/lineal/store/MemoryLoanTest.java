@@ -24,8 +24,8 @@ final class MemoryLoanTest {
     assertThat(standby.getBorrowedBytes()).isGreaterThan(-SHARE_BYTES / 100);
 
     adjustLoans(true);
-    assertThat(leader.getBorrowedBytes()).isEqualTo(400_000_000);
-    assertThat(standby.getBorrowedBytes()).isEqualTo(-400_000_000);
+    assertThat(leader.getBorrowedBytes()).isEqualTo(230_000_000);
+    assertThat(standby.getBorrowedBytes()).isEqualTo(-230_000_000);
   }
 
   @Test

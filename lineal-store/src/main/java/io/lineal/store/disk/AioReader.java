@@ -26,9 +26,11 @@ public final class AioReader implements DiskReader, AutoCloseable {
   private final @Nullable Submission[] submissions = new Submission[MAX_READS_IN_FLIGHT];
   private final AioContext.ResultHandler resultHandler = this::handleResult;
   private final Runnable submitTask = this::submitRequests;
+  private final BurstDetector burstDetector = new BurstDetector(System.nanoTime());
   private final Executor owner;
   private final DiskReader blockingReader;
   private byte[] resultBytes = new byte[StoreFile.BLOCK_BYTES];
+  private long readCount;
   private long usedTags;
   private int bytesInFlight;
   private boolean submitScheduled;
@@ -54,8 +56,14 @@ public final class AioReader implements DiskReader, AutoCloseable {
 
   @Override
   public void read(StoreFile file, long offset, int length, Callback callback) {
+    readCount++;
     waitingRequests.add(new Request((DirectFile) file, offset, length, callback));
     scheduleSubmit();
+  }
+
+  @Override
+  public boolean isInBurst() {
+    return burstDetector.isInBurst(System.nanoTime(), readCount);
   }
 
   public void handleCompletions() {

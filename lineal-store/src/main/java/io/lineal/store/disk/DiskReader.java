@@ -5,6 +5,11 @@ public interface DiskReader {
   /** Reads {@code length} bytes. {@code callback} runs once, and never inside this call. */
   void read(StoreFile file, long offset, int length, Callback callback);
 
+  /** Returns true during a burst of reads, when other work should leave the disk to them. */
+  default boolean isInBurst() {
+    return false;
+  }
+
   /** Receives the result of one read. It must not throw. */
   @FunctionalInterface
   interface Callback {

@@ -61,6 +61,10 @@ public final class StoreTasks {
     return readCount;
   }
 
+  public boolean isInReadBurst() {
+    return reader.isInBurst();
+  }
+
   public boolean isReadStalled() {
     return !unfinishedReads.isEmpty()
         && getNanos() - unfinishedReads.getFirst().startNanos > STALL_NANOS;

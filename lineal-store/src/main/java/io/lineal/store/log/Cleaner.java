@@ -23,9 +23,6 @@ public final class Cleaner implements SegmentWalk.Visitor {
   /** Without a backlog a segment is cleaned slowly, because a burst would delay clients' reads. */
   private static final long STEP_PERIOD_NANOS = Duration.ofMillis(6).toNanos();
 
-  /** Bounds the deltas that a restart must read, however much memory they may use. */
-  private static final double MAX_OUTDATED_FRACTION = 0.25;
-
   private final RecordLog log;
   private final StoreTasks tasks;
   private final CacheAccess cache;
@@ -53,8 +50,8 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
-    boolean ready =
-        log.hasRoom() && (policy.hasBacklog() || tasks.getNanos() - stepNanos > STEP_PERIOD_NANOS);
+    boolean due = tasks.getNanos() - stepNanos > STEP_PERIOD_NANOS && !tasks.isInReadBurst();
+    boolean ready = log.hasRoom() && (due || policy.hasBacklog());
     if (ready) {
       stepNanos = tasks.getNanos();
     }
@@ -110,13 +107,6 @@ public final class Cleaner implements SegmentWalk.Visitor {
         .orElse(false);
   }
 
-  /** Returns how near the deltas are to either of their limits, from 0 to 1. */
-  private double computeDeltaUsage(List<Segment> segments) {
-    long outdatedBytes = segments.stream().mapToLong(segment -> segment.outdatedBytes).sum();
-    double countUsage = outdatedBytes / (MAX_OUTDATED_FRACTION * log.getLiveBytes() + 1);
-    return Math.min(1, Math.max(countUsage, cache.getDeltaMemoryUsage()));
-  }
-
   private void cleanNextSegment() {
     List<Segment> candidates = new ArrayList<>();
     boolean hasRetired = false;
@@ -135,7 +125,11 @@ public final class Cleaner implements SegmentWalk.Visitor {
     } else if (idleNanos > MAX_SPARE_NANOS) {
       log.deleteSpareFiles();
     }
-    policy.addMergeBudget(log.getTotalOutdatedBytes(), computeDeltaUsage(candidates));
+    long outdatedBytes = candidates.stream().mapToLong(segment -> segment.outdatedBytes).sum();
+    policy.addMergeBudget(
+        log.getTotalOutdatedBytes(),
+        outdatedBytes / (log.getLiveBytes() + 1.0),
+        cache.getDeltaMemoryUsage());
     Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
     if (victim == null) {
       tasks.schedule(POLL_NANOS, this::cleanNextSegment);

@@ -12,13 +12,21 @@ final class CleaningPolicy {
 
   private static final double MAX_SPACE_FACTOR = 1.55;
 
-  /**
-   * The records that are rewritten for each new delta, when the deltas are at their limit. After a
-   * bulk load no segment is worth cleaning yet, so waiting for one would let the deltas overflow.
-   */
-  private static final double MAX_MERGE_RATIO = 3.2;
+  /** Bounds the deltas that a restart must read, however much memory they may use. */
+  private static final double MAX_OUTDATED_FRACTION = 0.35;
 
-  private static final int BACKLOG_SEGMENT_COUNT = 2;
+  /**
+   * How often all records are rewritten while as many deltas arrive as fit, if the deltas are at
+   * their limit. Below 0.59 they would overflow after a bulk load
+   * (journal/log-structured-store.md).
+   */
+  private static final double PASSES_PER_DELTA_CAPACITY = 0.65;
+
+  /** Rewriting more records for each delta would cost more than reading one for each update. */
+  private static final double MAX_REWRITES_PER_DELTA = 4;
+
+  /** The cleaning that may be postponed, as a fraction of the live records. */
+  private static final double MAX_POSTPONED_FRACTION = 0.06;
 
   /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
@@ -46,15 +54,25 @@ final class CleaningPolicy {
     return behind;
   }
 
-  /** Returns true if more segments than the selected one were due at the last selection. */
+  /** Returns true if the last selection found more cleaning due than may be postponed. */
   boolean hasBacklog() {
     return backlog;
   }
 
-  /** Allows cleaning for the deltas since the last call, in proportion to {@code deltaUsage}. */
-  void addMergeBudget(long totalOutdatedBytes, double deltaUsage) {
-    mergeBudgetBytes +=
-        (long) (MAX_MERGE_RATIO * deltaUsage * (totalOutdatedBytes - budgetedOutdatedBytes));
+  /**
+   * Allows cleaning for the deltas since the last call, in proportion to how near all deltas are to
+   * their limits. After a bulk load, waiting for a segment that is worth cleaning is too late.
+   */
+  void addMergeBudget(long totalOutdatedBytes, double outdatedFraction, double deltaMemoryUsage) {
+    if (outdatedFraction == 0) {
+      return;
+    }
+    double usage =
+        Math.min(1, Math.max(outdatedFraction / MAX_OUTDATED_FRACTION, deltaMemoryUsage));
+    double capacityFraction = outdatedFraction / usage;
+    double rewritesPerDelta =
+        usage * Math.min(PASSES_PER_DELTA_CAPACITY / capacityFraction, MAX_REWRITES_PER_DELTA);
+    mergeBudgetBytes += (long) (rewritesPerDelta * (totalOutdatedBytes - budgetedOutdatedBytes));
     budgetedOutdatedBytes = totalOutdatedBytes;
   }
 
@@ -71,7 +89,7 @@ final class CleaningPolicy {
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     long dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
-    backlog = dueBytes > (1L + BACKLOG_SEGMENT_COUNT) * segmentBytes;
+    backlog = dueBytes > MAX_POSTPONED_FRACTION * liveBytes + 3L * segmentBytes;
     if (emptiest != null && dueBytes > segmentBytes) {
       mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
       return emptiest;
