@@ -20,13 +20,13 @@ final class CleaningPolicy {
    * their limit. Below 0.59 they would overflow after a bulk load
    * (journal/log-structured-store.md).
    */
-  private static final double PASSES_PER_DELTA_CAPACITY = 0.65;
+  private static final double PASSES_PER_DELTA_CAPACITY = 0.72;
 
   /** Rewriting more records for each delta would cost more than reading one for each update. */
   private static final double MAX_REWRITES_PER_DELTA = 4;
 
   /** The cleaning that may be postponed, as a fraction of the live records. */
-  private static final double MAX_POSTPONED_FRACTION = 0.06;
+  private static final double MAX_POSTPONED_FRACTION = 0.03;
 
   /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
   private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
@@ -89,7 +89,7 @@ final class CleaningPolicy {
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     long dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
-    backlog = dueBytes > MAX_POSTPONED_FRACTION * liveBytes + 3L * segmentBytes;
+    backlog = dueBytes > MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes;
     if (emptiest != null && dueBytes > segmentBytes) {
       mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
       return emptiest;
