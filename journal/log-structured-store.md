@@ -69,8 +69,47 @@ The standby's misses are a third of the disk's reads, and with five sites nine o
 | --- | --- |
 | Deltas in memory only, merged by each checkpoint | Saves no read, except by sweeping all files every 2 minutes: 290 MB/s here, and worse at full size |
 | Deltas on disk only | A miss costs two reads, and so does the second update of a key, which is about every other one |
-| **Deltas in the log and in memory, merged by the cleaner** | Chosen. About 410 bytes of memory each, for at most a quarter of the records and half of the cache |
+| **Deltas in the log and in memory, merged by the cleaner** | Chosen. About 410 bytes of memory each, for at most 35% of the records and 70% of the cache |
 
-When deltas fill their memory and no segment has enough of them, updates read their record as before. Cleaning anyway would rewrite 16 MiB to merge a few.
+When deltas fill their memory, updates read their record as before.
 
-## Measurements
+**The master needs no read either.** It must return the number of fields added or removed, and check the size limit and the condition. The index got the
+rest of the header and a bit mask of field names, 3 bytes more a key. From that **outline** the core builds a record with empty values, and orders the write with its usual code.
+
+## Measurements, step by step
+
+A quarter of `dense-site.toml`: 4 million records, 8 partitions, 4 shard threads a node, and 850 or 900 MiB of cache. One run each, of 60 to 90 s, so differences
+below 5% mean little. The first three rows are from 8-core machines, which the generator shared; the others from one with 32 cores. 190,000 operations/s were offered.
+
+| Step | Server cores | Disk reads/s | Disk writes, MB/s | Read p99 of a typical 5 s, ms |
+| --- | --- | --- | --- | --- |
+| The log and the index | Saturated at 165,000 | 87,000 | | |
+| Deltas at standbys | Saturated at 165,000 to 188,000 | 68,000 | | |
+| Outlines at the master, with `storage.batch_interval = "500us"` as above | 5.1 to 5.6 | 50,000 | 201 | 10 to 18 |
+| One index lookup for each read and move; no batch interval; a heap of 1 GiB | 5.43 | 48,000 | 240 | 5.6 |
+| The same with a heap of 640 MiB | 6.48 | 47,500 | 223 | 6.9 |
+| The same with 2 shard threads | Overloaded | | | |
+| A batch interval of 500 us | 5.09 | 47,700 | 228 | 5.5 |
+| Standbys lend 40% of their memory; paced cleaning; leaf prefixes | 5.21 | 42,600 | 235 | 3.9 |
+| The same with the JIT's speculation on | 5.05 | 42,800 | 232 | 4.2 |
+| The same with no I/O scheduler | 5.05 | 42,700 | 228 | 4.0 |
+| 70% for deltas, and loans of 23%; 2.7% of the CPU stolen | 5.36 | 46,300 | 181 | 4.4 |
+| No cleaning during a burst of reads | 4.87 | 45,700 | 181 | 3.3 |
+
+**Wrong guesses.**
+
+- More cache for leaders looked like the main gain. Doubling it saved 11% of the reads and no measurable CPU, since the miss ratio of a Zipf
+  distribution falls with the logarithm of the cache. The same memory in deltas saved 23% of the disk's writes.
+- A fourth of the profile was once `KeyIndex.find`. Most of that was repeated lookups of one key; the leaf prefixes that followed gained nothing measurable. What remains is the copy of a 4 KiB leaf.
+- 64 reads in flight per shard overflowed the device's queue of 256, and the refused reads went to threads. It is 24.
+- A small heap does not pay. Its live data is about 480 MB, and at 640 MiB the collector took a fifth of the CPU.
+
+**The collapse after a bulk load.** The first cleaner merged deltas when they had 90% of their memory and some segment was 35% outdated. After a load all segments
+are equally outdated, by 21% when the memory is full. So nothing was cleaned, every update read its record, and for 35 to 80 s up to 5% of the requests were refused.
+
+Now each new delta pays for rewriting *k u / F* records, where *F* is the fraction of the records whose deltas fit, and *u* the part of that in use. From a uniform start,
+*u* follows Dawson's function and peaks at 0.541 sqrt(2 / *k*), so *k* must exceed 0.59. It is 0.72; at 0.65, with 6% of the cleaning postponed, one
+shift of the hot set still refused 3,400 requests.
+
+**Bursts.** When the hot set is redrawn, reads double for a few seconds, and the p99 of those 5 s was 12 to 20 ms. A threshold on the queue depth would
+depend on the disk, and would be exceeded always under a high load. The rate against its own 30 s average cannot be.
