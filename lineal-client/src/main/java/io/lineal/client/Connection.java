@@ -42,6 +42,8 @@ final class Connection {
   // Silence is counted in checks, not time, so that a pause of this process is not mistaken for it.
   private static final int SILENT_CHECK_COUNT = 3;
   private static final int DEAD_CHECK_COUNT = 60;
+  private static final int IDLE_REDIAL_CHECK_COUNT = 20;
+  private static final int BUSY_REDIAL_CHECK_COUNT = 240;
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
   private static final long IDLE_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(10);
@@ -89,6 +91,8 @@ final class Connection {
   private int node = UNKNOWN_NODE;
   private long pingNanos;
   private int quietCheckCount;
+  private boolean siteUnreadable;
+  private int unreadableCheckCount;
   private int unansweredAttemptCount;
   private boolean receivedSinceCheck;
   private String lastFailure = "no answer";
@@ -139,8 +143,13 @@ final class Connection {
   void checkHealth() {
     boolean received = receivedSinceCheck;
     receivedSinceCheck = false;
+    unreadableCheckCount = siteUnreadable ? unreadableCheckCount + 1 : 0;
     if (channel == null) {
       connectAfterDelay(IDLE_RECONNECT_DELAY_NANOS);
+    } else if (unreadableCheckCount
+        >= (unansweredAttemptCount == 0 ? IDLE_REDIAL_CHECK_COUNT : BUSY_REDIAL_CHECK_COUNT)) {
+      // F10: the node may be retired, and its name may now resolve to its replacement.
+      closeWithFailure("no replica of the site is readable");
     } else if (unansweredProbeCount > 0 && !received) {
       quietCheckCount++;
       if (quietCheckCount == SILENT_CHECK_COUNT) {
@@ -171,6 +180,17 @@ final class Connection {
   void close() {
     if (channel != null) {
       channel.close();
+    }
+  }
+
+  /** Closes this connection if {@code serving} has reached its address on another host. */
+  void closeIfSupersededBy(Connection serving) {
+    if (address.equals(serving.address)
+        && channel != null
+        && channel.isActive()
+        && serving.channel != null
+        && !channel.remoteAddress().equals(serving.channel.remoteAddress())) {
+      close();
     }
   }
 
@@ -241,7 +261,10 @@ final class Connection {
       listener.onUsabilityChanged();
     } else if (frame instanceof Topology topology) {
       listener.onTopology(this, topology);
-      dialer.confirmAddress();
+      siteUnreadable = !topology.hasReadableReplica();
+      if (!siteUnreadable) {
+        dialer.confirmAddress();
+      }
     } else if (frame instanceof ErrorFrame error) {
       closeWithFailure(error.cause());
     } else {
@@ -318,6 +341,7 @@ final class Connection {
     public void channelInactive(ChannelHandlerContext context) {
       assembler.clear();
       node = UNKNOWN_NODE;
+      siteUnreadable = false;
       channel = null;
       clock = null;
       unansweredProbeCount = 0;

@@ -47,13 +47,13 @@ final class Router {
     }
   }
 
-  boolean hasView() {
-    return !views.isEmpty();
+  boolean hasReadableReplica() {
+    return views.values().stream().anyMatch(Topology::hasReadableReplica);
   }
 
-  /** Returns false if the views list only other nodes than {@code node} at {@code address}. */
+  /** Returns false if serving nodes list only other nodes than {@code node} at {@code address}. */
   boolean isExpectedNode(String address, int node) {
-    return !hasView()
+    return !hasReadableReplica()
         || address.equals(nodeAddresses.get(node))
         || !nodeAddresses.containsValue(address);
   }
@@ -82,17 +82,28 @@ final class Router {
    */
   void updateView(Connection source, Topology view) {
     Topology previous = views.put(source, view);
-    topology = view;
+    boolean isServing = view.hasReadableReplica();
+    boolean wasServing = previous != null && previous.hasReadableReplica();
+    if (isServing || !hasReadableReplica()) {
+      topology = view;
+    }
+    if (isServing && !wasServing) {
+      getConnections().forEach(connection -> connection.closeIfSupersededBy(source));
+    }
     boolean learnsCluster = !clusterKnown && view.clusterId() != 0;
     clusterKnown |= learnsCluster;
-    if (learnsCluster || previous == null || !previous.nodes().equals(view.nodes())) {
+    if (learnsCluster
+        || previous == null
+        || isServing != wasServing
+        || !previous.nodes().equals(view.nodes())) {
       updateRoutes();
       return;
     }
+    Collection<Topology> selectedViews = selectViews();
     List<Route> newRoutes = new ArrayList<>(routes);
     for (int partition = 0; partition < view.getPartitionCount(); partition++) {
       if (!view.partitions().get(partition).equals(previous.partitions().get(partition))) {
-        newRoutes.set(partition, computeRoute(partition));
+        newRoutes.set(partition, computeRoute(partition, selectedViews));
       }
     }
     routes = newRoutes;
@@ -160,9 +171,10 @@ final class Router {
     if (!views.isEmpty()) {
       updateNodes();
     }
+    Collection<Topology> selectedViews = selectViews();
     List<Route> newRoutes = new ArrayList<>();
     for (int partition = 0; partition < topology.getPartitionCount(); partition++) {
-      newRoutes.add(computeRoute(partition));
+      newRoutes.add(computeRoute(partition, selectedViews));
     }
     routes = newRoutes;
   }
@@ -170,7 +182,7 @@ final class Router {
   /** Subscribes to the nodes that any view lists, and disconnects from all other addresses. */
   private void updateNodes() {
     nodeAddresses =
-        views.values().stream()
+        selectViews().stream()
             .flatMap(view -> view.nodes().stream())
             .collect(
                 Collectors.toMap(
@@ -183,8 +195,12 @@ final class Router {
         connection.close();
       }
     }
-    // A seed may be an alias of a listed address. Its view is needed until a listed node sends one.
-    if (views.keySet().stream().anyMatch(source -> addresses.contains(source.address))) {
+    // A seed may be an alias of a listed address. Its view is needed until a listed node serves.
+    if (views.entrySet().stream()
+        .anyMatch(
+            entry ->
+                addresses.contains(entry.getKey().address)
+                    && entry.getValue().hasReadableReplica())) {
       List<Connection> obsolete =
           connections.values().stream()
               .filter(connection -> !addresses.contains(connection.address))
@@ -194,13 +210,19 @@ final class Router {
     }
   }
 
-  private Route computeRoute(int partition) {
+  /** F10: a retired node's view lists replaced addresses, and leaders of another log's epochs. */
+  private Collection<Topology> selectViews() {
+    List<Topology> serving = views.values().stream().filter(Topology::hasReadableReplica).toList();
+    return serving.isEmpty() ? views.values() : serving;
+  }
+
+  private Route computeRoute(int partition, Collection<Topology> selectedViews) {
     if (!clusterKnown) {
       return new Route(NO_LEADER, List.of()); // F9: a session token could not name the cluster.
     }
     Topology.Replica leader = null;
     Set<Connection> readable = new LinkedHashSet<>();
-    for (Topology view : views.values()) {
+    for (Topology view : selectedViews) {
       for (Topology.Replica replica : view.partitions().get(partition).replicas()) {
         if (replica.leader() && (leader == null || replica.epoch() > leader.epoch())) {
           leader = replica;

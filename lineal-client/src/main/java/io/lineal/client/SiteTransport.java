@@ -182,8 +182,8 @@ final class SiteTransport implements Connection.Listener {
   private void checkConnections() {
     if (!terminated.isDone()) {
       eventLoop.schedule(this::checkConnections, Connection.CHECK_INTERVAL_MILLIS, MILLISECONDS);
-      if (!router.hasView()) {
-        // Every listed node may have moved, and only the seeds' names would follow them.
+      if (!router.hasReadableReplica()) {
+        // Every listed node may have moved or retired, and only the seeds' names would follow.
         settings.seeds().forEach(router::subscribe);
       }
       router.getConnections().forEach(Connection::checkHealth);

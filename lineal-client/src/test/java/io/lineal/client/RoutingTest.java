@@ -162,6 +162,51 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
+  void returnsToItsSeedOnceEveryListedNodeIsRetired() throws Exception {
+    try (ScriptedNode seed = new ScriptedNode(0)) {
+      seed.publishTopology(createTopology(0, 1));
+      try (LinealClient running = LinealClient.connect(seed.getAddress())) {
+        await().until(() -> seed.countSubscribers() == 0);
+        retireNodes();
+
+        seed.setHandler(attempt -> attempt.reply(Status.OK, 4));
+        seed.publishTopology(createSingleNodeTopology(0, seed.getAddress()));
+
+        await()
+            .ignoreExceptions()
+            .until(() -> running.get(KEY, ReadOptions.MONOTONIC).getVersion() == 4);
+      }
+    }
+  }
+
+  /** Only a new connection resolves the node's name again, which may lead to its replacement. */
+  @Test
+  void reconnectsToTheAddressOfARetiredNode() {
+    await().until(() -> leader.countSubscribers() == 1);
+    int initialCount = leader.getSubscriptionCount();
+    retireNodes();
+
+    await().until(() -> leader.getSubscriptionCount() > initialCount);
+  }
+
+  /** A retired site still has leaders, and their epochs can exceed those of its replacement. */
+  private void retireNodes() {
+    Topology serving = createTopology(0, 1);
+    Topology.Partition partition =
+        new Topology.Partition(List.of(new Topology.Replica(0, 0, true, 9, false)));
+    for (ScriptedNode node : List.of(leader, standby)) {
+      node.setHandler(attempt -> attempt.reply(Status.NOT_LEADER, 0));
+      node.publishTopology(
+          new Topology(
+              serving.clusterId(),
+              serving.siteNames(),
+              0,
+              serving.nodes(),
+              List.of(partition, partition)));
+    }
+  }
+
+  @Test
   void sendsNothingToAnotherNodeAtAListedAddress() {
     standby.setHandler(attempt -> attempt.reply(Status.OK, 2));
     try (ScriptedNode seed = new ScriptedNode(2)) {

@@ -166,6 +166,11 @@ final class ScriptedNode implements AutoCloseable {
     return subscribers.stream().filter(Channel::isOpen).count();
   }
 
+  /** Includes the subscriptions whose connections have closed. */
+  int getSubscriptionCount() {
+    return subscribers.size();
+  }
+
   int getPingCount() {
     return pingCount.get();
   }

@@ -78,6 +78,12 @@ public record Topology(
     return partitions.size();
   }
 
+  /** Returns false for the view of a node whose site is starting, lost or retired. */
+  public boolean hasReadableReplica() {
+    return partitions.stream()
+        .anyMatch(partition -> partition.replicas.stream().anyMatch(Replica::readable));
+  }
+
   @Override
   public FrameType getType() {
     return FrameType.TOPOLOGY;
