@@ -134,8 +134,7 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
-  public void handleMessage(int node, byte[] bytes, Consumer<byte[]> returnPath) {
-    Message message = MessageCodec.decode(bytes);
+  public void handleMessage(int node, Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.Forward forward && (stopped || !(role instanceof Leader))) {
       refuseForward(node, forward);
     }
@@ -235,13 +234,15 @@ public final class PartitionReplica implements Replica {
   /** F10: only a replica that has reached the end of its log knows the current membership. */
   private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.SiteStatus status) {
-      incarnationGuard.handleMembership(status.membership());
+      incarnationGuard.handleStatus(status);
     } else if (message instanceof Message.MembershipReply reply) {
-      incarnationGuard.handleMembership(reply.membership());
-    } else if (message instanceof Message.MembershipRequest
+      incarnationGuard.handleReply(reply);
+    } else if (message instanceof Message.MembershipRequest request
         && (role instanceof Leader || eligibility.isReadable())) {
       returnPath.accept(
-          MessageCodec.encode(new Message.MembershipReply(partition.state().getMembership())));
+          MessageCodec.encode(
+              new Message.MembershipReply(
+                  request.pauseCount(), partition.state().getMembership())));
     }
   }
 

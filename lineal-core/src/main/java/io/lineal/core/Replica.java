@@ -1,6 +1,7 @@
 package io.lineal.core;
 
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPage;
@@ -36,12 +37,13 @@ public interface Replica {
   void handlePull(FeedSource.Pull pull);
 
   /**
-   * Takes a message that the replica on {@code node} sent. The replica may keep the array.
+   * Takes a message that the replica on {@code node} sent, and that {@link
+   * io.lineal.core.message.MessageValidator} has accepted.
    *
    * @param returnPath sends to the process that sent the message, even if another has replaced it
    *     as {@code node}
    */
-  void handleMessage(int node, byte[] message, Consumer<byte[]> returnPath);
+  void handleMessage(int node, Message message, Consumer<byte[]> returnPath);
 
   /** Hints that the process of {@code node} has exited, which shortens failure detection. */
   void handleDisconnect(int node);

@@ -46,14 +46,20 @@ public final class FieldsFormat {
    * @throws IllegalArgumentException if it is malformed or exceeds a limit
    */
   public static void validate(byte[] fields, boolean allowRemovals) {
-    requireValid(fields.length >= HEADER_BYTES, "the header is truncated");
-    int count = getCount(fields, 0);
-    int valuesOffset = getValuesOffset(fields, 0);
-    checkLimits(count, fields.length);
-    requireValid(valuesOffset <= fields.length, "the values offset exceeds the length");
-    int entryOffset = HEADER_BYTES;
+    validate(fields, 0, fields.length, allowRemovals);
+  }
+
+  /** Like the other {@code validate}, for the {@code length} bytes at {@code offset}. */
+  public static void validate(byte[] fields, int offset, int length, boolean allowRemovals) {
+    requireValid(length >= HEADER_BYTES, "the header is truncated");
+    int count = getCount(fields, offset);
+    long valuesOffset = (long) offset + getValuesOffset(fields, offset);
+    int endOffset = offset + length;
+    checkLimits(count, length);
+    requireValid(valuesOffset <= endOffset, "the values offset exceeds the length");
+    int entryOffset = offset + HEADER_BYTES;
     int previousName = 0;
-    long length = valuesOffset;
+    long valuesEndOffset = valuesOffset;
     for (int index = 0; index < count; index++) {
       int name = entryOffset + ENTRY_HEADER_BYTES;
       requireValid(name <= valuesOffset, "the directory is truncated");
@@ -70,10 +76,10 @@ public final class FieldsFormat {
           "the names are not in increasing order");
       previousName = name;
       entryOffset = name + nameLength;
-      length += Math.max(valueLength, 0);
+      valuesEndOffset += Math.max(valueLength, 0);
     }
     requireValid(
-        entryOffset == valuesOffset && length == fields.length,
+        entryOffset == valuesOffset && valuesEndOffset == endOffset,
         "the directory does not match the length");
   }
 

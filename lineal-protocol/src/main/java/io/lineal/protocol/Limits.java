@@ -1,6 +1,7 @@
 package io.lineal.protocol;
 
 import java.time.Duration;
+import java.util.Locale;
 
 /** The limits of the data model, the same on every interface. */
 public final class Limits {
@@ -17,4 +18,12 @@ public final class Limits {
   public static final Duration MAX_TIMEOUT = Duration.ofSeconds(10);
 
   private Limits() {}
+
+  /** Throws {@link IllegalArgumentException} if {@code value} is outside the inclusive bounds. */
+  public static void checkRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          String.format(Locale.ROOT, "%s is %d; expected %d to %d", name, value, minimum, maximum));
+    }
+  }
 }

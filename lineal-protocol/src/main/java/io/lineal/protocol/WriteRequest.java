@@ -1,5 +1,7 @@
 package io.lineal.protocol;
 
+import static io.lineal.protocol.Limits.checkRange;
+
 /**
  * A write to one record.
  *
@@ -74,5 +76,22 @@ public record WriteRequest(
         condition,
         siteCount,
         masterSite);
+  }
+
+  /**
+   * Checks a write from a client or from another node.
+   *
+   * @throws IllegalArgumentException if it is malformed or exceeds a limit
+   */
+  public void validate(int clusterSiteCount) {
+    checkRange("condition", condition, IF_RESTORING, Long.MAX_VALUE);
+    checkRange("siteCount", siteCount, 0, clusterSiteCount);
+    int minMasterSite = operation == Operation.MOVE ? 0 : AUTOMATIC_MASTER;
+    checkRange("masterSite", masterSite, minMasterSite, clusterSiteCount - 1);
+    switch (operation) {
+      case UPDATE -> FieldsFormat.validate(fields, /* allowRemovals= */ true);
+      case REPLACE -> FieldsFormat.validate(fields, /* allowRemovals= */ false);
+      case DELETE, MOVE -> checkRange("the length of the fields", fields.length, 0, 0);
+    }
   }
 }

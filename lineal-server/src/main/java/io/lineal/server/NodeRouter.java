@@ -6,6 +6,9 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.format.SlotRange;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageValidator;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.net.HostResolver;
 import io.lineal.protocol.Slots;
@@ -196,7 +199,18 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
     ReplicaRunner replica = replicas.findReplica(partition);
     if (replica != null) {
       replica.submitMessage(
-          node, frame.message(), reply -> returnPath.accept(new PeerFrame(partition, reply)));
+          node, decodeMessage(frame), reply -> returnPath.accept(new PeerFrame(partition, reply)));
+    }
+  }
+
+  /** N6: runs on the connection's stack, where an exception closes only that connection. */
+  private Message decodeMessage(PeerFrame frame) {
+    SlotRange slots = SlotRange.ofPartition(frame.partition(), config.partitionCount());
+    try {
+      return new MessageValidator(config.sites().size(), identity.site(), slots)
+          .decodeMessage(frame.message());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedFrameException(requireNonNull(e.getMessage()));
     }
   }
 

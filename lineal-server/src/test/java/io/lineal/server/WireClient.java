@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +85,11 @@ final class WireClient implements AutoCloseable {
     String cause = receive(ErrorFrame.class).cause();
     assertThat(input.read()).as("end of stream").isEqualTo(-1);
     return cause;
+  }
+
+  /** Returns all that the server sends until it closes the connection. */
+  String receiveRemainingText() throws IOException {
+    return new String(input.readAllBytes(), UTF_8);
   }
 
   @Override

@@ -7,6 +7,9 @@ import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageValidator;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -112,12 +115,19 @@ final class Node {
     process.deliverNow(() -> call.accept(target));
   }
 
+  /** N6: fails the run if a replica has sent a message that a node would refuse. */
+  Message decodeMessage(byte[] bytes) {
+    return new MessageValidator(
+            cluster.configuration.getSiteCount(), site, SlotRange.ofPartition(0, 1))
+        .decodeMessage(bytes);
+  }
+
   void receiveMessage(Node source, byte[] message) {
     Consumer<byte[]> returnPath =
         reply -> cluster.network.send(this, source, Transport.Lane.CONTROL, reply);
     if (process.isAlive()) {
       cluster.messageObserver.observe(source, this, message);
-      run(target -> target.handleMessage(source.id, message, returnPath));
+      run(target -> target.handleMessage(source.id, decodeMessage(message), returnPath));
     }
   }
 

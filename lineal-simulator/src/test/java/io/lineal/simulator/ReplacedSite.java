@@ -6,6 +6,10 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.format.Membership;
+import io.lineal.core.message.Message.MembershipReply;
+import io.lineal.core.message.Message.MembershipRequest;
+import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
@@ -13,7 +17,9 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +36,7 @@ final class ReplacedSite {
   private final List<SimulatedDisk> disks = new ArrayList<>();
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<Replica> replicas = new ArrayList<>();
+  private final Map<Integer, MembershipRequest> lastMembershipRequests = new TreeMap<>();
   private Set<Integer> reachableSites = Set.of();
 
   /** Crashes the nodes of site 0, and takes their disks. */
@@ -79,6 +86,21 @@ final class ReplacedSite {
     }
   }
 
+  /** Returns an action that answers each node's latest request as if no rebuild had happened. */
+  Runnable prepareMembershipReplies() {
+    Membership membership = Membership.createInitial(0, cluster.configuration.getSiteCount());
+    int source = cluster.getNodeIds(1).getFirst();
+    Map<Integer, MembershipRequest> requests = new TreeMap<>(lastMembershipRequests);
+    return () ->
+        requests.forEach(
+            (id, request) ->
+                deliverMessage(
+                    source,
+                    id,
+                    0,
+                    MessageCodec.encode(new MembershipReply(request.pauseCount(), membership))));
+  }
+
   private void startNode(int id) {
     Configuration configuration = cluster.configuration;
     SimulatedProcess process =
@@ -110,7 +132,8 @@ final class ReplacedSite {
     Replica replica = replicas.get(target);
     processes
         .get(target)
-        .deliver(delayNanos, () -> replica.handleMessage(source, message, _ -> {}));
+        .deliver(
+            delayNanos, () -> replica.handleMessage(source, MessageCodec.decode(message), _ -> {}));
   }
 
   private final class OneWayTransport implements Transport {
@@ -128,6 +151,9 @@ final class ReplacedSite {
 
     @Override
     public void send(int node, Lane lane, byte[] message) {
+      if (MessageCodec.decode(message) instanceof MembershipRequest request) {
+        lastMembershipRequests.put(id, request);
+      }
       Node target = cluster.network.getNode(node);
       if (target.site == 0) {
         deliverMessage(id, node, MILLISECOND, message);
@@ -138,7 +164,9 @@ final class ReplacedSite {
                 target.run(
                     replica ->
                         replica.handleMessage(
-                            id, message, reply -> deliverMessage(node, id, LATENCY, reply))));
+                            id,
+                            target.decodeMessage(message),
+                            reply -> deliverMessage(node, id, LATENCY, reply))));
       }
     }
 

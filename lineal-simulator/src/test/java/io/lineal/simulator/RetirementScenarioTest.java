@@ -58,12 +58,40 @@ class RetirementScenarioTest extends ScriptedScenario {
     oldSite.getProcesses().forEach(SimulatedProcess::suspend);
     environment.loop.runFor(20 * SECOND);
 
+    oldSite.readEverywhere(KEY, replies::add);
     oldSite.getProcesses().forEach(SimulatedProcess::resume);
-    environment.loop.runFor(SECOND / 10);
     readContinuously(SECOND);
     oldSite.setReachableSites(Set.of(1));
     readContinuously(5 * SECOND);
     assertRetired();
+  }
+
+  @Test
+  void answerFromBeforeAPauseDoesNotEndTheWait() {
+    serveInIsolation();
+    Runnable delayedReplies = oldSite.prepareMembershipReplies();
+    oldSite.getProcesses().forEach(SimulatedProcess::pause);
+    environment.loop.runFor(20 * SECOND);
+
+    oldSite.getProcesses().forEach(SimulatedProcess::resume);
+    environment.loop.runFor(SECOND / 10);
+    delayedReplies.run();
+    readContinuously(SECOND);
+    oldSite.setReachableSites(Set.of(1));
+    readContinuously(5 * SECOND);
+    assertRetired();
+  }
+
+  @Test
+  void isolatedNodesServeAgainAfterAPause() {
+    serveInIsolation();
+    oldSite.getProcesses().forEach(SimulatedProcess::pause);
+    environment.loop.runFor(20 * SECOND);
+
+    oldSite.getProcesses().forEach(SimulatedProcess::resume);
+    environment.loop.runFor(4 * SECOND);
+    readContinuously(SECOND);
+    assertThat(replies).contains(Status.OK);
   }
 
   /** F6: a site that reaches no other cannot know of its rebuild, and must stay available. */

@@ -217,7 +217,7 @@ public record Change(byte[] bytes, int offset) {
         SequenceVector.read(input), SequenceVector.read(input), SequenceVector.read(input));
   }
 
-  private int getKeyLength() {
+  public int getKeyLength() {
     return Bytes.getUnsignedShort(bytes, offset + KEY_LENGTH);
   }
 

@@ -1,10 +1,11 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Locale;
 
-/** Reads the version byte with which each of the core's formats starts. */
+/** Reads what the core's formats share: the version byte at the start, and counts. */
 public final class Formats {
   private Formats() {}
 
@@ -28,5 +29,12 @@ public final class Formats {
               maxVersion));
     }
     return input;
+  }
+
+  /** Reads an element count, and refuses one that would allocate more than {@code input} holds. */
+  public static int readCount(ByteBuffer input) {
+    int count = input.getInt();
+    Limits.checkRange("an element count", count, 0, input.remaining());
+    return count;
   }
 }

@@ -51,7 +51,7 @@ public record Membership(
       members[site] = Member.read(input);
     }
     InsertRecord insertRecord = InsertRecord.read(input);
-    LostRange[] lostRanges = new LostRange[input.getInt()];
+    LostRange[] lostRanges = new LostRange[Formats.readCount(input)];
     for (int index = 0; index < lostRanges.length; index++) {
       lostRanges[index] = LostRange.read(input);
     }

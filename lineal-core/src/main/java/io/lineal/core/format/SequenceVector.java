@@ -34,6 +34,10 @@ public final class SequenceVector {
     return new SequenceVector(sequences.clone());
   }
 
+  public int getSiteCount() {
+    return sequences.length;
+  }
+
   public long get(int origin) {
     return sequences[origin];
   }

@@ -84,11 +84,15 @@ public sealed interface Message {
   /** Proves that messages pass in both directions between the receiver and {@code site}. */
   record Pong(int site) implements Message {}
 
-  /** F10: asks any replica of another site for its membership. */
-  record MembershipRequest() implements Message {}
+  /**
+   * F10: asks any replica of another site for its membership.
+   *
+   * @param pauseCount the sender's long pauses so far. The reply repeats it, which shows its age
+   */
+  record MembershipRequest(long pauseCount) implements Message {}
 
   /** The reply to a {@link MembershipRequest}, which goes to the process that asked. */
-  record MembershipReply(Membership membership) implements Message {}
+  record MembershipReply(long pauseCount, Membership membership) implements Message {}
 
   /**
    * The sender is opening the log or replaying it from {@code position}, so the site's other

@@ -90,9 +90,10 @@ public final class MessageCodec {
         output.putByte(KEEP_ALIVE).putLong(keepAlive.epoch());
         output.putLong(keepAlive.starvationNanos()).putInt(keepAlive.stableSites());
       }
-      case Message.MembershipRequest _ -> output.putByte(MEMBERSHIP_REQUEST);
+      case Message.MembershipRequest request ->
+          output.putByte(MEMBERSHIP_REQUEST).putLong(request.pauseCount());
       case Message.MembershipReply reply ->
-          reply.membership().write(output.putByte(MEMBERSHIP_REPLY));
+          reply.membership().write(output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()));
       case Message.Ping _ -> output.putByte(PING);
       case Message.Pong pong -> output.putByte(PONG).putByte(pong.site());
       case Candidacy candidacy ->
@@ -157,8 +158,8 @@ public final class MessageCodec {
       case HEARTBEAT -> readHeartbeat(input);
       case STANDBY_STATUS -> readStandbyStatus(input);
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
-      case MEMBERSHIP_REQUEST -> new Message.MembershipRequest();
-      case MEMBERSHIP_REPLY -> new Message.MembershipReply(Membership.read(input));
+      case MEMBERSHIP_REQUEST -> new Message.MembershipRequest(input.getLong());
+      case MEMBERSHIP_REPLY -> new Message.MembershipReply(input.getLong(), Membership.read(input));
       case PING -> new Message.Ping();
       case PONG -> new Message.Pong(input.get());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
@@ -407,7 +408,7 @@ public final class MessageCodec {
   }
 
   private static byte[] readSized(ByteBuffer input) {
-    byte[] bytes = new byte[input.getInt()];
+    byte[] bytes = new byte[Formats.readCount(input)];
     input.get(bytes);
     return bytes;
   }

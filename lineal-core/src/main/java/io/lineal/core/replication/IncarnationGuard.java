@@ -30,6 +30,7 @@ public final class IncarnationGuard {
   private final RunClock clock;
   private int reportedIncarnation;
   private boolean awaitingAnswer;
+  private long pauseCount;
   private long waitStartNanos;
   private long nextQueryNanos;
   private long pauseDeadlineNanos;
@@ -44,7 +45,10 @@ public final class IncarnationGuard {
 
   /** Returns false while the replica's site is, or may just have been, replaced. */
   public boolean mayAnswer() {
-    return !awaitingAnswer && !isReplaced();
+    // After a pause, requests can run before the first tick.
+    return !awaitingAnswer
+        && host.scheduler().getInputNanos() - pauseDeadlineNanos < 0
+        && !isReplaced();
   }
 
   /** Returns the highest incarnation of this replica's site that another site has committed. */
@@ -61,10 +65,13 @@ public final class IncarnationGuard {
   }
 
   public void tick() {
-    if (host.isExpired(pauseDeadlineNanos)) {
+    // With two readings, a pause between them would go unnoticed.
+    long nowNanos = host.getDeadlineClockNanos();
+    if (nowNanos - pauseDeadlineNanos >= 0) {
+      pauseCount++;
       startWait();
     }
-    pauseDeadlineNanos = host.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
+    pauseDeadlineNanos = nowNanos + MIN_REBUILD_NANOS;
     if (clock.getNanosSince(waitStartNanos) >= ANSWER_TIMEOUT_NANOS) {
       awaitingAnswer = false;
     }
@@ -72,17 +79,28 @@ public final class IncarnationGuard {
       nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
       for (int site = 0; site < host.settings().siteCount(); site++) {
         if (site != host.getSite()) {
-          host.broadcast(site, new Message.MembershipRequest());
+          host.broadcast(site, new Message.MembershipRequest(pauseCount));
         }
       }
     }
   }
 
-  /** Takes the membership that another site has committed. */
-  public void handleMembership(Membership remote) {
-    if (partition.state().getMembership().isSameCluster(remote)) {
-      reportedIncarnation =
-          Math.max(reportedIncarnation, remote.getMember(host.getSite()).incarnation());
+  /** After a pause, a status may have waited in a socket since before the rebuild. */
+  public void handleStatus(Message.SiteStatus status) {
+    handleMembership(status.membership(), /* isCurrent= */ pauseCount == 0 || !awaitingAnswer);
+  }
+
+  public void handleReply(Message.MembershipReply reply) {
+    handleMembership(reply.membership(), /* isCurrent= */ reply.pauseCount() == pauseCount);
+  }
+
+  private void handleMembership(Membership remote, boolean isCurrent) {
+    if (!partition.state().getMembership().isSameCluster(remote)) {
+      return;
+    }
+    reportedIncarnation =
+        Math.max(reportedIncarnation, remote.getMember(host.getSite()).incarnation());
+    if (isCurrent) {
       awaitingAnswer = false;
       nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
     }

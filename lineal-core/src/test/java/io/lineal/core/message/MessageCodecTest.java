@@ -54,7 +54,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2421486772L);
+        .isEqualTo(2297736431L);
   }
 
   private List<Message> createMessages() {
@@ -132,8 +132,8 @@ class MessageCodecTest {
             random.nextInt(),
             drawBytes(),
             drawBytes()),
-        new Message.MembershipRequest(),
-        new Message.MembershipReply(drawMembership()),
+        new Message.MembershipRequest(drawLong()),
+        new Message.MembershipReply(drawLong(), drawMembership()),
         new Message.CopyRequest(
             drawLong(),
             drawLong(),

@@ -1,15 +1,14 @@
 package io.lineal.server.client;
 
+import static io.lineal.protocol.Limits.checkRange;
+
 import io.lineal.core.feed.FeedCursor;
-import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Limits;
-import io.lineal.protocol.Operation;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ScanFrame;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +32,7 @@ final class RequestValidator {
 
   /** Returns {@code write}, with its deadline limited to the time for which T1 remembers its ID. */
   static WriteRequest validateWrite(WriteRequest write, int siteCount, long nowNanos) {
-    checkRange("condition", write.condition(), WriteRequest.IF_RESTORING, Long.MAX_VALUE);
-    checkRange("siteCount", write.siteCount(), 0, siteCount);
-    int minMasterSite = write.operation() == Operation.MOVE ? 0 : WriteRequest.AUTOMATIC_MASTER;
-    checkRange("masterSite", write.masterSite(), minMasterSite, siteCount - 1);
-    switch (write.operation()) {
-      case UPDATE -> FieldsFormat.validate(write.fields(), /* allowRemovals= */ true);
-      case REPLACE -> FieldsFormat.validate(write.fields(), /* allowRemovals= */ false);
-      case DELETE, MOVE -> checkRange("the length of the fields", write.fields().length, 0, 0);
-    }
+    write.validate(siteCount);
     long deadlineNanos = limitDeadline(write.deadlineNanos(), nowNanos);
     return deadlineNanos == write.deadlineNanos()
         ? write
@@ -65,12 +56,5 @@ final class RequestValidator {
     return pull.position().length == 0
         ? null
         : FeedCursor.parse(pull.position(), siteCount, pull.partition(), partitionCount);
-  }
-
-  private static void checkRange(String name, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          String.format(Locale.ROOT, "%s is %d; expected %d to %d", name, value, minimum, maximum));
-    }
   }
 }

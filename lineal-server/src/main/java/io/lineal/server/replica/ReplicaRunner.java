@@ -6,6 +6,7 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
@@ -211,7 +212,7 @@ public final class ReplicaRunner {
   }
 
   /** May be called on any thread. */
-  public void submitMessage(int node, byte[] message, Consumer<byte[]> returnPath) {
+  public void submitMessage(int node, Message message, Consumer<byte[]> returnPath) {
     shard.dispatch(
         () -> scheduler.runGuarded(() -> replica.handleMessage(node, message, returnPath)));
   }

@@ -1,0 +1,188 @@
+package io.lineal.core.message;
+
+import static io.lineal.protocol.Limits.checkRange;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.Progress;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.FieldsFormat;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.WriteRequest;
+
+/**
+ * N6: checks what a message to one partition must satisfy in every state of its replica: lengths,
+ * indexes and nested encodings. Thread-safe.
+ */
+public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
+  /** The source allocates a page of the requested size. */
+  private static final int MAX_COPY_PAGE_BYTES = 4 << 20;
+
+  /**
+   * Returns the message that {@code bytes} encode.
+   *
+   * @throws IllegalArgumentException if it is malformed
+   */
+  public Message decodeMessage(byte[] bytes) {
+    try {
+      Message message = MessageCodec.decode(bytes);
+      checkMessage(message);
+      return message;
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException("a peer message is invalid: " + e, e);
+    }
+  }
+
+  private void checkMessage(Message message) {
+    switch (message) {
+      case Message.Push push -> checkEntry(LogEntry.parse(push.entry()));
+      case Message.Heartbeat heartbeat -> {
+        Progress applied = heartbeat.applied();
+        checkVectors(applied.cursor(), applied.required(), applied.predecessors());
+        checkMembership(applied.membership());
+      }
+      case Message.Pong pong -> checkSite(pong.site());
+      case Message.MembershipReply reply -> checkMembership(reply.membership());
+      case Message.SiteStatus status -> {
+        checkRemoteSite(status.site());
+        checkVectors(status.cursor(), status.predecessors(), status.appended());
+        checkVectors(status.received(), status.checkpointed(), status.generations());
+        checkMembership(status.membership());
+      }
+      case Message.StreamBatch batch -> {
+        checkRemoteSite(batch.origin());
+        checkChanges(new ChangeReader(batch.mutations(), 0));
+      }
+      case Message.Forward forward -> {
+        checkRemoteSite(forward.site());
+        checkSlot(forward.request().key().getSlot());
+        if (forward.request() instanceof WriteRequest write) {
+          write.validate(siteCount);
+        }
+      }
+      case Message.ForwardReply reply -> checkForwardReply(reply);
+      case Message.CopyRequest request -> {
+        checkVectors(request.base(), request.target());
+        checkPosition(request.from());
+        checkSlot(request.endSlot() - 1);
+        checkRange("pageBytes", request.pageBytes(), 1, MAX_COPY_PAGE_BYTES);
+      }
+      case Message.CopyProgress progress -> {
+        checkVectors(progress.base(), progress.target());
+        for (SlotRange range : progress.remaining()) {
+          checkSlot(range.firstSlot());
+          checkRange("endSlot", range.endSlot(), range.firstSlot(), slots.endSlot());
+        }
+      }
+      case Message.CopyPage page -> {
+        if (page.next() != null) {
+          checkPosition(page.next());
+        }
+        checkChanges(new ChangeReader(page.copies(), 0));
+      }
+      case Message.MutationPage page -> {
+        if (page.mutations() != null) {
+          checkChanges(new ChangeReader(page.mutations(), 0));
+        }
+      }
+      case Message.EndReply reply -> {
+        checkRemoteSite(reply.site());
+        checkVectors(reply.end());
+        checkMembership(reply.membership());
+      }
+      case Message.RepairRequest request -> checkSlot(request.key().getSlot());
+      case Message.RepairReply reply ->
+          checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
+      case Message.StandbyStatus _,
+          Message.KeepAlive _,
+          Message.Ping _,
+          Message.MembershipRequest _,
+          Message.Candidacy _,
+          Message.Handover _,
+          Message.MutationRequest _,
+          Message.EndRequest _ -> {}
+    }
+  }
+
+  private void checkForwardReply(Message.ForwardReply reply) {
+    if (reply.record().length > 0) {
+      checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
+    }
+    checkChanges(new ChangeReader(reply.copy(), 0));
+  }
+
+  private void checkEntry(LogEntry entry) {
+    checkVectors(entry.required());
+    checkMembership(entry.membership());
+    checkChanges(entry.readChanges());
+  }
+
+  /** A malformed import would be logged, and would then stop every replica that applies it. */
+  private void checkChanges(ChangeReader changes) {
+    while (changes.hasNext()) {
+      Change change = changes.next();
+      int length = change.getLength();
+      checkRange("the length of a change", length, 1, change.bytes().length - change.offset());
+      if (change.getKind() == Change.Kind.COPY_END) {
+        change.getCopyVectors().forEach(this::checkVectors);
+        continue;
+      }
+      checkRange("the length of a key", change.getKeyLength(), 1, Limits.MAX_KEY_BYTES);
+      checkRange("the count of recent writes", change.getRecentWriteCount(), 0, length);
+      checkSite(change.getAfterOrigin());
+      checkRecord(
+          change.bytes(),
+          change.getRecordOffset(),
+          change.getRecordLength(),
+          change.getKind() == Change.Kind.DELTA);
+    }
+  }
+
+  private void checkRecord(byte[] bytes, int offset, int length, boolean isDelta) {
+    checkRange("the length of a record", length, RecordFormat.HEADER_BYTES, RecordFormat.MAX_BYTES);
+    checkSite(RecordFormat.getOrigin(bytes, offset));
+    checkSite(RecordFormat.getMasterSite(bytes, offset));
+    if (length > RecordFormat.HEADER_BYTES) {
+      FieldsFormat.validate(
+          bytes, offset + RecordFormat.HEADER_BYTES, length - RecordFormat.HEADER_BYTES, isDelta);
+    }
+  }
+
+  private void checkMembership(Membership membership) {
+    checkRange("the member count", membership.members().size(), siteCount, siteCount);
+    checkSite(membership.insertRecord().masterSite());
+    checkVectors(membership.insertRecord().after());
+    membership.lostRanges().forEach(range -> checkSite(range.site()));
+  }
+
+  private void checkVectors(SequenceVector... vectors) {
+    for (SequenceVector vector : vectors) {
+      checkRange("the length of a vector", vector.getSiteCount(), siteCount, siteCount);
+    }
+  }
+
+  private void checkPosition(ScanPosition position) {
+    checkSlot(position.slot());
+    checkRange("the length of afterKey", position.afterKey().length, 0, Limits.MAX_KEY_BYTES);
+  }
+
+  private void checkSlot(int slot) {
+    checkRange("slot", slot, slots.firstSlot(), slots.endSlot() - 1);
+  }
+
+  private void checkRemoteSite(int site) {
+    checkSite(site);
+    if (site == ownSite) {
+      throw new IllegalArgumentException("site " + site + " is the receiver's; expected another");
+    }
+  }
+
+  private void checkSite(int site) {
+    checkRange("site", site, 0, siteCount - 1);
+  }
+}

@@ -1,0 +1,107 @@
+package io.lineal.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageCodec;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.PeerFrame;
+import io.lineal.protocol.wire.WelcomeFrame;
+import io.lineal.server.net.NodeIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** N6: a malformed message from another node closes its connection, and stops no replica. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MalformedMessageTest {
+  private static final int PEER_NODE = 1;
+
+  private ClusterConfig config;
+  private TestCluster cluster;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    config = TestConfigs.create(directory, 1, 1, 1);
+    cluster = new TestCluster(config);
+    cluster.startAll();
+  }
+
+  @AfterAll
+  void stopCluster() {
+    cluster.close();
+  }
+
+  static List<Named<byte[]>> createMessages() {
+    byte[] repair = MessageCodec.encode(new Message.RepairRequest(Key.of("user")));
+    byte[] oversized = repair.clone();
+    Bytes.putInt(oversized, 2, Integer.MAX_VALUE);
+    return List.of(
+        named("empty", Bytes.EMPTY),
+        named("unknown version", new byte[] {99, 1}),
+        named("unknown type", new byte[] {MessageCodec.FORMAT_VERSION, 99}),
+        named("truncated", Arrays.copyOf(repair, repair.length - 1)),
+        named("length of 2 GiB", oversized),
+        named("vector of no sites", encodeCopyRequest(0, 0)),
+        named("negative slot", encodeCopyRequest(1, -1)),
+        named("unknown site", MessageCodec.encode(new Message.Pong(9))),
+        named(
+            "truncated log entry", MessageCodec.encode(new Message.Push(1, 1, 0, new byte[] {3}))),
+        named(
+            "membership of two sites",
+            MessageCodec.encode(new Message.MembershipReply(0, Membership.createInitial(0, 2)))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createMessages")
+  void closesOnlyItsConnection(byte[] message) throws IOException {
+    cluster.getClient(0).update("user", Map.of("password", "old"));
+    long requestCount = getRequestCount();
+
+    String output;
+    try (WireClient peer = connectAsPeer()) {
+      peer.send(new PeerFrame(0, message));
+      output = peer.receiveRemainingText();
+    }
+
+    assertThat(getRequestCount()).as("a restart resets the counter").isEqualTo(requestCount);
+    assertThat(output).contains("peer message is invalid");
+  }
+
+  private WireClient connectAsPeer() throws IOException {
+    WireClient peer = new WireClient(cluster.getNode(0));
+    // The cluster ID and the queue ID are unknown; the site and the target node are 0.
+    byte[] greeting = new byte[2 * Long.BYTES + 2 * Integer.BYTES];
+    peer.send(
+        new HelloFrame(0, PEER_NODE, NodeIdentity.of(config, cluster.getNode(0)).cluster()),
+        new PeerFrame(PeerFrame.GREETING, greeting));
+    peer.receive(WelcomeFrame.class);
+    return peer;
+  }
+
+  private long getRequestCount() throws IOException {
+    return cluster.getStatus(0).at("/replicas/0/counters/requests").asLong();
+  }
+
+  private static byte[] encodeCopyRequest(int siteCount, int slot) {
+    SequenceVector vector = new SequenceVector(siteCount);
+    return MessageCodec.encode(
+        new Message.CopyRequest(1, 1, vector, vector, 0, ScanPosition.atSlot(slot), 1, 4096));
+  }
+}
