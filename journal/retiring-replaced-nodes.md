@@ -20,7 +20,28 @@ incarnations each time and keeps no flag, so a standby that has not yet applied 
 The leader logs `RETIRED`, which lasts across restarts without any contact.
 
 The wait is 3 s. A site pays it in full only if it starts while it reaches no other site. A pause of 11 s, the least that a rebuild
-takes, starts the wait again at the next tick, so requests in the 50 ms before that tick are not covered.
+takes, starts the wait again.
+
+## Two gaps after a pause
+
+- The first version noticed a pause at the next tick, and answered the requests that ran in the 50 ms before it. Each request now compares
+  the clock reading of its socket read, which the lease uses too, with the last tick's.
+- Any status ended the wait, also one that had been in a socket since before the rebuild. The node then served for the 800 ms until it
+  asked again. A request now carries the count of pauses, and only a reply with the current count ends the wait.
+
+## Clients of retired nodes
+
+A retired node keeps its connections, so a client never returned to its seeds.
+
+| Option | Verdict |
+| --- | --- |
+| The node closes its client connections | `site status` needs them, to report `RETIRED` |
+| A flag in the topology | Changes a frame that the client of 0.1.0 reads, and misses a site that is `LOST` |
+| Forget all nodes, and start from the seeds | Loses a site that is only restarting, if its seeds are gone |
+| **Distrust a view with no readable replica** | Chosen. The client also subscribes to its seeds, and ignores such views once another has one |
+
+A node's name can follow its replacement, and only a new connection resolves it. So the client also reconnects after such a view has
+lasted 1 s, or 12 s while requests are in flight. No test moves a name between two live hosts.
 
 ## What remains
 

@@ -1,0 +1,68 @@
+package io.lineal.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.lineal.core.format.Change;
+import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class MessageValidatorTest {
+  private static final MessageValidator VALIDATOR =
+      new MessageValidator(/* siteCount= */ 2, /* ownSite= */ 1, SlotRange.ofPartition(0, 1));
+  private static final byte[] MUTATION =
+      Change.createDelta(
+              Key.of("user"),
+              RecordFormat.createHeader(1, 0),
+              new FieldsBuilder().set(new byte[] {1}, new byte[3]).remove(new byte[] {2}).build(),
+              new Change.Metadata(0, 0, 1, 1, 0, false))
+          .bytes();
+
+  @Test
+  void refusesEveryTruncatedMutation() {
+    assertThat(decodeBatch(MUTATION)).isInstanceOf(Message.StreamBatch.class);
+    for (int length = 1; length < MUTATION.length; length++) {
+      byte[] truncated = Arrays.copyOf(MUTATION, length);
+      assertThatIllegalArgumentException().isThrownBy(() -> decodeBatch(truncated));
+    }
+  }
+
+  @Test
+  void mutationWithAnyChangedByteIsRefusedOrCanBeRead() {
+    for (int offset = 0; offset < MUTATION.length; offset++) {
+      for (int value = 0; value < 256; value++) {
+        byte[] changed = MUTATION.clone();
+        changed[offset] = (byte) value;
+        try {
+          decodeBatch(changed);
+        } catch (IllegalArgumentException refused) {
+          continue;
+        }
+        assertReadable(new Change(changed, 0));
+      }
+    }
+  }
+
+  private static void assertReadable(Change change) {
+    assertThat(change.getKey().getBytes()).isNotEmpty();
+    assertThat(change.getOrigin()).isBetween(0, 1);
+    assertThat(change.getAfterOrigin()).isBetween(0, 1);
+    assertThat(change.getNextMasterSite()).isBetween(0, 1);
+    FieldCursor field =
+        new FieldCursor(change.bytes(), change.getRecordOffset() + RecordFormat.HEADER_BYTES);
+    while (field.next()) {
+      assertThat(field.getValueOffset() + field.getValueLength())
+          .isBetween(field.getNameOffset() + field.getNameLength(), change.getEndOffset());
+    }
+  }
+
+  private static Message decodeBatch(byte[] mutations) {
+    return VALIDATOR.decodeMessage(
+        MessageCodec.encode(new Message.StreamBatch(0, 1, 1, 1, mutations)));
+  }
+}
