@@ -27,6 +27,7 @@ final class DataPermissionsTest {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
 
         cluster.startNode(node.name());
+        cluster.waitUntilNodeListens(node.name(), LocalCluster.START_TIMEOUT);
 
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
             .as(node.name())
