@@ -23,3 +23,4 @@ Node messages, greetings, client frames and the queue's messages were already de
 
 A well-formed message that contradicts the replica's state, such as a gap in a record's versions, still stops it (X5): the replica
 cannot tell which side is wrong. The slots of the keys inside a batch are not checked, which would hash each key once more.
+Nor is a copy's file position, which only the store can interpret.

@@ -8,6 +8,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
+import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
@@ -102,6 +103,16 @@ class MalformedMessageTest {
   private static byte[] encodeCopyRequest(int siteCount, int slot) {
     SequenceVector vector = new SequenceVector(siteCount);
     return MessageCodec.encode(
-        new Message.CopyRequest(1, 1, vector, vector, 0, ScanPosition.atSlot(slot), 1, 4096));
+        new Message.CopyRequest(
+            1,
+            1,
+            vector,
+            vector,
+            0,
+            0,
+            new FilePosition(0, 0),
+            ScanPosition.atSlot(slot),
+            1,
+            4096));
   }
 }
