@@ -6,6 +6,7 @@ import java.util.Arrays;
 public final class FieldCursor {
   private final byte[] bytes;
   private int remainingCount;
+  private int entryOffset;
   private int nameOffset;
   private int nameLength;
   private int valueOffset;
@@ -19,14 +20,18 @@ public final class FieldCursor {
     this.valueOffset = offset + FieldsFormat.getValuesOffset(bytes, offset);
   }
 
-  /** Advances to the next field, and returns false if there is none. */
+  /**
+   * Advances to the next field. If there is none, returns false, and the entry and value offsets
+   * are the ends of the directory and the values.
+   */
   public boolean next() {
+    entryOffset = nameOffset + nameLength;
+    valueOffset += getValueLength();
     if (remainingCount == 0) {
+      valueLength = 0;
       return false;
     }
     remainingCount--;
-    int entryOffset = nameOffset + nameLength;
-    valueOffset += getValueLength();
     nameLength = Bytes.getUnsignedShort(bytes, entryOffset);
     valueLength = Bytes.getInt(bytes, entryOffset + Short.BYTES);
     nameOffset = entryOffset + FieldsFormat.ENTRY_HEADER_BYTES;
@@ -35,6 +40,10 @@ public final class FieldCursor {
 
   public byte[] getArray() {
     return bytes;
+  }
+
+  int getEntryOffset() {
+    return entryOffset;
   }
 
   public int getNameOffset() {

@@ -1,19 +1,30 @@
 package io.lineal.protocol;
 
-import java.util.function.Consumer;
+import static io.lineal.protocol.FieldsFormat.ENTRY_HEADER_BYTES;
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
-/** The result of applying field changes to a record: measured first, and encoded on request. */
+/**
+ * The result of applying field changes to a record: measured first, and encoded on request.
+ *
+ * <p>The result alternates between a run of unchanged fields and one changed field, either of which
+ * may be empty. A run takes two copies, one of directory entries and one of values.
+ */
 public final class FieldMerger {
   private static final byte[] NO_FIELDS = new FieldsBuilder().build();
 
+  private static final int ENTRY_OFFSET = 0;
+  private static final int ENTRY_LENGTH = 1;
+  private static final int VALUE_OFFSET = 2;
+  private static final int VALUE_LENGTH = 3;
+  private static final int RUN_LENGTH = 4;
+
   private final byte[] base;
-  private final int baseOffset;
   private final byte[] changes;
-  private final int changesOffset;
-  private final boolean keepsRemovals;
-  private final int affectedCount;
+  private final int[] runs;
+  private int runCount;
+  private int affectedCount;
   private int fieldCount;
-  private int nameBytes;
+  private int directoryBytes;
   private int valueBytes;
   private boolean setsField;
 
@@ -23,35 +34,26 @@ public final class FieldMerger {
   }
 
   private FieldMerger(byte[] record, byte[] changes, int changesOffset, boolean keepsRemovals) {
-    this.keepsRemovals = keepsRemovals;
     boolean present = RecordFormat.isPresent(record, 0);
     this.base = present ? record : NO_FIELDS;
-    this.baseOffset = present ? RecordFormat.HEADER_BYTES : 0;
     this.changes = changes;
-    this.changesOffset = changesOffset;
-    this.affectedCount =
-        visitResultFields(
-            field -> {
-              fieldCount++;
-              nameBytes += field.getNameLength();
-              valueBytes += field.getValueLength();
-            });
+    this.runs = new int[(2 * FieldsFormat.getCount(changes, changesOffset) + 1) * RUN_LENGTH];
+    findRuns(present ? HEADER_BYTES : 0, changesOffset, keepsRemovals);
   }
 
   /**
    * Returns the record that a delta, which is a header and field changes, makes of {@code base}.
    */
   public static byte[] applyDelta(byte[] base, byte[] delta, int offset) {
-    byte[] record = new FieldMerger(base, delta, offset + RecordFormat.HEADER_BYTES).createRecord();
-    System.arraycopy(delta, offset, record, 0, RecordFormat.HEADER_BYTES);
+    byte[] record = new FieldMerger(base, delta, offset + HEADER_BYTES).createRecord();
+    System.arraycopy(delta, offset, record, 0, HEADER_BYTES);
     return record;
   }
 
   /** Returns one delta with the effect of {@code earlier} followed by {@code later}. */
   public static byte[] combineDeltas(byte[] earlier, byte[] later, int offset) {
-    int changesOffset = offset + RecordFormat.HEADER_BYTES;
-    byte[] delta = new FieldMerger(earlier, later, changesOffset, true).createRecord();
-    System.arraycopy(later, offset, delta, 0, RecordFormat.HEADER_BYTES);
+    byte[] delta = new FieldMerger(earlier, later, offset + HEADER_BYTES, true).createRecord();
+    System.arraycopy(later, offset, delta, 0, HEADER_BYTES);
     return delta;
   }
 
@@ -70,45 +72,77 @@ public final class FieldMerger {
   }
 
   public int getFieldsLength() {
-    return (int) FieldsWriter.computeLength(fieldCount, (long) nameBytes + valueBytes);
+    return FieldsFormat.HEADER_BYTES + directoryBytes + valueBytes;
   }
 
   /** Returns a record with the merged fields and a zeroed header. */
   public byte[] createRecord() {
-    byte[] record = new byte[RecordFormat.HEADER_BYTES + getFieldsLength()];
-    FieldsWriter writer =
-        new FieldsWriter(record, RecordFormat.HEADER_BYTES, fieldCount, nameBytes);
-    visitResultFields(writer::add);
+    byte[] record = new byte[HEADER_BYTES + getFieldsLength()];
+    writeFields(record);
     return record;
   }
 
-  /** Visits the resulting fields in name order, and returns the affected count. */
-  private int visitResultFields(Consumer<FieldCursor> visitor) {
+  /** Writes the merged fields after the header of {@code record}, which must not be an input. */
+  public void writeFields(byte[] record) {
+    int entryOffset = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
+    int valueOffset = entryOffset + directoryBytes;
+    FieldsFormat.putHeader(record, HEADER_BYTES, fieldCount, valueOffset - HEADER_BYTES);
+    for (int index = 0; index < runCount; index++) {
+      byte[] source = index % 2 == 0 ? base : changes;
+      int run = index * RUN_LENGTH;
+      int entryLength = runs[run + ENTRY_LENGTH];
+      int valueLength = runs[run + VALUE_LENGTH];
+      System.arraycopy(source, runs[run + ENTRY_OFFSET], record, entryOffset, entryLength);
+      System.arraycopy(source, runs[run + VALUE_OFFSET], record, valueOffset, valueLength);
+      entryOffset += entryLength;
+      valueOffset += valueLength;
+    }
+  }
+
+  private void findRuns(int baseOffset, int changesOffset, boolean keepsRemovals) {
     FieldCursor existing = new FieldCursor(base, baseOffset);
     FieldCursor change = new FieldCursor(changes, changesOffset);
+    fieldCount = FieldsFormat.getCount(base, baseOffset);
     boolean hasExisting = existing.next();
-    int affected = 0;
-    while (change.next()) {
+    while (true) {
+      boolean hasChange = change.next();
+      int entryOffset = existing.getEntryOffset();
+      int valueOffset = existing.getValueOffset();
       int order = 1;
-      while (hasExisting && (order = existing.compareName(change)) < 0) {
-        visitor.accept(existing);
+      while (hasExisting && (!hasChange || (order = existing.compareName(change)) < 0)) {
         hasExisting = existing.next();
       }
-      boolean existed = order == 0;
-      if (existed) {
+      int entryLength = existing.getEntryOffset() - entryOffset;
+      addRun(entryOffset, entryLength, valueOffset, existing.getValueOffset() - valueOffset);
+      if (!hasChange) {
+        return;
+      }
+      if (order == 0) {
+        fieldCount--;
         hasExisting = existing.next();
       }
-      setsField |= !change.isRemoval();
-      if (keepsRemovals || !change.isRemoval()) {
-        visitor.accept(change);
-      }
-      if (existed == change.isRemoval()) {
-        affected++;
-      }
+      addChange(change, order == 0, keepsRemovals);
     }
-    for (; hasExisting; hasExisting = existing.next()) {
-      visitor.accept(existing);
+  }
+
+  private void addChange(FieldCursor change, boolean existed, boolean keepsRemovals) {
+    setsField |= !change.isRemoval();
+    if (existed == change.isRemoval()) {
+      affectedCount++;
     }
-    return affected;
+    boolean isKept = keepsRemovals || !change.isRemoval();
+    fieldCount += isKept ? 1 : 0;
+    int entryLength = isKept ? ENTRY_HEADER_BYTES + change.getNameLength() : 0;
+    addRun(change.getEntryOffset(), entryLength, change.getValueOffset(), change.getValueLength());
+  }
+
+  private void addRun(int entryOffset, int entryLength, int valueOffset, int valueLength) {
+    int run = runCount++ * RUN_LENGTH;
+    runs[run + ENTRY_OFFSET] = entryOffset;
+    runs[run + ENTRY_LENGTH] = entryLength;
+    runs[run + VALUE_OFFSET] = valueOffset;
+    runs[run + VALUE_LENGTH] = valueLength;
+    directoryBytes += entryLength;
+    valueBytes += valueLength;
   }
 }

@@ -34,6 +34,11 @@ public final class FieldsFormat {
     return Bytes.getInt(fields, offset + Short.BYTES);
   }
 
+  static void putHeader(byte[] fields, int offset, int fieldCount, int valuesOffset) {
+    Bytes.putShort(fields, offset, fieldCount);
+    Bytes.putInt(fields, offset + Short.BYTES, valuesOffset);
+  }
+
   /** Returns true if an encoding of {@code length} bytes is within the record limits. */
   public static boolean isWithinLimits(int fieldCount, long length) {
     long payloadBytes = length - HEADER_BYTES - (long) fieldCount * ENTRY_HEADER_BYTES;

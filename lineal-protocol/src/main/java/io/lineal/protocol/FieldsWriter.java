@@ -11,8 +11,7 @@ public final class FieldsWriter {
   /** Starts an encoding at {@code offset}; {@code nameBytes} is the sum of the name lengths. */
   public FieldsWriter(byte[] target, int offset, int fieldCount, int nameBytes) {
     int valuesOffset = (int) computeLength(fieldCount, nameBytes);
-    Bytes.putShort(target, offset, fieldCount);
-    Bytes.putInt(target, offset + Short.BYTES, valuesOffset);
+    FieldsFormat.putHeader(target, offset, fieldCount, valuesOffset);
     this.target = target;
     this.entryOffset = offset + FieldsFormat.HEADER_BYTES;
     this.valueOffset = offset + valuesOffset;

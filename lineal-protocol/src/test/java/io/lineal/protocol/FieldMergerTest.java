@@ -32,30 +32,56 @@ class FieldMergerTest {
       @ForAll("fields") Map<String, String> fields,
       @ForAll("changes") Map<String, Optional<String>> changes) {
     Map<String, String> expected = new HashMap<>(fields);
-    FieldsBuilder encodedChanges = new FieldsBuilder();
     int expectedAffectedCount = 0;
     for (Map.Entry<String, Optional<String>> change : changes.entrySet()) {
       String name = change.getKey();
       if (change.getValue().isPresent()) {
         String value = change.getValue().get();
-        encodedChanges.set(name.getBytes(UTF_8), value.getBytes(UTF_8));
         expectedAffectedCount += expected.put(name, value) == null ? 1 : 0;
       } else {
-        encodedChanges.remove(name.getBytes(UTF_8));
         expectedAffectedCount += expected.remove(name) == null ? 0 : 1;
       }
     }
-    byte[] encodedFields = encodeFields(fields);
-    byte[] record = new byte[RecordFormat.HEADER_BYTES + encodedFields.length];
-    System.arraycopy(encodedFields, 0, record, RecordFormat.HEADER_BYTES, encodedFields.length);
-    RecordFormat.setState(record, 1, 0, true);
+    byte[] record = createRecord(encodeFields(fields), 1);
 
-    FieldMerger merger = new FieldMerger(record, encodedChanges.build(), 0);
+    FieldMerger merger = new FieldMerger(record, encodeChanges(changes), 0);
 
     byte[] merged = merger.createRecord();
     assertThat(Arrays.copyOfRange(merged, RecordFormat.HEADER_BYTES, merged.length))
         .isEqualTo(encodeFields(expected));
     assertThat(merger.getAffectedCount()).isEqualTo(expectedAffectedCount);
+  }
+
+  @Property(seed = "1")
+  void combinedDeltaHasTheEffectOfBoth(
+      @ForAll("fields") Map<String, String> fields,
+      @ForAll("changes") Map<String, Optional<String>> earlierChanges,
+      @ForAll("changes") Map<String, Optional<String>> laterChanges) {
+    byte[] record = createRecord(encodeFields(fields), 1);
+    byte[] earlier = createRecord(encodeChanges(earlierChanges), 2);
+    byte[] later = createRecord(encodeChanges(laterChanges), 3);
+
+    byte[] combined = FieldMerger.combineDeltas(earlier, later, 0);
+
+    assertThat(FieldMerger.applyDelta(record, combined, 0))
+        .isEqualTo(FieldMerger.applyDelta(FieldMerger.applyDelta(record, earlier, 0), later, 0));
+  }
+
+  private static byte[] createRecord(byte[] fields, long version) {
+    byte[] record = new byte[RecordFormat.HEADER_BYTES + fields.length];
+    System.arraycopy(fields, 0, record, RecordFormat.HEADER_BYTES, fields.length);
+    RecordFormat.setState(record, version, 0, true);
+    return record;
+  }
+
+  private static byte[] encodeChanges(Map<String, Optional<String>> changes) {
+    FieldsBuilder builder = new FieldsBuilder();
+    changes.forEach(
+        (name, value) ->
+            value.ifPresentOrElse(
+                text -> builder.set(name.getBytes(UTF_8), text.getBytes(UTF_8)),
+                () -> builder.remove(name.getBytes(UTF_8))));
+    return builder.build();
   }
 
   private static byte[] encodeFields(Map<String, String> fields) {
