@@ -29,6 +29,7 @@ final class DeltaTable {
 
   private final RecordCache cells;
   private final byte[] scratch = new byte[LOCATION_BYTES + MAX_DELTA_BYTES];
+  private byte[] merged = Bytes.EMPTY;
 
   DeltaTable(PagePool pool) {
     cells = new RecordCache(pool);
@@ -70,16 +71,26 @@ final class DeltaTable {
     cells.markClean(cells.find(key));
   }
 
-  /** Returns the record that the delta in {@code cell} makes of the start of {@code base}. */
-  byte[] applyDelta(long cell, byte[] base) {
+  /** Passes the record that the delta in {@code cell} makes of the start of {@code base}. */
+  void applyDelta(long cell, byte[] base, RecordLog.RecordCallback callback) {
     byte[] delta = readDelta(cell);
     if (RecordFormat.isDamaged(base, 0) || getLength(cell) == HEADER_BYTES) {
-      return RecordFormat.createDamaged(
-          RecordFormat.getVersion(delta, 0),
-          RecordFormat.getOrigin(delta, 0),
-          RecordFormat.getSequence(delta, 0));
+      byte[] standIn =
+          RecordFormat.createDamaged(
+              RecordFormat.getVersion(delta, 0),
+              RecordFormat.getOrigin(delta, 0),
+              RecordFormat.getSequence(delta, 0));
+      callback.handleRecord(standIn, standIn.length, true);
+      return;
     }
-    return FieldMerger.applyDelta(base, delta, 0);
+    FieldMerger merger = new FieldMerger(base, delta, HEADER_BYTES);
+    int length = HEADER_BYTES + merger.getFieldsLength();
+    if (merged.length < length) {
+      merged = new byte[length];
+    }
+    System.arraycopy(delta, 0, merged, 0, HEADER_BYTES);
+    merger.writeFields(merged);
+    callback.handleRecord(merged, length, true);
   }
 
   /** Returns the file number, offset and length of the delta's entry, or {@link #NO_LOCATION}. */

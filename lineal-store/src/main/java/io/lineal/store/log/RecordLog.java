@@ -341,8 +341,7 @@ public final class RecordLog {
     if (cell == RecordCache.NONE) {
       callback.handleRecord(stored, EntryCodec.getRecordLength(bytes, offset), true);
     } else {
-      byte[] record = contents.deltas.applyDelta(cell, stored);
-      callback.handleRecord(record, record.length, true);
+      contents.deltas.applyDelta(cell, stored, callback);
     }
   }
 
