@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * T1: the results of recent writes, by write ID and by key.
  *
- * <p>Entries sit in a ring in arrival order and are numbered from 1. Two hash tables chain them
- * from newest to oldest. A chain ends at the first number below {@code oldest}, so expiry only has
- * to advance that counter, and the collector sees three arrays however many writes there are.
+ * <p>Entries sit in a ring in arrival order and have consecutive numbers. Two hash tables chain
+ * them from newest to oldest. A chain ends at the first number below {@code oldest}, so expiry only
+ * has to advance that counter, and the collector sees three arrays however many writes there are.
  */
 public final class RecentWrites {
   /** Longer than any timeout, with room for clock drift. */
@@ -23,21 +23,26 @@ public final class RecentWrites {
 
   private static final int INITIAL_CAPACITY = 64;
 
+  /** Links wrap around after the first few writes, so that tests cover it. */
+  private static final long FIRST_NUMBER = (1L << Integer.SIZE) - 10;
+
   private static final int KEY_HASH = 0;
   private static final int WRITE_ID = 1;
   private static final int VERSION = 2;
   private static final int AFFECTED_COUNT = 3;
   private static final int EXPIRY_NANOS = 4;
-  private static final int PREVIOUS_BY_ID = 5;
-  private static final int PREVIOUS_BY_KEY = 6;
-  private static final int ENTRY_LENGTH = 7;
+
+  /** The link to the previous entry by ID, above the link to the previous entry by key. */
+  private static final int LINKS = 5;
+
+  private static final int ENTRY_LENGTH = 6;
 
   private final LongSupplier clockNanos;
   private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
-  private long[] newestById = new long[INITIAL_CAPACITY];
-  private long[] newestByKey = new long[INITIAL_CAPACITY];
-  private long oldest = 1;
-  private long next = 1;
+  private int[] newestById = new int[INITIAL_CAPACITY];
+  private int[] newestByKey = new int[INITIAL_CAPACITY];
+  private long oldest = FIRST_NUMBER;
+  private long next = FIRST_NUMBER;
   private @Nullable StoredWrites restored;
   private long restoredNanos;
 
@@ -91,13 +96,13 @@ public final class RecentWrites {
   /** Returns the result of {@code writeId}, or null if it is not known or has expired. */
   public @Nullable RecentWrite find(Key key, long writeId) {
     adoptRestored(key);
-    long number = newestById[getBucket(key.getHash() ^ writeId)];
+    long number = resolveLink(newestById[getBucket(key.getHash() ^ writeId)], next);
     while (number >= oldest) {
       int offset = getOffset(number);
       if (entries[offset + WRITE_ID] == writeId && entries[offset + KEY_HASH] == key.getHash()) {
         return getUnexpired(offset);
       }
-      number = entries[offset + PREVIOUS_BY_ID];
+      number = resolveLink((int) (entries[offset + LINKS] >>> Integer.SIZE), number);
     }
     return null;
   }
@@ -106,14 +111,14 @@ public final class RecentWrites {
   public @Nullable List<RecentWrite> collect(Key key) {
     adoptRestored(key);
     List<RecentWrite> writes = new ArrayList<>();
-    long number = newestByKey[getBucket(key.getHash())];
+    long number = resolveLink(newestByKey[getBucket(key.getHash())], next);
     while (number >= oldest && writes.size() <= Change.MAX_RECENT_WRITE_COUNT) {
       int offset = getOffset(number);
       RecentWrite write = entries[offset + KEY_HASH] == key.getHash() ? getUnexpired(offset) : null;
       if (write != null) {
         writes.add(write);
       }
-      number = entries[offset + PREVIOUS_BY_KEY];
+      number = resolveLink((int) entries[offset + LINKS], number);
     }
     return writes.size() <= Change.MAX_RECENT_WRITE_COUNT ? writes : null;
   }
@@ -157,18 +162,27 @@ public final class RecentWrites {
     int offset = getOffset(number);
     int idBucket = getBucket(entries[offset + KEY_HASH] ^ entries[offset + WRITE_ID]);
     int keyBucket = getBucket(entries[offset + KEY_HASH]);
-    entries[offset + PREVIOUS_BY_ID] = newestById[idBucket];
-    entries[offset + PREVIOUS_BY_KEY] = newestByKey[keyBucket];
-    newestById[idBucket] = number;
-    newestByKey[keyBucket] = number;
+    entries[offset + LINKS] =
+        ((long) newestById[idBucket] << Integer.SIZE)
+            | Integer.toUnsignedLong(newestByKey[keyBucket]);
+    newestById[idBucket] = (int) number;
+    newestByKey[keyBucket] = (int) number;
+  }
+
+  /**
+   * Returns the highest number below {@code limit} whose low 32 bits are {@code link}. An unused or
+   * very old link can lead into another chain, which is harmless: lookups compare the key's hash.
+   */
+  private static long resolveLink(int link, long limit) {
+    return limit - 1 - Integer.toUnsignedLong((int) (limit - 1) - link);
   }
 
   private void growTable() {
     long[] previousEntries = entries;
     int previousCapacity = newestById.length;
     entries = new long[2 * previousEntries.length];
-    newestById = new long[2 * previousCapacity];
-    newestByKey = new long[2 * previousCapacity];
+    newestById = new int[2 * previousCapacity];
+    newestByKey = new int[2 * previousCapacity];
     for (long number = oldest; number < next; number++) {
       int previousOffset = ((int) number & (previousCapacity - 1)) * ENTRY_LENGTH;
       System.arraycopy(previousEntries, previousOffset, entries, getOffset(number), ENTRY_LENGTH);
