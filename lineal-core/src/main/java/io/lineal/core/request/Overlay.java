@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.format.RecentWrite;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -14,12 +15,8 @@ final class Overlay {
 
   private static final class PendingKey {
     private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
-    private byte[] record;
+    private byte[] record = Bytes.EMPTY;
     private boolean lacksValues;
-
-    private PendingKey(byte[] record) {
-      this.record = record;
-    }
   }
 
   /**
@@ -53,7 +50,7 @@ final class Overlay {
   }
 
   void add(Key key, byte[] record, boolean lacksValues, RecentWrite write) {
-    PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey(record));
+    PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey());
     pending.record = record;
     pending.lacksValues = lacksValues;
     pending.writes.add(write);

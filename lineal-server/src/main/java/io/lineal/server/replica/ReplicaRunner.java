@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,10 @@ public final class ReplicaRunner {
   private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> durability = new CompletableFuture<>();
   private final PendingRequests pendingRequests = new PendingRequests();
+
+  /** Created once: without uncommon traps, each capturing lambda costs a call into the VM. */
+  private final BiConsumer<Request, Responder> requestHandler;
+
   private final Set<Runnable> scanAborts = new HashSet<>();
   private final AtomicInteger pendingScanCount = new AtomicInteger();
   private final ReplicaEnvironment environment;
@@ -77,6 +82,7 @@ public final class ReplicaRunner {
       shard.execute(store::close);
       throw new IOException("cannot load the checkpoint: " + e.getCause(), e);
     }
+    this.requestHandler = replica::handleRequest;
   }
 
   private Replica createReplica() {
@@ -134,8 +140,7 @@ public final class ReplicaRunner {
       return;
     }
     try {
-      pendingRequests.submit(
-          replica::handleRequest, request, sampler.wrapResponder(request, responder));
+      pendingRequests.submit(requestHandler, request, sampler.wrapResponder(request, responder));
     } catch (Throwable failure) {
       terminateReplica(failure);
     }
