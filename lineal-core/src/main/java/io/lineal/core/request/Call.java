@@ -8,7 +8,7 @@ import io.lineal.protocol.WriteRequest;
 import org.jspecify.annotations.Nullable;
 
 /** A request that a leader could not answer at once, with what is known about it so far. */
-final class Call {
+final class Call extends IntrusiveList.Node<Call> {
   static final int NO_SITE = -1;
 
   /** The objects of a call, its responders and its entries in collections. */
@@ -25,8 +25,8 @@ final class Call {
   /** True while a commit, a cache load or a {@link CallQueue} holds the call, and resumes it. */
   boolean suspended;
 
-  /** True while {@link PendingCalls} counts the call's memory. */
-  boolean charged;
+  /** Set while {@link CallBudget} counts the call's memory. */
+  CallBudget.@Nullable Account account;
 
   /** True while the call is listed among the waiters for its key. */
   boolean watchingKey;

@@ -16,7 +16,7 @@ final class CallBudget {
   private final Map<ReadLevel, Account> readAccounts = new EnumMap<>(ReadLevel.class);
   private final Account writeAccount;
 
-  private static final class Account {
+  static final class Account {
     private long freeBytes;
 
     private Account(long freeBytes) {
@@ -36,16 +36,16 @@ final class CallBudget {
     Account account = getAccount(call);
     if (account.freeBytes > 0) {
       account.freeBytes -= call.getMemoryBytes();
-      call.charged = true;
+      call.account = account;
     }
-    return call.charged;
+    return call.account != null;
   }
 
   /** A call that has expired stays in memory until the load or commit that it waits for ends. */
   void releaseIfUnused(Call call) {
-    if (call.charged && call.finished && !call.suspended) {
-      call.charged = false;
-      getAccount(call).freeBytes += call.getMemoryBytes();
+    if (call.account != null && call.finished && !call.suspended) {
+      call.account.freeBytes += call.getMemoryBytes();
+      call.account = null;
     }
   }
 

@@ -23,7 +23,7 @@ final class PendingCalls {
   private final Partition partition;
   private final Appender appender;
   private final Consumer<Call> router;
-  private final Set<Call> calls = new LinkedHashSet<>();
+  private final IntrusiveList<Call> calls = new IntrusiveList<>();
   private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
   private final Map<Long, Call> callsByForwardId = new HashMap<>();
   private final Set<Call> siteWatchers = new LinkedHashSet<>();
@@ -52,7 +52,7 @@ final class PendingCalls {
   }
 
   List<Call> getAll() {
-    return List.copyOf(calls);
+    return calls.toList();
   }
 
   /** Routes {@code call} again when its record changes. */

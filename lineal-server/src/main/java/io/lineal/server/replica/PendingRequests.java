@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.core.request.IntrusiveList;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadLevel;
@@ -10,10 +11,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.EnumMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -25,7 +23,7 @@ public final class PendingRequests {
   private static final long MAX_BYTES_PER_KIND = 32 << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-  private final Set<Entry> entries = new HashSet<>();
+  private final IntrusiveList<Entry> entries = new IntrusiveList<>();
   private final Map<ReadLevel, Budget> readBudgets = new EnumMap<>(ReadLevel.class);
   private final Budget writeBudget = new Budget();
 
@@ -56,7 +54,7 @@ public final class PendingRequests {
     try {
       handler.accept(request, entry);
     } finally {
-      // Most reads are answered inside the call and never touch the set.
+      // Most reads are answered inside the call and never touch the list.
       if (!entry.answered) {
         entry.startWaiting();
       }
@@ -65,7 +63,7 @@ public final class PendingRequests {
 
   /** Answers every request on behalf of a replica that has stopped. */
   void abortAll() {
-    for (Entry entry : List.copyOf(entries)) {
+    for (Entry entry : entries.toList()) {
       Status status = entry.request instanceof WriteRequest ? Status.UNKNOWN : Status.NOT_LEADER;
       entry.respond(entry.request.requestId(), status, 0, Bytes.EMPTY, 0);
     }
@@ -75,7 +73,7 @@ public final class PendingRequests {
     long usedBytes;
   }
 
-  private final class Entry implements Responder {
+  private final class Entry extends IntrusiveList.Node<Entry> implements Responder {
     private final Request request;
     private final Responder responder;
     private final Budget budget;
