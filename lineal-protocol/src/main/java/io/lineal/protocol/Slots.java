@@ -5,6 +5,7 @@ public final class Slots {
   public static final int COUNT = 16384;
 
   private static final int CRC16_XMODEM_POLYNOMIAL = 0x1021;
+  private static final int CRC16_STEP_BYTES = 4;
   private static final char[] CRC16_TABLE = createCrc16Table();
 
   private Slots() {}
@@ -46,17 +47,30 @@ public final class Slots {
 
   private static int computeCrc16(byte[] bytes, int fromIndex, int toIndex) {
     int crc = 0;
-    for (int index = fromIndex; index < toIndex; index++) {
-      crc = ((crc << 8) ^ CRC16_TABLE[((crc >>> 8) ^ bytes[index]) & 0xff]) & 0xffff;
+    int index = fromIndex;
+    for (; index + CRC16_STEP_BYTES <= toIndex; index += CRC16_STEP_BYTES) {
+      crc =
+          getCrc16((crc >>> 8) ^ bytes[index], 3)
+              ^ getCrc16(crc ^ bytes[index + 1], 2)
+              ^ getCrc16(bytes[index + 2], 1)
+              ^ getCrc16(bytes[index + 3], 0);
+    }
+    for (; index < toIndex; index++) {
+      crc = ((crc << 8) & 0xffff) ^ getCrc16((crc >>> 8) ^ bytes[index], 0);
     }
     return crc;
   }
 
+  /** Returns the CRC of the low byte of {@code value}, followed by {@code zeroCount} zero bytes. */
+  private static int getCrc16(int value, int zeroCount) {
+    return CRC16_TABLE[256 * zeroCount + (value & 0xff)];
+  }
+
   private static char[] createCrc16Table() {
-    char[] table = new char[256];
+    char[] table = new char[256 * CRC16_STEP_BYTES];
     for (int index = 0; index < table.length; index++) {
-      int crc = index << 8;
-      for (int bit = 0; bit < 8; bit++) {
+      int crc = (index % 256) << 8;
+      for (int bit = 0; bit < 8 * (1 + index / 256); bit++) {
         crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ CRC16_XMODEM_POLYNOMIAL;
       }
       table[index] = (char) crc;

@@ -22,6 +22,19 @@ class SlotsTest {
   }
 
   @Property(seed = "1")
+  void matchesTheBitwiseCrc16(@ForAll byte[] key) {
+    int crc = 0;
+    for (int index = 0; index < key.length; index++) {
+      key[index] = key[index] == '{' ? 0 : key[index];
+      crc ^= key[index] << 8;
+      for (int bit = 0; bit < 8; bit++) {
+        crc = (crc & 0x8000) == 0 ? crc << 1 : (crc << 1) ^ 0x1021;
+      }
+    }
+    assertThat(Slots.computeSlot(key)).isEqualTo(crc & (Slots.COUNT - 1));
+  }
+
+  @Property(seed = "1")
   void partitionRangeContainsItsSlots(
       @ForAll @IntRange(max = Slots.COUNT - 1) int slot,
       @ForAll @IntRange(min = 1, max = Slots.COUNT) int partitionCount) {
