@@ -7,6 +7,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
 
 /** Allocates off-heap memory from the C library, which, unlike an arena, does not touch it. */
 @SuppressWarnings("restricted") // The launcher passes --enable-native-access.
@@ -17,6 +18,15 @@ public final class NativeMemory {
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
   private static final int MADV_HUGEPAGE = 14;
+  private static final int ADDRESS_BITS = 48;
+  private static final int VIEW_SHIFT = 30;
+  private static final int VIEW_BYTES = 1 << VIEW_SHIFT;
+
+  /**
+   * A view of each GiB of addresses that {@link #allocate} has returned. Without uncommon traps,
+   * {@link MemorySegment#copy} calls into the VM for an array's length (journal/request-path.md).
+   */
+  private static final ByteBuffer[] VIEWS = new ByteBuffer[1 << (ADDRESS_BITS - VIEW_SHIFT)];
 
   private static final MethodHandle ALIGNED_ALLOC =
       linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
@@ -38,7 +48,20 @@ public final class NativeMemory {
     } catch (Throwable e) {
       throw new LinkageError("the call to madvise failed", e);
     }
+    createViews(address, address + byteCount);
     return address;
+  }
+
+  /** Copies from within one huge page that {@link #allocate} has returned. */
+  static void read(long address, byte[] target, int offset, int length) {
+    VIEWS[(int) (address >>> VIEW_SHIFT)].get(
+        (int) address & (VIEW_BYTES - 1), target, offset, length);
+  }
+
+  /** Like {@link #read}. */
+  static void write(long address, byte[] source, int offset, int length) {
+    VIEWS[(int) (address >>> VIEW_SHIFT)].put(
+        (int) address & (VIEW_BYTES - 1), source, offset, length);
   }
 
   /** Returns the address of {@code byteCount} uninitialized bytes, a multiple of the alignment. */
@@ -60,6 +83,14 @@ public final class NativeMemory {
       FREE.invokeExact(address);
     } catch (Throwable e) {
       throw new LinkageError("the call to free failed", e);
+    }
+  }
+
+  private static synchronized void createViews(long address, long endAddress) {
+    for (long index = address >>> VIEW_SHIFT; index << VIEW_SHIFT < endAddress; index++) {
+      if (VIEWS[(int) index] == null) {
+        VIEWS[(int) index] = ALL.asSlice(index << VIEW_SHIFT, VIEW_BYTES).asByteBuffer();
+      }
     }
   }
 

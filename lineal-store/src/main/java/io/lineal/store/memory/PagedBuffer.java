@@ -3,7 +3,6 @@ package io.lineal.store.memory;
 import static io.lineal.store.memory.NativeMemory.ALL;
 import static io.lineal.store.memory.PagePool.PAGE_BYTES;
 import static io.lineal.store.memory.PagePool.PAGE_SHIFT;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
@@ -60,8 +59,7 @@ public final class PagedBuffer {
   public void read(long offset, byte[] target, int targetOffset, int length) {
     for (int done = 0; done < length; ) {
       int count = getContiguousBytes(offset + done, length - done);
-      MemorySegment.copy(
-          ALL, JAVA_BYTE, getAddress(offset + done), target, targetOffset + done, count);
+      NativeMemory.read(getAddress(offset + done), target, targetOffset + done, count);
       done += count;
     }
   }
@@ -69,8 +67,7 @@ public final class PagedBuffer {
   public void write(long offset, byte[] source, int sourceOffset, int length) {
     for (int done = 0; done < length; ) {
       int count = getContiguousBytes(offset + done, length - done);
-      MemorySegment.copy(
-          source, sourceOffset + done, ALL, JAVA_BYTE, getAddress(offset + done), count);
+      NativeMemory.write(getAddress(offset + done), source, sourceOffset + done, count);
       done += count;
     }
   }
