@@ -113,6 +113,11 @@ public final class Records {
     return record;
   }
 
+  /** Returns an array that starts with the record or outline. The next read overwrites it. */
+  public byte[] peekRecord(long handle) {
+    return handle < 0 ? copyRecord(handle) : readPrefix(handle, store.getLength(handle));
+  }
+
   /** Answers a read with the whole record, without allocating. */
   public void respond(long handle, long requestId, Responder responder) {
     if (handle == RecordStore.ABSENT) {

@@ -95,7 +95,7 @@ final class Sequencer {
         && (awaitsLaggingSite(write) || !waitingWrites.admitOrEnqueue(call))) {
       return;
     }
-    byte[] previous = pending == null ? copyCommitted(write, handle) : pending;
+    byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
     WriteEffect effect = WriteEffect.evaluate(write, previous);
     if (effect.status() == Status.OK) {
       boolean lacksValues =
@@ -116,6 +116,13 @@ final class Sequencer {
   private boolean movesExplicitly(WriteRequest write) {
     return write.masterSite() != WriteRequest.AUTOMATIC_MASTER
         && write.masterSite() != host.getSite();
+  }
+
+  /** An update merges into a new array, so it needs no copy of the committed record. */
+  private byte[] peekCommitted(WriteRequest write, long handle) {
+    return write.operation() == Operation.UPDATE
+        ? partition.records().peekRecord(handle)
+        : copyCommitted(write, handle);
   }
 
   /** Returns the committed record, or only its header if {@code write} does not need its fields. */
