@@ -19,7 +19,9 @@ public final class SequenceVector {
 
   public static SequenceVector read(ByteBuffer input) {
     long[] sequences = new long[input.get()];
-    Arrays.setAll(sequences, origin -> input.getLong());
+    for (int origin = 0; origin < sequences.length; origin++) {
+      sequences[origin] = input.getLong();
+    }
     return new SequenceVector(sequences);
   }
 
@@ -48,7 +50,9 @@ public final class SequenceVector {
 
   /** Raises each element to at least that of {@code other}. */
   public void raiseTo(SequenceVector other) {
-    Arrays.setAll(sequences, origin -> Math.max(sequences[origin], other.sequences[origin]));
+    for (int origin = 0; origin < sequences.length; origin++) {
+      sequences[origin] = Math.max(sequences[origin], other.sequences[origin]);
+    }
   }
 
   public boolean covers(int origin, long sequence) {
