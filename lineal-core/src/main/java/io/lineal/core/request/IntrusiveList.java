@@ -29,6 +29,7 @@ public final class IntrusiveList<T extends IntrusiveList.Node<T>> {
   }
 
   /** Removes {@code node}, or does nothing if it is in no list. */
+  @SuppressWarnings("ReferenceEquality") // The links belong to one instance.
   public void remove(T node) {
     if (node.previous != null) {
       node.previous.next = node.next;
