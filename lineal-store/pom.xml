@@ -21,7 +21,8 @@
       <!-- The version that BookKeeper uses: one class path can hold only one. -->
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
-      <version>9.9.3</version>
+      <version>11.8.1</version>
+      <classifier>linux64</classifier>
     </dependency>
   </dependencies>
 

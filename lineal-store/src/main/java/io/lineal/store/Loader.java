@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads missing keys from disk, with one read for all who wait for a key. The number of waiters is
@@ -30,6 +30,7 @@ final class Loader {
   private final Map<Key, List<Runnable>> waiters = new HashMap<>();
   private final Queue<Key> unstartedKeys = new ArrayDeque<>();
   private int readsInFlight;
+  private boolean readsScheduled;
 
   /**
    * Creates a loader.
@@ -48,7 +49,7 @@ final class Loader {
     callbacks.add(onCached);
     if (callbacks.size() == 1) {
       unstartedKeys.add(key);
-      startReads();
+      scheduleReads();
     }
   }
 
@@ -56,22 +57,48 @@ final class Loader {
     return !waiters.isEmpty() && waiters.containsKey(Key.wrap(cache.getHeap().copyKey(cell)));
   }
 
-  private void startReads() {
-    while (readsInFlight < MAX_READS_IN_FLIGHT && !unstartedKeys.isEmpty()) {
-      Key key = unstartedKeys.remove();
-      readsInFlight++;
-      tasks.read(() -> database.get(key), value -> finishRead(key, value));
+  /** Waits for the end of the current task, so that its misses share a batch. */
+  private void scheduleReads() {
+    if (!readsScheduled) {
+      readsScheduled = true;
+      tasks.execute(
+          () -> {
+            readsScheduled = false;
+            startReads();
+          });
     }
   }
 
-  private void finishRead(Key key, Optional<byte[]> value) {
-    readsInFlight--;
+  private void startReads() {
+    while (readsInFlight < MAX_READS_IN_FLIGHT && !unstartedKeys.isEmpty()) {
+      List<Key> keys = new ArrayList<>();
+      while (keys.size() < RocksTuning.CURRENT.readBatchSize() && !unstartedKeys.isEmpty()) {
+        keys.add(unstartedKeys.remove());
+      }
+      readsInFlight += keys.size();
+      tasks.read(() -> database.getAll(keys), values -> finishReads(keys, values));
+    }
+  }
+
+  private void finishReads(List<Key> keys, List<byte @Nullable []> values) {
+    readsInFlight -= keys.size();
     startReads();
-    value.ifPresentOrElse(
-        stored -> cache.addIfAbsent(key, stored), () -> cache.addNegativeIfAbsent(key));
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      byte[] value = values.get(index);
+      tasks.runUnlessStopped(() -> finishRead(key, value));
+    }
+    tasks.runUnlessStopped(onLoaded);
+  }
+
+  private void finishRead(Key key, byte @Nullable [] value) {
+    if (value == null) {
+      cache.addNegativeIfAbsent(key);
+    } else {
+      cache.addIfAbsent(key, value);
+    }
     for (Runnable callback : Objects.requireNonNull(waiters.remove(key))) {
       tasks.runUnlessStopped(callback); // An earlier callback may have closed the store.
     }
-    tasks.runUnlessStopped(onLoaded);
   }
 }

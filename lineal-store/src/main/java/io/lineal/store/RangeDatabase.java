@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -94,6 +95,21 @@ final class RangeDatabase implements AutoCloseable {
           long generation = generations.getCurrent(ranges.getRange(key.getSlot()));
           byte[] storedKey = StoredKeys.encode(generation, key.getSlot(), key.getBytes());
           return Optional.ofNullable(database.get(storedKey));
+        });
+  }
+
+  /** Returns the record of each key, or null where there is none. */
+  List<byte @Nullable []> getAll(List<Key> keys) throws IOException {
+    return runQuery(
+        () -> {
+          List<byte[]> storedKeys = new ArrayList<>(keys.size());
+          for (Key key : keys) {
+            long generation = generations.getCurrent(ranges.getRange(key.getSlot()));
+            storedKeys.add(StoredKeys.encode(generation, key.getSlot(), key.getBytes()));
+          }
+          return keys.size() == 1
+              ? Collections.singletonList(database.get(storedKeys.getFirst()))
+              : database.multiGetAsList(storedKeys);
         });
   }
 
@@ -237,7 +253,9 @@ final class RangeDatabase implements AutoCloseable {
   }
 
   private void refreshStatistics() throws RocksDBException {
-    diskBytes = database.getLongProperty("rocksdb.live-sst-files-size");
+    diskBytes =
+        database.getLongProperty("rocksdb.live-sst-files-size")
+            + database.getLongProperty("rocksdb.live-blob-file-size");
     estimatedRecordCount = database.getLongProperty("rocksdb.estimate-num-keys");
   }
 

@@ -7,10 +7,14 @@ import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
@@ -60,12 +64,13 @@ final class RocksResources implements AutoCloseable {
    *
    * @param libraryDirectory receives the native library under a fixed name; RocksDB's default is a
    *     new temporary file, which every killed process would leave behind
-   * @param memtableBytes the limit on all memtables together
+   * @param totalBytes the limit on the record caches, block cache and memtables together
    */
-  RocksResources(Path libraryDirectory, long memtableBytes) throws IOException {
+  RocksResources(Path libraryDirectory, long totalBytes) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(libraryDirectory.toAbsolutePath().toString());
     RocksDB.loadLibrary();
-    options = registerObject(createOptions(memtableBytes));
+    options = registerObject(createOptions(RocksTuning.CURRENT.getMemtableBytes(totalBytes)));
+    applyLayout(totalBytes);
     rewriteOptions =
         registerObject(
             new Options(options).setTableFormatConfig(createTableFormat(REWRITE_BLOCK_BYTES)));
@@ -122,6 +127,44 @@ final class RocksResources implements AutoCloseable {
         .setBlockSize(blockBytes)
         .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
         .setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
+  }
+
+  private void applyLayout(long totalBytes) {
+    RocksTuning tuning = RocksTuning.CURRENT;
+    options.setMaxWriteBufferNumber(4).setAllowConcurrentMemtableWrite(false);
+    switch (tuning.layout()) {
+      case LEVELED -> options.setMaxBytesForLevelBase(64 << 20).setTargetFileSizeBase(16 << 20);
+      case UNIVERSAL ->
+          options
+              .setCompactionStyle(CompactionStyle.UNIVERSAL)
+              .setLevel0FileNumCompactionTrigger(8)
+              .setCompactionOptionsUniversal(
+                  registerObject(new CompactionOptionsUniversal())
+                      .setMaxSizeAmplificationPercent(50));
+      case BLOB -> {
+        HyperClockCache blockCache =
+            registerObject(
+                new HyperClockCache(tuning.getBlockCacheBytes(totalBytes), BLOCK_BYTES, -1, false));
+        options
+            .setTableFormatConfig(
+                createTableFormat(BLOCK_BYTES)
+                    .setNoBlockCache(false)
+                    .setBlockCache(blockCache)
+                    .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash))
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            // The levels hold only keys and addresses, about 40 bytes a record.
+            .setMaxBytesForLevelBase(4 << 20)
+            .setTargetFileSizeBase(2 << 20)
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(256)
+            .setBlobFileSize(16 << 20)
+            .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setEnableBlobGarbageCollection(true)
+            .setBlobGarbageCollectionAgeCutoff(tuning.blobAgeCutoff())
+            .setBlobGarbageCollectionForceThreshold(0.6)
+            .setBlobCompactionReadaheadSize(256 << 10);
+      }
+    }
   }
 
   private Options createOptions(long memtableBytes) throws IOException {

@@ -25,9 +25,6 @@ public final class StoreEngine implements AutoCloseable {
   static final double REWRITE_DIRTY_FRACTION = 0.25;
 
   private static final long MIN_CACHE_BYTES = 1 << 20;
-  private static final long MIN_MEMTABLE_BYTES = 32 << 20;
-  private static final long MAX_MEMTABLE_BYTES = 512 << 20;
-  private static final int CACHE_BYTES_PER_MEMTABLE_BYTE = 8;
   private static final int READ_THREAD_COUNT = 96;
   private static final int WRITE_THREAD_COUNT = 8;
 
@@ -58,13 +55,10 @@ public final class StoreEngine implements AutoCloseable {
           "cacheBytes is " + cacheBytes + "; expected at least " + MIN_CACHE_BYTES);
     }
     this.dataDirectory = dataDirectory;
-    this.cacheBytes = cacheBytes;
+    this.cacheBytes = RocksTuning.CURRENT.getRecordCacheBytes(cacheBytes);
     this.rewriteDirtyFraction = rewriteDirtyFraction;
     DurableFiles.createDirectories(dataDirectory);
-    long memtableBytes =
-        Math.clamp(
-            cacheBytes / CACHE_BYTES_PER_MEMTABLE_BYTE, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
-    resources = new RocksResources(dataDirectory, memtableBytes);
+    resources = new RocksResources(dataDirectory, cacheBytes);
   }
 
   /**
