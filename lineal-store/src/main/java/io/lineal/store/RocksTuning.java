@@ -12,7 +12,7 @@ import java.util.Locale;
 record RocksTuning(Layout layout, double blobAgeCutoff, int readBatchSize) {
   static final RocksTuning CURRENT =
       new RocksTuning(
-          Layout.valueOf(getVariable("ROCKS_LAYOUT", "blob").toUpperCase(Locale.ROOT)),
+          Layout.valueOf(getVariable("ROCKS_LAYOUT", "universal").toUpperCase(Locale.ROOT)),
           Double.parseDouble(getVariable("ROCKS_BLOB_AGE_CUTOFF", "0.25")),
           Integer.parseInt(getVariable("ROCKS_READ_BATCH_SIZE", "8")));
 
