@@ -112,15 +112,32 @@ class SlowStandbyScenarioTest extends ScriptedScenario {
     assertThat(countUnappliedMutations()).isLessThan(OFFERED_PER_SECOND / 10);
   }
 
+  @Test
+  void standbyThatIsBrieflySlowAfterItsReturnRefusesNoWriteAtALowRate() {
+    standby.getProcess().pause();
+    offerWrites(0, 1000, 10 * MILLISECOND);
+    standby.setApplyTime(30 * MILLISECOND);
+    standby.getProcess().resume();
+    offerWrites(0, 100, 10 * MILLISECOND);
+    standby.setApplyTime(0);
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(replies).hasSize(writeCount).containsOnly(Status.OK);
+  }
+
   /** Returns the number of writes that were acknowledged meanwhile. */
   private int offerWritesForOneSecond(int site) {
     int previousCount = Collections.frequency(replies, Status.OK);
-    for (int index = 0; index < OFFERED_PER_SECOND; index++) {
+    offerWrites(site, OFFERED_PER_SECOND, MILLISECOND / OFFERED_PER_MILLISECOND);
+    return Collections.frequency(replies, Status.OK) - previousCount;
+  }
+
+  private void offerWrites(int site, int count, long intervalNanos) {
+    for (int index = 0; index < count; index++) {
       submitUpdate(
           site, Key.of("user" + writeCount++ % KEY_COUNT), reply -> replies.add(reply.status()));
-      environment.loop.runFor(MILLISECOND / OFFERED_PER_MILLISECOND);
+      environment.loop.runFor(intervalNanos);
     }
-    return Collections.frequency(replies, Status.OK) - previousCount;
   }
 
   private long countUnappliedMutations() {

@@ -22,6 +22,10 @@ final class StandbyThrottle {
 
   private final Host host;
   private final long maxBacklogBytes;
+
+  /** A standby that has just started is slow at first, which alone must not refuse a write. */
+  private final long initialAllowanceBytes;
+
   private long allowedBytes;
   private long markedPosition;
   private long markedNanos;
@@ -32,6 +36,7 @@ final class StandbyThrottle {
     this.host = host;
     this.maxBacklogBytes =
         Math.min(MAX_BACKLOG_BYTES, host.settings().memoryLimits().getPushBytes() / 3);
+    this.initialAllowanceBytes = maxBacklogBytes / 4;
     this.markedNanos = host.getNanos();
   }
 
@@ -59,7 +64,7 @@ final class StandbyThrottle {
    * @param addedBytes the current {@link Appender#getAddedBytes}
    */
   void update(long backlogBytes, boolean isCopying, long appliedBytes, long addedBytes) {
-    long unusedBytes = active ? allowedBytes - addedBytes : 0;
+    long unusedBytes = active ? allowedBytes - addedBytes : initialAllowanceBytes;
     if (isExcessive(backlogBytes, isCopying)) {
       unusedBytes += (long) (appliedBytes * BACKLOGGED_FACTOR);
       active |= appliedBytes > 0;
