@@ -406,3 +406,58 @@ The one changed check, `FeedCheck`, now accepts a first version that a rebuild h
 
 No history checks pipelined writes, multi-reads, Redis hash commands, a site with five queue nodes, or TLS between separate machines.
 Nothing checks two builds in one cluster, or how long deleted data remains.
+
+## Fifth check
+
+It follows the log-structured store, the health rules, back pressure and the queue's disk registration. Its author wrote none
+of Lineal and changed no check. **No run gave a wrong answer or lost a write, beyond what a destroyed site may lose. One of ten
+`rolling-restart` runs at `29cbb87` failed.** Every run is listed.
+
+Each run had one 8-core virtual machine, with up to 17% of its CPU time stolen. Both commits ran all 34 scenarios, with seeds from
+7001 at `ba3fdad` and from 8001 at `29cbb87`. The five-site runs with a 4 MiB cache had only the first-tier compiler.
+
+| Commit | Options | Runs | Operations | Acknowledged writes | Faults | Failovers | Copies |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `ba3fdad` | The five sets below | 42 | 7,746,007 | 4,294,043 | 193 | 117 | 141 |
+| `29cbb87` | `rolling-restart`, five sites, `--rate 300`; **seed 8002 failed** | 10 | 5,661,350 | 2,465,826 | 250 | 2 | 156 |
+| `29cbb87` | Five sites, 4 MiB cache: `random` (4), `site-cut-off` (2), `interrupted-copy` | 7 | 3,009,691 | 1,576,427 | 100 | 116 | 63 |
+| `29cbb87` | `--sites 3` | 23 | 4,049,945 | 2,492,848 | 65 | 30 | 32 |
+| `29cbb87` | `--sites 3`, 4 MiB cache | 12 | 2,621,214 | 1,489,553 | 82 | 61 | 59 |
+| `29cbb87` | `--sites 3 --rate 300 --secure` | 9 | 1,362,016 | 509,813 | 66 | 48 | 63 |
+
+At five sites a node had about 39 MB of records for its 4 MiB, and each run made 1.2 to 1.6 million disk reads. No metric counts deltas or
+cleaning, so the flight recorder counted calls in one node for 25 s of `site-cut-off`: 2,388 deltas added, 2,100 applied, and 27 segments cleaned.
+
+### Write gaps
+
+These are in ms, with `--sites 3 --duration 1`; the limit is 2,000. `slow-queue-node` ran seeds 2 and 3, and then four new ones. It has little margin.
+
+| Scenario | `ba3fdad` | `29cbb87` |
+| --- | --- | --- |
+| `full-disk` | 199 | 273; 334 |
+| `slow-disk` | 1,390 | 855; 1,103 |
+| `hung-disk` | 1,237 | 1,179; 1,179 |
+| `cut-from-queue` | 1,234 | 1,377; 1,138 |
+| `slow-queue-node` | 1,416; 1,386; 1,112; 1,279; 790; 1,824 | 1,773; 1,427; 1,534; 1,209; 912; 1,488 |
+
+### A returning standby made its leader refuse writes
+
+With seed 8002, 3 of 728,508 calls were refused as `OVERLOADED` after 0.44 s, while a restarted standby applied its backlog. That breaks P20.
+The throttle (O3) started with no allowance, so writes depended on a cold process's first statuses, and a write waits for 400 ms at most.
+Since `a42a283` it starts with a quarter of the maximum backlog. The new test in `SlowStandbyScenarioTest` fails without that.
+
+The failed run logged nothing about the throttle, so the evidence is indirect. Seeds 8001 to 8008 passed with the fix and a temporary log of
+each period in which the leader used the initial allowance. Two periods exceeded 400 ms, with 738 and 790 ms, and none used over 176 of the 1,024 KiB.
+
+### Power loss of a whole cluster
+
+At `29cbb87`, three sites with a 4 MiB cache ran on one machine, which lost power twice. `O_DIRECT` was removed from the store and the
+queue, and an unsynced control file lost its contents both times. `check --config FILE --duration 420 --rate 2000` on another machine
+passed, with 1,424,019 operations and 970,387 acknowledged writes. The worst write gap was 15 s.
+
+### What the histories do not show
+
+- Only scans and the final audit read most uncached records. The keys that clients read during the faults are few, and probably cached.
+- P15 checks the master that a reply names, not that the write then takes less than a WAN round trip.
+- `rolling-restart` accepts a failover that fails no request. Three of the 18 runs from seed 8001 had one.
+- No scenario has five queue nodes at a site, or measures whether a catch-up's disk reads follow the changed records.
