@@ -449,6 +449,8 @@ Since `a42a283` it starts with a quarter of the maximum backlog. The new test in
 The failed run logged nothing about the throttle, so the evidence is indirect. Seeds 8001 to 8008 passed with the fix and a temporary log of
 each period in which the leader used the initial allowance. Two periods exceeded 400 ms, with 738 and 790 ms, and none used over 176 of the 1,024 KiB.
 
+Ten new seeds, 9001 to 9010, then passed at `29cbb87` with only that fix: 5,785,504 operations and one failover, with up to 20% of the CPU time stolen.
+
 ### Power loss of a whole cluster
 
 At `29cbb87`, three sites with a 4 MiB cache ran on one machine, which lost power twice. `O_DIRECT` was removed from the store and the
