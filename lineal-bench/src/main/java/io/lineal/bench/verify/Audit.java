@@ -26,7 +26,7 @@ public final class Audit {
   private final Violations violations;
   private final Map<Integer, List<ReplicaScanner>> replicasByPartition;
 
-  /** Per row: the version in the high half and a hash of the rest, from the first replica. */
+  /** Per slot: the version in the high half and a hash of the rest, from the first replica. */
   private final AtomicLongArray digests;
 
   private final AtomicIntegerArray copyCounts;
@@ -55,8 +55,8 @@ public final class Audit {
     replicasByPartition =
         driver.listOwnPartitions().stream()
             .collect(Collectors.toMap(partition -> partition, driver::getReplicas));
-    digests = new AtomicLongArray(state.getUsedRowCount());
-    copyCounts = new AtomicIntegerArray(state.getUsedRowCount());
+    digests = new AtomicLongArray(table.getSlotCount());
+    copyCounts = new AtomicIntegerArray(table.getSlotCount());
   }
 
   /** The store must have converged, and no request may be in flight. */
@@ -74,7 +74,7 @@ public final class Audit {
     int keyCount = 0;
     int historyKeyCount = 0;
     long historyVersionCount = 0;
-    for (int row = 0; row < digests.length(); row++) {
+    for (int row = 0; row < state.getUsedRowCount(); row++) {
       if (!state.ownsRow(row)) {
         continue;
       }
@@ -83,7 +83,7 @@ public final class Audit {
       KeyHistory history = state.findHistory(row);
       if (history != null) {
         historyKeyCount++;
-        historyVersionCount += history.checkTimeline((int) (digests.get(row) >>> 32));
+        historyVersionCount += history.checkTimeline((int) (digests.get(table.findSlot(row)) >>> 32));
       }
     }
     return new Summary(
@@ -108,14 +108,14 @@ public final class Audit {
       checker.decodeRecord(keyId, record);
       return;
     }
-    copyCounts.incrementAndGet(row);
+    copyCounts.incrementAndGet(table.findSlot(row));
     long version = state.toRelativeVersion(row, record.getVersion());
     if (!checkFinalVersion(replica, keyId, row, version)
         || !checker.checkRecord(keyId, row, version, record)) {
       return;
     }
     long digest = computeDigest(version, record.getMasterSite(), checker.getWriteIds());
-    long first = digests.compareAndExchange(row, 0, digest);
+    long first = digests.compareAndExchange(table.findSlot(row), 0, digest);
     if (first != 0 && first != digest) {
       violations.addViolation(
           Kind.DIVERGED_REPLICAS,
@@ -151,7 +151,7 @@ public final class Audit {
     long keyId = state.getKeyId(row);
     int partition = driver.getPartition(state.getKeySpace().createKey(keyId));
     int replicaCount = Objects.requireNonNull(replicasByPartition.get(partition)).size();
-    int copyCount = copyCounts.get(row);
+    int copyCount = copyCounts.get(table.findSlot(row));
     boolean committed = table.getInt(row, KeyTable.SEEN_VERSION) > 0;
     if (copyCount != replicaCount && (committed || copyCount > 0)) {
       violations.addViolation(

@@ -26,6 +26,9 @@ public final class ExpectedState {
   private static final int MIN_HISTORY_INTERVAL = 16;
   private static final int HOT_HISTORY_COUNT = 16;
 
+  /** Bounds the hot keys whose reads are divided among generators, over all hot sets of a run. */
+  private static final int MAX_SPREAD_KEY_COUNT = 1 << 20;
+
   /** The sample is sized so that its histories hold about this many field observations. */
   private static final double HISTORY_FIELD_BUDGET = 4_000_000;
 
@@ -51,7 +54,8 @@ public final class ExpectedState {
     long runNanos = TimeUnit.SECONDS.toNanos(workload.warmupSeconds() + workload.durationSeconds());
     double requestCount = new Schedule(workload, rate).countDueRequests(runNanos);
     int rowCount = computeRowCount(workload, requestCount);
-    table = new KeyTable(rowCount, workload.getSiteCount());
+    long maxWrittenRowCount = rowCount - ownership.countForeignUsers() + computeMaxForeignReadCount(workload, requestCount);
+    table = new KeyTable(rowCount, maxWrittenRowCount, workload.getSiteCount());
     insertedKeys = new InsertedKeys(ownership, rowCount - workload.recordCount());
     double stateCount = workload.recordCount() + requestCount * workload.getWriteShare();
     double fieldCount = stateCount * Math.max(16, workload.record().fieldCount());
@@ -198,6 +202,12 @@ public final class ExpectedState {
     for (int rank = 0; rank < Math.min(HOT_HISTORY_COUNT, workload.recordCount()); rank++) {
       sampledUsers.set(ranking.getUser(rank));
     }
+  }
+
+  /** A read of another generator's user also writes that user's row. */
+  private static long computeMaxForeignReadCount(Workload workload, double requestCount) {
+    double multiReadLimit = 1.05 * requestCount * workload.getShare(OperationType.MULTI_READ) + 1000;
+    return (long) (multiReadLimit * workload.sizes().multiReadKeyCount()) + MAX_SPREAD_KEY_COUNT;
   }
 
   private static int computeRowCount(Workload workload, double requestCount) {

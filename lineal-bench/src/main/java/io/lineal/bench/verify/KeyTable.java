@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all generator threads know about each key, in one cache line per key for up to five sites.
@@ -48,11 +49,19 @@ public final class KeyTable {
 
   private final MemorySegment rows;
   private final long rowBytes;
+  private final int rowCount;
 
-  KeyTable(int rowCount, int siteCount) {
+  /** Null if every row may be written. A row's slot in {@code rows} is then its own number. */
+  private final @Nullable RowSlots slots;
+
+  /** At most {@code maxWrittenRowCount} of the rows may be written. All others contain zeros. */
+  KeyTable(int rowCount, long maxWrittenRowCount, int siteCount) {
+    this.rowCount = rowCount;
+    slots = maxWrittenRowCount < rowCount ? new RowSlots(rowCount) : null;
+    long slotCount = Math.min(rowCount, maxWrittenRowCount + 1);
     rowBytes =
         Math.ceilDiv(getSiteVersionColumn(siteCount), CACHE_LINE_BYTES) * (long) CACHE_LINE_BYTES;
-    rows = Arena.ofAuto().allocate(rowCount * rowBytes, CACHE_LINE_BYTES);
+    rows = Arena.ofAuto().allocate(slotCount * rowBytes, CACHE_LINE_BYTES);
   }
 
   /** Returns the column of the minimum version for {@code MONOTONIC} reads at a site (R2). */
@@ -66,34 +75,43 @@ public final class KeyTable {
   }
 
   public int getInt(int row, int column) {
-    return (int) INT.getVolatile(rows, row * rowBytes + column);
+    return (int) INT.getVolatile(rows, findSlot(row) * rowBytes + column);
   }
 
   public void setInt(int row, int column, int value) {
-    INT.setRelease(rows, row * rowBytes + column, value);
+    INT.setRelease(rows, getWriteOffset(row, column), value);
   }
 
   public long getLong(int row, int column) {
-    return (long) LONG.getVolatile(rows, row * rowBytes + column);
+    return (long) LONG.getVolatile(rows, findSlot(row) * rowBytes + column);
   }
 
   public boolean compareAndSetLong(int row, int column, long expected, long value) {
-    return LONG.compareAndSet(rows, row * rowBytes + column, expected, value);
+    return LONG.compareAndSet(rows, getWriteOffset(row, column), expected, value);
+  }
+
+  /** Returns a number below {@link #getSlotCount} that no other written row has. */
+  int findSlot(int row) {
+    return slots == null ? row : slots.findSlot(row);
+  }
+
+  int getSlotCount() {
+    return slots == null ? rowCount : slots.getSlotCount();
   }
 
   void setLong(int row, int column, long value) {
-    LONG.setRelease(rows, row * rowBytes + column, value);
+    LONG.setRelease(rows, getWriteOffset(row, column), value);
   }
 
   /** Adds {@code delta}, and returns the previous value. */
   int addInt(int row, int column, int delta) {
-    return (int) INT.getAndAdd(rows, row * rowBytes + column, delta);
+    return (int) INT.getAndAdd(rows, getWriteOffset(row, column), delta);
   }
 
   /** Sets the column to {@code value} if that is higher. */
   void raiseInt(int row, int column, int value) {
     int current = getInt(row, column);
-    while (current < value && !INT.compareAndSet(rows, row * rowBytes + column, current, value)) {
+    while (current < value && !INT.compareAndSet(rows, getWriteOffset(row, column), current, value)) {
       current = getInt(row, column);
     }
   }
@@ -105,5 +123,9 @@ public final class KeyTable {
       current = getLong(row, column);
     }
     return current;
+  }
+
+  private long getWriteOffset(int row, int column) {
+    return (slots == null ? row : slots.findOrAssignSlot(row)) * rowBytes + column;
   }
 }

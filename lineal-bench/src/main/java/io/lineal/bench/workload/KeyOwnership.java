@@ -23,6 +23,10 @@ public final class KeyOwnership {
     return owned.test(keySpace.createKey(keyId));
   }
 
+  public int countForeignUsers() {
+    return foreignUsers.cardinality();
+  }
+
   /** The same as {@link #ownsKey}, without hashing the key. */
   public boolean ownsUser(int user) {
     return !foreignUsers.get(user);
