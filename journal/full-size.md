@@ -92,7 +92,7 @@ The rehearsal therefore covered only the load and the scan of 16 shares.
 
 The key table had 64 bytes for each record of the whole workload, twice during a load, and the audit 12 more: 56 GB per generator.
 For this run, a row got its memory at its first write, through a table of 4 bytes a key. That change is commit `8da5ee2`,
-which has no test of its own yet. The Zipf tables were already small. A generator still needs one to two minutes before
+which has no test yet, and was therefore merged without its changes. The Zipf tables were already small. A generator still needs one to two minutes before
 it loads, because it passes over all 400 million keys several times.
 
 ### Slow shares

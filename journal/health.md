@@ -93,6 +93,11 @@ instead of 50, against a slow disk's 20. Two of them failed. I guessed that a st
 
 The monitor also did not count deltas, so a full cache that took only deltas looked stalled (`MonitoredStoreTest`).
 
+## Thirty minutes beside other processes
+
+`peak.toml` ran at 400,000 operations/s for 1,800 s, by value, not pinned, with `queue.retention_size = "512MiB"` and `queue.max_size = "2GiB"`. Eight busy loops, builds and tests
+shared the 32 cores, at a load average of 38 to 90. There was no failover and no violation. The read p99 was 541 ms, and 0.44% of the requests failed.
+
 ## Limits
 
 - The floors are per replica and fixed. A disk that serves over 500 reads a second is slow only once a read has waited 3 s.

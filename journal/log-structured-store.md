@@ -113,3 +113,27 @@ shift of the hot set still refused 3,400 requests.
 
 **Bursts.** When the hot set is redrawn, reads double for a few seconds, and the p99 of those 5 s was 12 to 20 ms. A threshold on the queue depth would
 depend on the disk, and would be exceeded always under a high load. The rate against its own 30 s average cannot be.
+
+## At the full size
+
+[The run](../docs/performance.md#the-whole-density) cost 5.63 cores, where a quarter of the size had cost 4.87. The small runs, on another machine, had misled me.
+
+Between shifts of the hot set, the read p99 of 5 s was mostly 4.3 to 8 ms. In the first 5 s after each of the ten shifts it was 23 ms or more, and all refusals followed a shift.
+In one sampled shift, reads rose from 45,000 to 92,000 a second with 130 to 180 in flight, and their latency tripled, while one node's shards were 60 to 85% busy. So the
+disk is probably the limit, below the roofline's 115,000. The cleaner paused for only half a second, not the intended five: reads soon fell to the burst threshold of 1.5 times the average.
+
+Next to try: a lower threshold, more record cache for leaders, and 5 or 6 shard threads.
+
+A kill of each node at 133,000 operations/s stopped writes for 528 and 490 ms. The read p99 stayed above 5 ms until the next kill, and for about 55 s after that one.
+The command reached my timeout during its audit, so it gave no verdict and no restart times.
+
+## The cached main job, through checkpoints
+
+`peak.toml` at 1,000,000 operations/s, by reference, with 45 s of warm-up and 270 s measured, alternating. All six runs failed some limit. None had a violation or a failover, or over 0.25% stolen.
+
+| Build | Per server core | Errors | Read p99, ms | Write p99, ms | Disk bytes per stored record |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 68,900; 75,500; 73,300 | 0.015%; 0; 0 | 51; 4.5; 5.1 | 179; 61; 78 | 1,210 |
+| `29cbb87` | 81,100; **56,800**; 80,000 | 0; **8.5%**; 0.004% | 5.3; refused; 5.3 | 101; refused; 114 | 1,860 |
+
+The medians differ by 9%, but the second run collapsed for an unknown reason, and the tails of the other two are worse than 0.1.0's quiet runs.
