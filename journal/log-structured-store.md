@@ -100,7 +100,7 @@ below 5% mean little. The first three rows are from 8-core machines, which the g
 
 - More cache for leaders looked like the main gain. Doubling it saved 11% of the reads and no measurable CPU, since the miss ratio of a Zipf
   distribution falls with the logarithm of the cache. The same memory in deltas saved 23% of the disk's writes.
-- A fourth of the profile was once `KeyIndex.find`. Most of that was repeated lookups of one key; the leaf prefixes that followed gained nothing measurable. What remains is the copy of a 4 KiB leaf.
+- A fourth of the profile was once `KeyIndex.find`. Most of that was repeated lookups of one key; the leaf prefixes that followed (`a3e9083`) gained nothing measurable, and were removed after the runs below. What remains is the copy of a 4 KiB leaf.
 - 64 reads in flight per shard overflowed the device's queue of 256, and the refused reads went to threads. It is 24.
 - A small heap does not pay. Its live data is about 480 MB, and at 640 MiB the collector took a fifth of the CPU.
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 final class RoutingTest extends ScriptedSite {
   @Test
@@ -143,31 +144,25 @@ final class RoutingTest extends ScriptedSite {
   }
 
   @Test
-  void returnsToItsSeedOnceEveryListedNodeIsGone() throws Exception {
-    try (ScriptedNode seed = new ScriptedNode(0)) {
-      seed.publishTopology(createTopology(0, 1));
-      try (LinealClient running = LinealClient.connect(seed.getAddress())) {
-        await().until(() -> seed.countSubscribers() == 0);
-        leader.close();
-        standby.close();
-
-        seed.setHandler(attempt -> attempt.reply(Status.OK, 4));
-        seed.publishTopology(createSingleNodeTopology(0, seed.getAddress()));
-
-        await()
-            .ignoreExceptions()
-            .until(() -> running.get(KEY, ReadOptions.MONOTONIC).getVersion() == 4);
-      }
-    }
+  void returnsToItsSeedOnceEveryListedNodeIsGone() throws Throwable {
+    assertReturnsToSeedAfter(
+        () -> {
+          leader.close();
+          standby.close();
+        });
   }
 
   @Test
-  void returnsToItsSeedOnceEveryListedNodeIsRetired() throws Exception {
+  void returnsToItsSeedOnceEveryListedNodeIsRetired() throws Throwable {
+    assertReturnsToSeedAfter(this::retireNodes);
+  }
+
+  private void assertReturnsToSeedAfter(Executable fault) throws Throwable {
     try (ScriptedNode seed = new ScriptedNode(0)) {
       seed.publishTopology(createTopology(0, 1));
       try (LinealClient running = LinealClient.connect(seed.getAddress())) {
         await().until(() -> seed.countSubscribers() == 0);
-        retireNodes();
+        fault.execute();
 
         seed.setHandler(attempt -> attempt.reply(Status.OK, 4));
         seed.publishTopology(createSingleNodeTopology(0, seed.getAddress()));

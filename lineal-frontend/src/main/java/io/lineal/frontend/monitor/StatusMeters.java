@@ -65,7 +65,7 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     addGauge("store.disk.bytes", "Size of the segment files", tags, store.diskBytes());
     addGauge("store.live.bytes", "Current records in those files", tags, store.liveBytes());
     addCounter("store.hits", "Lookups answered from memory", tags, store.hitCount());
-    addCounter("store.misses", "Lookups that needed the disk", tags, store.missCount());
+    addCounter("store.misses", "Lookups of an uncached record", tags, store.missCount());
     addCounter("store.disk.reads", "Reads for any purpose", tags, store.diskReadCount());
   }
 

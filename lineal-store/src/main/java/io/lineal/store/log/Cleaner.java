@@ -125,12 +125,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
     } else if (idleNanos > MAX_SPARE_NANOS) {
       log.deleteSpareFiles();
     }
-    long outdatedBytes = candidates.stream().mapToLong(segment -> segment.outdatedBytes).sum();
-    policy.addMergeBudget(
-        log.getTotalOutdatedBytes(),
-        outdatedBytes / (log.getLiveBytes() + 1.0),
-        cache.getDeltaMemoryUsage());
-    Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
+    Segment victim =
+        policy.selectVictim(
+            candidates,
+            log.getLiveBytes(),
+            log.getTotalOutdatedBytes(),
+            cache.getDeltaMemoryUsage());
     if (victim == null) {
       tasks.schedule(POLL_NANOS, this::cleanNextSegment);
     } else {

@@ -63,7 +63,8 @@ final class CleaningPolicy {
    * Allows cleaning for the deltas since the last call, in proportion to how near all deltas are to
    * their limits. After a bulk load, waiting for a segment that is worth cleaning is too late.
    */
-  void addMergeBudget(long totalOutdatedBytes, double outdatedFraction, double deltaMemoryUsage) {
+  private void addMergeBudget(
+      long totalOutdatedBytes, double outdatedFraction, double deltaMemoryUsage) {
     if (outdatedFraction == 0) {
       return;
     }
@@ -77,15 +78,19 @@ final class CleaningPolicy {
   }
 
   /** Selects among {@code candidates}, oldest first, of a store with {@code liveBytes} in all. */
-  @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
+  @Nullable Segment selectVictim(
+      List<Segment> candidates, long liveBytes, long totalOutdatedBytes, double deltaMemoryUsage) {
     long deadBytes = 0;
+    long outdatedBytes = 0;
     Segment emptiest = null;
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
+      outdatedBytes += segment.outdatedBytes;
       if (emptiest == null || getLiveFraction(segment) < getLiveFraction(emptiest)) {
         emptiest = segment;
       }
     }
+    addMergeBudget(totalOutdatedBytes, outdatedBytes / (liveBytes + 1.0), deltaMemoryUsage);
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     long dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);

@@ -3,6 +3,7 @@ package io.lineal.store.log;
 import static io.lineal.store.log.IndexLeaf.ENTRY_HEADER_BYTES;
 import static io.lineal.store.log.IndexLeaf.FIRST_ENTRY;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.store.memory.PagePool;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyIndex {
   private static final int NO_LEAF = -1;
-  private static final int PREFIX_BYTES = 32;
   private static final int MAX_SPARSE_LEAF_BYTES = IndexLeaf.BYTES / 3;
 
   /** Leaves room for the prefix that the first key of a leaf cannot share. */
@@ -30,9 +30,6 @@ public final class KeyIndex {
 
   /** In key order: the slot of each leaf's first key, above the leaf's number in memory. */
   private long[] leaves = {0};
-
-  /** By leaf number: the start of its first key, which saves a search most reads of leaves. */
-  private byte[] prefixes = new byte[PREFIX_BYTES];
 
   private int leafCount = 1;
   private int targetSlot;
@@ -120,7 +117,7 @@ public final class KeyIndex {
   }
 
   public long getUsedBytes() {
-    return (long) leafCount * IndexLeaf.BYTES + (long) leaves.length * Long.BYTES + prefixes.length;
+    return (long) leafCount * IndexLeaf.BYTES + (long) leaves.length * Long.BYTES;
   }
 
   void release() {
@@ -142,7 +139,6 @@ public final class KeyIndex {
 
   /** Returns the position of the last leaf that starts at or before the target, or else 0. */
   private int findTargetLeaf() {
-    padPrefix(target, 0, targetLength);
     int low = 0;
     int high = leafCount - 1;
     while (low < high) {
@@ -160,12 +156,6 @@ public final class KeyIndex {
     int slot = (int) (reference >>> Integer.SIZE);
     if (slot != targetSlot) {
       return slot > targetSlot;
-    }
-    int prefix = (int) reference * PREFIX_BYTES;
-    int order =
-        Arrays.compareUnsigned(prefixes, prefix, prefix + PREFIX_BYTES, target, 0, PREFIX_BYTES);
-    if (order != 0) {
-      return order > 0;
     }
     int keyEnd = readFirstKey((int) reference, targetLength + 1);
     return Arrays.compareUnsigned(probe, ENTRY_HEADER_BYTES, keyEnd, target, 0, targetLength) > 0;
@@ -215,7 +205,6 @@ public final class KeyIndex {
     }
     if (leafCount == leaves.length) {
       leaves = Arrays.copyOf(leaves, 2 * leafCount);
-      prefixes = Arrays.copyOf(prefixes, leaves.length * PREFIX_BYTES);
     }
     position++;
     System.arraycopy(leaves, position, leaves, position + 1, leafCount - position);
@@ -248,8 +237,6 @@ public final class KeyIndex {
       targetSlot = getSlot(target, 0);
       leaves[findTargetLeaf()] += number - leafCount;
       memory.copy(getOffset(leafCount), getOffset(number), IndexLeaf.BYTES);
-      System.arraycopy(
-          prefixes, leafCount * PREFIX_BYTES, prefixes, number * PREFIX_BYTES, PREFIX_BYTES);
     }
     memory.resize(getOffset(leafCount));
     position = NO_LEAF;
@@ -264,7 +251,8 @@ public final class KeyIndex {
 
   private void loadLeaf(int leafPosition, IndexLeaf copy) {
     long offset = getOffset((int) leaves[leafPosition]);
-    memory.read(offset, copy.getBytes(), 0, IndexLeaf.BYTES);
+    memory.read(offset, copy.getBytes(), 0, FIRST_ENTRY);
+    memory.read(offset, copy.getBytes(), 0, Bytes.getUnsignedShort(copy.getBytes(), 0));
   }
 
   private void storeLeaf(int leafPosition) {
@@ -272,19 +260,6 @@ public final class KeyIndex {
     long slot = getSlot(leaf.getBytes(), FIRST_ENTRY + ENTRY_HEADER_BYTES);
     leaves[leafPosition] = slot << Integer.SIZE | number;
     memory.write(getOffset(number), leaf.getBytes(), 0, leaf.getLength());
-    System.arraycopy(
-        leaf.getBytes(),
-        FIRST_ENTRY + ENTRY_HEADER_BYTES,
-        prefixes,
-        number * PREFIX_BYTES,
-        PREFIX_BYTES);
-    padPrefix(
-        prefixes, number * PREFIX_BYTES, IndexLeaf.getSuffixLength(leaf.getBytes(), FIRST_ENTRY));
-  }
-
-  /** Zeros keep the order of short keys, although different ones may get equal prefixes. */
-  private static void padPrefix(byte[] bytes, int offset, int keyLength) {
-    Arrays.fill(bytes, offset + Math.min(keyLength, PREFIX_BYTES), offset + PREFIX_BYTES, (byte) 0);
   }
 
   private static int getSlot(byte[] bytes, int keyOffset) {
