@@ -2,21 +2,22 @@ package io.lineal.store.log;
 
 import static io.lineal.store.log.IndexLeaf.ENTRY_HEADER_BYTES;
 import static io.lineal.store.log.IndexLeaf.FIRST_ENTRY;
+import static io.lineal.store.log.LeafDirectory.NONE;
 
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.store.memory.PagePool;
 import io.lineal.store.memory.PagedBuffer;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every key of a store, in {@link Key} order: one sorted array of off-heap leaves. Keys are stored
+ * Every key of a store, in {@link Key} order: a directory of off-heap leaves. Keys are stored
  * whole, after their big-endian slot, so an absent key and a filtered scan need no disk read.
  */
 public final class KeyIndex {
-  private static final int NO_LEAF = -1;
+  private static final int FIRST_KEY = FIRST_ENTRY + ENTRY_HEADER_BYTES;
   private static final int MAX_SPARSE_LEAF_BYTES = IndexLeaf.BYTES / 3;
 
   /** Leaves room for the prefix that the first key of a leaf cannot share. */
@@ -27,16 +28,13 @@ public final class KeyIndex {
   private final IndexLeaf nextLeaf = new IndexLeaf();
   private final byte[] target = new byte[IndexLeaf.MAX_KEY_BYTES];
   private final byte[] probe = new byte[ENTRY_HEADER_BYTES + IndexLeaf.MAX_KEY_BYTES];
-
-  /** In key order: the slot of each leaf's first key, above the leaf's number in memory. */
-  private long[] leaves = {0};
-
-  private int leafCount = 1;
-  private int targetSlot;
+  private final LeafDirectory directory = new LeafDirectory();
+  private final IntPredicate isLeafAfterTarget = this::isAfterTarget;
+  private int leafCount;
   private int targetLength;
 
-  /** The position in {@link #leaves} of the one that {@link #leaf} holds. */
-  private int position = NO_LEAF;
+  /** The position in {@link #directory} of the leaf that {@link #leaf} holds. */
+  private long position = NONE;
 
   /** The key at whose entry {@link #leaf}'s cursor is. One operation looks a key up repeatedly. */
   private @Nullable Key foundKey;
@@ -51,9 +49,8 @@ public final class KeyIndex {
 
   KeyIndex(PagePool pool) {
     memory = new PagedBuffer(pool);
-    memory.resize(IndexLeaf.BYTES);
     leaf.setLength(FIRST_ENTRY);
-    storeLeaf(0);
+    addLeaf();
   }
 
   public @Nullable IndexEntry find(Key key) {
@@ -84,7 +81,7 @@ public final class KeyIndex {
       keyCount--;
       foundKey = null;
       leaf.remove(target);
-      storeLeaf(position);
+      storeLeaf();
       mergeSparseLeaf();
     }
     return previous;
@@ -104,10 +101,11 @@ public final class KeyIndex {
           return ScanPosition.after(key);
         }
       }
-      if (position == leafCount - 1) {
+      long next = directory.getNext(position);
+      if (next == NONE) {
         return null;
       }
-      selectLeaf(position + 1);
+      selectLeaf(next);
       leaf.rewind();
     }
   }
@@ -117,13 +115,13 @@ public final class KeyIndex {
   }
 
   public long getUsedBytes() {
-    return (long) leafCount * IndexLeaf.BYTES + (long) leaves.length * Long.BYTES;
+    return (long) leafCount * IndexLeaf.BYTES + LeafDirectory.computeUsedBytes(leafCount);
   }
 
   void release() {
     memory.release();
     foundKey = null;
-    position = NO_LEAF;
+    position = NONE;
   }
 
   private boolean seek(int slot, byte[] key) {
@@ -131,33 +129,17 @@ public final class KeyIndex {
     target[0] = (byte) (slot >>> Byte.SIZE);
     target[1] = (byte) slot;
     System.arraycopy(key, 0, target, Short.BYTES, key.length);
-    targetSlot = slot;
     targetLength = Short.BYTES + key.length;
     selectLeaf(findTargetLeaf());
     return leaf.seek(target, targetLength);
   }
 
-  /** Returns the position of the last leaf that starts at or before the target, or else 0. */
-  private int findTargetLeaf() {
-    int low = 0;
-    int high = leafCount - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (isAfterTarget(leaves[middle])) {
-        high = middle - 1;
-      } else {
-        low = middle;
-      }
-    }
-    return low;
+  private long findTargetLeaf() {
+    return directory.findLeaf(target, targetLength, isLeafAfterTarget);
   }
 
-  private boolean isAfterTarget(long reference) {
-    int slot = (int) (reference >>> Integer.SIZE);
-    if (slot != targetSlot) {
-      return slot > targetSlot;
-    }
-    int keyEnd = readFirstKey((int) reference, targetLength + 1);
+  private boolean isAfterTarget(int number) {
+    int keyEnd = readFirstKey(number, targetLength + 1);
     return Arrays.compareUnsigned(probe, ENTRY_HEADER_BYTES, keyEnd, target, 0, targetLength) > 0;
   }
 
@@ -174,97 +156,97 @@ public final class KeyIndex {
     if (leaf.getLength() > IndexLeaf.BYTES) {
       splitLeaf();
     } else if (changedEnd == leaf.getLength()) {
-      storeLeaf(position);
+      storeLeaf();
     } else {
       int start = leaf.getCursor();
-      memory.write(
-          getOffset((int) leaves[position]) + start, leaf.getBytes(), start, changedEnd - start);
+      long offset = getOffset(directory.getNumber(position));
+      memory.write(offset + start, leaf.getBytes(), start, changedEnd - start);
     }
   }
 
   private void splitLeaf() {
     foundKey = null;
     int length = leaf.getLength();
-    int nextLength = IndexLeaf.BYTES;
-    if (position < leafCount - 1) {
-      loadLeaf(position + 1, nextLeaf);
-      nextLength = nextLeaf.getLength();
-    }
+    int nextLength = tryLoadNextLeaf() ? nextLeaf.getLength() : IndexLeaf.BYTES;
     // Sharing with a neighbour that has room keeps leaves fuller than halving them would.
     int splitEntry = leaf.findEntryBefore((length + nextLength) / 2);
     boolean shares = length - splitEntry + nextLength <= MAX_SHARED_LEAF_BYTES;
     splitEntry = shares ? splitEntry : leaf.findSplitEntry();
     leaf.setLength(splitEntry);
-    storeLeaf(position);
+    storeLeaf();
     leaf.setLength(length);
     leaf.removeBefore(splitEntry);
     if (shares) {
       leaf.append(nextLeaf);
-      storeLeaf(++position);
-      return;
+      position = directory.getNext(position);
+      storeLeaf();
+    } else {
+      addLeaf();
     }
-    if (leafCount == leaves.length) {
-      leaves = Arrays.copyOf(leaves, 2 * leafCount);
-    }
-    position++;
-    System.arraycopy(leaves, position, leaves, position + 1, leafCount - position);
-    leaves[position] = leafCount++;
+  }
+
+  /** Stores {@link #leaf} as a new one, after the current position. */
+  private void addLeaf() {
+    position =
+        directory.addLeaf(position, leafCount++, leaf.getBytes(), FIRST_KEY, getFirstKeyLength());
     memory.resize(getOffset(leafCount));
-    storeLeaf(position);
+    storeLeaf();
   }
 
   private void mergeSparseLeaf() {
     if (leaf.getLength() == FIRST_ENTRY && leafCount > 1) {
       freeLeaf(position);
-    } else if (leaf.getLength() <= MAX_SPARSE_LEAF_BYTES && position < leafCount - 1) {
-      loadLeaf(position + 1, nextLeaf);
-      if (leaf.getLength() + nextLeaf.getLength() <= IndexLeaf.BYTES) {
-        leaf.append(nextLeaf);
-        storeLeaf(position);
-        freeLeaf(position + 1);
-      }
+    } else if (leaf.getLength() <= MAX_SPARSE_LEAF_BYTES
+        && tryLoadNextLeaf()
+        && leaf.getLength() + nextLeaf.getLength() <= IndexLeaf.BYTES) {
+      leaf.append(nextLeaf);
+      storeLeaf();
+      freeLeaf(directory.getNext(position));
     }
   }
 
   /** Keeps the memory dense, by moving the leaf with the highest number into the gap. */
-  private void freeLeaf(int freedPosition) {
-    int number = (int) leaves[freedPosition];
+  private void freeLeaf(long freedPosition) {
+    int number = directory.getNumber(freedPosition);
     leafCount--;
-    System.arraycopy(leaves, freedPosition + 1, leaves, freedPosition, leafCount - freedPosition);
+    directory.removeLeaf(freedPosition);
     if (number != leafCount) {
       targetLength = readFirstKey(leafCount, IndexLeaf.MAX_KEY_BYTES) - ENTRY_HEADER_BYTES;
       System.arraycopy(probe, ENTRY_HEADER_BYTES, target, 0, targetLength);
-      targetSlot = getSlot(target, 0);
-      leaves[findTargetLeaf()] += number - leafCount;
+      directory.setNumber(findTargetLeaf(), number);
       memory.copy(getOffset(leafCount), getOffset(number), IndexLeaf.BYTES);
     }
     memory.resize(getOffset(leafCount));
-    position = NO_LEAF;
+    position = NONE;
   }
 
-  private void selectLeaf(int newPosition) {
+  private void selectLeaf(long newPosition) {
     if (newPosition != position) {
       position = newPosition;
       loadLeaf(position, leaf);
     }
   }
 
-  private void loadLeaf(int leafPosition, IndexLeaf copy) {
-    long offset = getOffset((int) leaves[leafPosition]);
-    memory.read(offset, copy.getBytes(), 0, FIRST_ENTRY);
-    memory.read(offset, copy.getBytes(), 0, Bytes.getUnsignedShort(copy.getBytes(), 0));
+  private boolean tryLoadNextLeaf() {
+    long next = directory.getNext(position);
+    if (next != NONE) {
+      loadLeaf(next, nextLeaf);
+    }
+    return next != NONE;
   }
 
-  private void storeLeaf(int leafPosition) {
-    int number = (int) leaves[leafPosition];
-    long slot = getSlot(leaf.getBytes(), FIRST_ENTRY + ENTRY_HEADER_BYTES);
-    leaves[leafPosition] = slot << Integer.SIZE | number;
-    memory.write(getOffset(number), leaf.getBytes(), 0, leaf.getLength());
+  /** Copies the unused end too: reading the length first would wait for memory twice. */
+  private void loadLeaf(long leafPosition, IndexLeaf copy) {
+    memory.read(getOffset(directory.getNumber(leafPosition)), copy.getBytes(), 0, IndexLeaf.BYTES);
   }
 
-  private static int getSlot(byte[] bytes, int keyOffset) {
-    return Byte.toUnsignedInt(bytes[keyOffset]) << Byte.SIZE
-        | Byte.toUnsignedInt(bytes[keyOffset + 1]);
+  private void storeLeaf() {
+    position = directory.setFirstKey(position, leaf.getBytes(), FIRST_KEY, getFirstKeyLength());
+    memory.write(getOffset(directory.getNumber(position)), leaf.getBytes(), 0, leaf.getLength());
+  }
+
+  private int getFirstKeyLength() {
+    return IndexLeaf.getSuffixLength(leaf.getBytes(), FIRST_ENTRY);
   }
 
   private static long getOffset(int number) {

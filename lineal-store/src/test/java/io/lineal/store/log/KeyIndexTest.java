@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
 import io.lineal.store.memory.PagePool;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +57,29 @@ final class KeyIndexTest {
       }
     }
     assertThat(walkFrom(ScanPosition.atSlot(0))).isEqualTo(List.copyOf(expected.entrySet()));
+  }
+
+  @Test
+  void walkStartsInAnySlotWhileLeavesSpanSlots() {
+    Random random = new Random(7);
+    NavigableMap<Key, IndexEntry> expected = new TreeMap<>();
+    for (int operation = 0; operation < 200_000; operation++) {
+      Key key = Key.of("user:" + random.nextInt(30_000));
+      if (random.nextInt(100) < (operation / 50_000 % 2 == 0 ? 10 : 97)) {
+        assertThat(index.remove(key)).isEqualTo(expected.remove(key));
+      } else {
+        IndexEntry entry = createEntry(random);
+        assertThat(index.put(key, entry)).isEqualTo(expected.put(key, entry));
+      }
+      if (operation % 5000 == 0) {
+        int slot = random.nextInt(Slots.COUNT);
+        assertThat(walkFrom(ScanPosition.atSlot(slot)))
+            .isEqualTo(
+                expected.entrySet().stream()
+                    .filter(entry -> entry.getKey().getSlot() >= slot)
+                    .toList());
+      }
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,152 @@
+package io.lineal.store.log;
+
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Slots;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/**
+ * The order of a {@link KeyIndex}'s leaves. Each slot has one array for the leaves that start in
+ * it, with the start of each one's first key, so a search touches a few adjacent CPU cache lines
+ * and no leaf (journal/index-directory.md).
+ *
+ * <p>A <b>position</b> is a slot above an index in that slot's array. It is valid until an earlier
+ * leaf is added or removed. Keys start with their big-endian slot.
+ */
+final class LeafDirectory {
+  static final long NONE = -1;
+
+  /** An element is the zero-padded key prefix after the slot, then the leaf's number in memory. */
+  private static final int ELEMENT_BYTES = 32;
+
+  private static final int PREFIX_BYTES = ELEMENT_BYTES - Integer.BYTES;
+
+  private final byte[][] elementsBySlot = new byte[Slots.COUNT][];
+  private final BitSet usedSlots = new BitSet(Slots.COUNT);
+  private final byte[] targetPrefix = new byte[PREFIX_BYTES];
+
+  LeafDirectory() {
+    Arrays.fill(elementsBySlot, Bytes.EMPTY);
+  }
+
+  /**
+   * Returns the position of the last leaf that starts at or before {@code key}, or else the first.
+   *
+   * @param isLeafAfterKey decides, by its number, for a leaf whose prefix is that of {@code key}
+   */
+  long findLeaf(byte[] key, int keyLength, IntPredicate isLeafAfterKey) {
+    int slot = getSlot(key, 0);
+    byte[] elements = elementsBySlot[slot];
+    int low = 0;
+    writePrefix(key, 0, keyLength, targetPrefix, 0);
+    for (int high = elements.length / ELEMENT_BYTES; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int offset = middle * ELEMENT_BYTES;
+      int order =
+          Arrays.compareUnsigned(
+              elements, offset, offset + PREFIX_BYTES, targetPrefix, 0, PREFIX_BYTES);
+      if (order > 0
+          || (order == 0 && isLeafAfterKey.test(getNumber(createPosition(slot, middle))))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    long position = getPrevious(createPosition(slot, low));
+    return position == NONE ? createPosition(usedSlots.nextSetBit(0), 0) : position;
+  }
+
+  /** Returns {@link #NONE} for the last leaf. */
+  long getNext(long position) {
+    if (getOffset(position + 1) < getElements(position).length) {
+      return position + 1;
+    }
+    int slot = usedSlots.nextSetBit(getSlot(position) + 1);
+    return slot < 0 ? NONE : createPosition(slot, 0);
+  }
+
+  int getNumber(long position) {
+    return Bytes.getInt(getElements(position), getOffset(position) + PREFIX_BYTES);
+  }
+
+  void setNumber(long position, int number) {
+    Bytes.putInt(getElements(position), getOffset(position) + PREFIX_BYTES, number);
+  }
+
+  /** Adds a leaf after {@code previous}, or first for {@link #NONE}, and returns its position. */
+  long addLeaf(long previous, int number, byte[] firstKey, int keyOffset, int keyLength) {
+    int slot = getSlot(firstKey, keyOffset);
+    long position = getSlot(previous) == slot ? previous + 1 : createPosition(slot, 0);
+    int offset = getOffset(position);
+    byte[] elements = elementsBySlot[slot];
+    byte[] grown = Arrays.copyOf(elements, elements.length + ELEMENT_BYTES);
+    System.arraycopy(elements, offset, grown, offset + ELEMENT_BYTES, elements.length - offset);
+    writePrefix(firstKey, keyOffset, keyLength, grown, offset);
+    elementsBySlot[slot] = grown;
+    usedSlots.set(slot);
+    setNumber(position, number);
+    return position;
+  }
+
+  /** Changes a leaf's first key without changing the order, and returns the leaf's position. */
+  long setFirstKey(long position, byte[] firstKey, int keyOffset, int keyLength) {
+    if (getSlot(firstKey, keyOffset) == getSlot(position)) {
+      writePrefix(firstKey, keyOffset, keyLength, getElements(position), getOffset(position));
+      return position;
+    }
+    long previous = getPrevious(position);
+    int number = getNumber(position);
+    removeLeaf(position);
+    return addLeaf(previous, number, firstKey, keyOffset, keyLength);
+  }
+
+  void removeLeaf(long position) {
+    int offset = getOffset(position);
+    byte[] elements = getElements(position);
+    byte[] shrunk = Arrays.copyOf(elements, elements.length - ELEMENT_BYTES);
+    System.arraycopy(elements, offset + ELEMENT_BYTES, shrunk, offset, shrunk.length - offset);
+    elementsBySlot[getSlot(position)] = shrunk;
+    usedSlots.set(getSlot(position), shrunk.length > 0);
+  }
+
+  static long computeUsedBytes(int leafCount) {
+    return (long) leafCount * ELEMENT_BYTES;
+  }
+
+  private long getPrevious(long position) {
+    if (getOffset(position) > 0) {
+      return position - 1;
+    }
+    int slot = usedSlots.previousSetBit(getSlot(position) - 1);
+    return slot < 0 ? NONE : createPosition(slot, elementsBySlot[slot].length / ELEMENT_BYTES - 1);
+  }
+
+  private byte[] getElements(long position) {
+    return elementsBySlot[getSlot(position)];
+  }
+
+  /** Zeros keep the order of short keys, although different ones may get equal prefixes. */
+  private static void writePrefix(
+      byte[] key, int keyOffset, int keyLength, byte[] target, int offset) {
+    int length = Math.clamp(keyLength - Short.BYTES, 0, PREFIX_BYTES);
+    System.arraycopy(key, keyOffset + Short.BYTES, target, offset, length);
+    Arrays.fill(target, offset + length, offset + PREFIX_BYTES, (byte) 0);
+  }
+
+  private static long createPosition(int slot, int index) {
+    return (long) slot << Integer.SIZE | index;
+  }
+
+  private static int getOffset(long position) {
+    return (int) position * ELEMENT_BYTES;
+  }
+
+  private static int getSlot(long position) {
+    return (int) (position >> Integer.SIZE);
+  }
+
+  private static int getSlot(byte[] key, int offset) {
+    return Byte.toUnsignedInt(key[offset]) << Byte.SIZE | Byte.toUnsignedInt(key[offset + 1]);
+  }
+}
