@@ -5,6 +5,7 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * T1: the results of recent writes, by write ID and by key.
  *
- * <p>Entries sit in a ring in arrival order and have consecutive numbers. Two hash tables chain
- * them from newest to oldest. A chain ends at the first number below {@code oldest}, so expiry only
- * has to advance that counter, and the collector sees three arrays however many writes there are.
+ * <p>Entries sit in a ring of pages in arrival order and have consecutive numbers. Two hash tables
+ * chain them from newest to oldest. A chain ends at the first number below {@code oldest}, so
+ * expiry only has to advance that counter. Expired pages are dropped, so a burst of writes keeps
+ * little memory.
  */
 public final class RecentWrites {
   /** Longer than any timeout, with room for clock drift. */
@@ -36,9 +38,12 @@ public final class RecentWrites {
   private static final int LINKS = 5;
 
   private static final int ENTRY_LENGTH = 6;
+  private static final int PAGE_ENTRY_COUNT = 256;
+  private static final long[] NO_PAGE = {};
 
   private final LongSupplier clockNanos;
-  private long[] entries = new long[INITIAL_CAPACITY * ENTRY_LENGTH];
+  private long[][] pages = createPageTable(INITIAL_CAPACITY);
+  private long[] sparePage = NO_PAGE;
   private int[] newestById = new int[INITIAL_CAPACITY];
   private int[] newestByKey = new int[INITIAL_CAPACITY];
   private long oldest = FIRST_NUMBER;
@@ -66,10 +71,9 @@ public final class RecentWrites {
   /** Passes on the writes that have not expired. Requires {@link #isStorable}. */
   void store(StoredWrites.Encoder encoder) {
     for (long number = oldest; number < next; number++) {
-      int offset = getOffset(number);
-      RecentWrite write = getUnexpired(offset);
+      RecentWrite write = getUnexpired(number);
       if (write != null) {
-        encoder.add(entries[offset + KEY_HASH], write);
+        encoder.add(getField(number, KEY_HASH), write);
       }
     }
   }
@@ -83,6 +87,7 @@ public final class RecentWrites {
     if (next - oldest == newestById.length) {
       growTable();
     }
+    long[] entries = acquirePage(next);
     int offset = getOffset(next);
     entries[offset + KEY_HASH] = key.getHash();
     entries[offset + WRITE_ID] = write.writeId();
@@ -98,11 +103,10 @@ public final class RecentWrites {
     adoptRestored(key);
     long number = resolveLink(newestById[getBucket(key.getHash() ^ writeId)], next);
     while (number >= oldest) {
-      int offset = getOffset(number);
-      if (entries[offset + WRITE_ID] == writeId && entries[offset + KEY_HASH] == key.getHash()) {
-        return getUnexpired(offset);
+      if (getField(number, WRITE_ID) == writeId && getField(number, KEY_HASH) == key.getHash()) {
+        return getUnexpired(number);
       }
-      number = resolveLink((int) (entries[offset + LINKS] >>> Integer.SIZE), number);
+      number = resolveLink((int) (getField(number, LINKS) >>> Integer.SIZE), number);
     }
     return null;
   }
@@ -113,12 +117,11 @@ public final class RecentWrites {
     List<RecentWrite> writes = new ArrayList<>();
     long number = resolveLink(newestByKey[getBucket(key.getHash())], next);
     while (number >= oldest && writes.size() <= Change.MAX_RECENT_WRITE_COUNT) {
-      int offset = getOffset(number);
-      RecentWrite write = entries[offset + KEY_HASH] == key.getHash() ? getUnexpired(offset) : null;
+      RecentWrite write = getField(number, KEY_HASH) == key.getHash() ? getUnexpired(number) : null;
       if (write != null) {
         writes.add(write);
       }
-      number = resolveLink((int) entries[offset + LINKS], number);
+      number = resolveLink((int) getField(number, LINKS), number);
     }
     return writes.size() <= Change.MAX_RECENT_WRITE_COUNT ? writes : null;
   }
@@ -140,25 +143,30 @@ public final class RecentWrites {
   }
 
   private void removeExpired(long nowNanos) {
-    while (oldest < next && entries[getOffset(oldest) + EXPIRY_NANOS] - nowNanos < 0) {
+    while (oldest < next && getField(oldest, EXPIRY_NANOS) - nowNanos < 0) {
+      if (getOffset(oldest + 1) == 0) {
+        sparePage = pages[getPageIndex(pages, oldest)];
+        pages[getPageIndex(pages, oldest)] = NO_PAGE;
+      }
       oldest++;
     }
   }
 
-  private @Nullable RecentWrite getUnexpired(int offset) {
-    long remainingNanos = entries[offset + EXPIRY_NANOS] - clockNanos.getAsLong();
+  private @Nullable RecentWrite getUnexpired(long number) {
+    long remainingNanos = getField(number, EXPIRY_NANOS) - clockNanos.getAsLong();
     if (remainingNanos <= 0) {
       return null;
     }
     int remainingMillis = (int) Math.ceilDiv(remainingNanos, TimeUnit.MILLISECONDS.toNanos(1));
     return new RecentWrite(
-        entries[offset + WRITE_ID],
-        entries[offset + VERSION],
-        (int) entries[offset + AFFECTED_COUNT],
+        getField(number, WRITE_ID),
+        getField(number, VERSION),
+        (int) getField(number, AFFECTED_COUNT),
         remainingMillis);
   }
 
   private void linkWrite(long number) {
+    long[] entries = pages[getPageIndex(pages, number)];
     int offset = getOffset(number);
     int idBucket = getBucket(entries[offset + KEY_HASH] ^ entries[offset + WRITE_ID]);
     int keyBucket = getBucket(entries[offset + KEY_HASH]);
@@ -178,20 +186,44 @@ public final class RecentWrites {
   }
 
   private void growTable() {
-    long[] previousEntries = entries;
-    int previousCapacity = newestById.length;
-    entries = new long[2 * previousEntries.length];
-    newestById = new int[2 * previousCapacity];
-    newestByKey = new int[2 * previousCapacity];
+    int capacity = 2 * newestById.length;
+    long[][] previousPages = pages;
+    pages = createPageTable(capacity);
+    newestById = new int[capacity];
+    newestByKey = new int[capacity];
     for (long number = oldest; number < next; number++) {
-      int previousOffset = ((int) number & (previousCapacity - 1)) * ENTRY_LENGTH;
-      System.arraycopy(previousEntries, previousOffset, entries, getOffset(number), ENTRY_LENGTH);
+      pages[getPageIndex(pages, number)] = previousPages[getPageIndex(previousPages, number)];
       linkWrite(number);
     }
   }
 
-  private int getOffset(long number) {
-    return getBucket(number) * ENTRY_LENGTH;
+  /** Reuses the last expired page: a new one would live long enough to need a full collection. */
+  private long[] acquirePage(long number) {
+    int index = getPageIndex(pages, number);
+    if (pages[index].length == 0) {
+      pages[index] = sparePage.length == 0 ? new long[PAGE_ENTRY_COUNT * ENTRY_LENGTH] : sparePage;
+      sparePage = NO_PAGE;
+    }
+    return pages[index];
+  }
+
+  private long getField(long number, int field) {
+    return pages[getPageIndex(pages, number)][getOffset(number) + field];
+  }
+
+  /** Has room for twice {@code capacity}, because the first and the last page are partly used. */
+  private static long[][] createPageTable(int capacity) {
+    long[][] table = new long[2 * Math.ceilDiv(capacity, PAGE_ENTRY_COUNT)][];
+    Arrays.fill(table, NO_PAGE);
+    return table;
+  }
+
+  private static int getPageIndex(long[][] table, long number) {
+    return (int) (number / PAGE_ENTRY_COUNT) & (table.length - 1);
+  }
+
+  private static int getOffset(long number) {
+    return ((int) number & (PAGE_ENTRY_COUNT - 1)) * ENTRY_LENGTH;
   }
 
   private int getBucket(long hash) {
