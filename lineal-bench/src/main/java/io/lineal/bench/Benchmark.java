@@ -23,6 +23,9 @@ import java.util.OptionalLong;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
+  /** A run leaves a few users deleted. Reading one again costs less than scanning this many. */
+  private static final int USERS_PER_REREAD = 200;
+
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
 
   private final Driver driver;
@@ -135,18 +138,24 @@ public final class Benchmark {
     printProgress("Scanning for the versions and masters of existing records");
     KeyOwnership ownership = new KeyOwnership(workload, driver::ownsKey);
     ExpectedState state = new ExpectedState(workload, rate, ownership);
-    int[] incompleteUsers = InitialScan.scanStore(driver, state).getIncompleteUsers();
+    InitialScan scan = InitialScan.scanStore(driver, state);
+    int[] incompleteUsers = scan.getIncompleteUsers();
     if (incompleteUsers.length == 0) {
       return state;
     }
     loadUsers(state, incompleteUsers);
-    ExpectedState loadedState = new ExpectedState(workload, rate, ownership);
-    int absentCount = InitialScan.scanStore(driver, loadedState).getIncompleteUsers().length;
+    if (incompleteUsers.length <= workload.recordCount() / USERS_PER_REREAD) {
+      scan.readIncompleteUsers(driver);
+    } else {
+      state = new ExpectedState(workload, rate, ownership);
+      scan = InitialScan.scanStore(driver, state);
+    }
+    int absentCount = scan.getIncompleteUsers().length;
     if (absentCount > 0) {
       throw new IllegalStateException(
           absentCount + " records are absent or incomplete although their load was acknowledged");
     }
-    return loadedState;
+    return state;
   }
 
   private void loadUsers(ExpectedState state, int[] users)

@@ -157,6 +157,19 @@ class BenchmarkTest {
   }
 
   @Test
+  void singleAbsentRecordIsLoadedAndCheckedLikeTheOthers() throws Exception {
+    FakeStore store = new FakeStore(Bug.NONE);
+    Workload workload = createWorkload(Map.of(OperationType.UPDATE, 1.0)).withRecordCount(400);
+    runWorkload(store, workload);
+
+    Report report = runWorkload(store, workload.withRecordCount(401));
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.audit().keyCount()).isEqualTo(401);
+    assertThat(store.getLoadCount()).isEqualTo(401);
+  }
+
+  @Test
   void secondRunRestoresDeletedRecords() throws Exception {
     FakeStore store = new FakeStore(Bug.NONE);
     runWorkload(store, createWorkload(Map.of(OperationType.DELETE, 1.0)));

@@ -1,10 +1,13 @@
 package io.lineal.bench.verify;
 
+import io.lineal.bench.driver.Connection;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.ReplicaScanner;
 import io.lineal.bench.workload.KeySpace;
 import io.lineal.bench.workload.RecordCodec;
 import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +47,17 @@ public final class InitialScan {
   /** Returns the users whose record is absent or lacks fields, and must be loaded. */
   public synchronized int[] getIncompleteUsers() {
     return incompleteUsers.stream().toArray();
+  }
+
+  /** Learns the users that were incomplete again, after their load has reached every replica. */
+  public void readIncompleteUsers(Driver driver) throws IOException {
+    ReadChecker checker = new ReadChecker(state);
+    try (Connection connection = driver.connect(0)) {
+      for (int user : getIncompleteUsers()) {
+        Key key = state.getKeySpace().createKey(user);
+        addRecord(connection.readRecords(List.of(key)).join().getFirst().getOrThrow(), checker);
+      }
+    }
   }
 
   private static ReplicaScanner selectReplica(Driver driver, int partition) {
