@@ -362,6 +362,11 @@ final class CachedStore implements PartitionStore {
     }
 
     @Override
+    public void prefetch(List<Key> keys) {
+      cache.prefetch(keys);
+    }
+
+    @Override
     public boolean needsWarming() {
       return !isFullyCached() && !isAbove(WARM_FRACTION);
     }

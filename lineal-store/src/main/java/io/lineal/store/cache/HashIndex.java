@@ -28,10 +28,11 @@ final class HashIndex {
   private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
   private static final int BUCKET_MASK = BUCKET_COUNT - 1;
   private static final int MAX_TABLE_SIZE = BUCKET_COUNT * 3 / 4;
+  private static final int MAX_PREFETCH_KEY_COUNT = 256;
 
   private final PagedBuffer buckets;
   private final long[] splitScratch = new long[BUCKET_COUNT];
-  private final long[] prefetchedEntries = new long[32];
+  private final long[] prefetchedEntries = new long[MAX_PREFETCH_KEY_COUNT];
   private int[] directory = {0};
   private int[] tableSizes = {0};
   private int[] tableDepths = {0};

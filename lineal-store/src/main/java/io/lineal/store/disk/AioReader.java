@@ -2,6 +2,7 @@ package io.lineal.store.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.store.memory.NativeMemory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,7 +22,12 @@ public final class AioReader implements DiskReader, AutoCloseable {
 
   private static final int MAX_BYTES_IN_FLIGHT = 4 << 20;
 
+  /** Each tag has a buffer for a typical record, which saves that read an allocation. */
+  private static final int TAG_BUFFER_BYTES = 2 * StoreFile.BLOCK_BYTES;
+
   private final AioContext context = new AioContext(MAX_READS_IN_FLIGHT);
+  private final long tagBuffers =
+      NativeMemory.allocateAligned(StoreFile.BLOCK_BYTES, MAX_READS_IN_FLIGHT * TAG_BUFFER_BYTES);
   private final Queue<Request> waitingRequests = new ArrayDeque<>();
   private final @Nullable Submission[] submissions = new Submission[MAX_READS_IN_FLIGHT];
   private final AioContext.ResultHandler resultHandler = this::handleResult;
@@ -79,6 +85,7 @@ public final class AioReader implements DiskReader, AutoCloseable {
         submission.read().close();
       }
     }
+    NativeMemory.free(tagBuffers);
   }
 
   private boolean canSubmit() {
@@ -98,12 +105,17 @@ public final class AioReader implements DiskReader, AutoCloseable {
     submitScheduled = false;
     while (canSubmit()) {
       Request request = waitingRequests.remove();
-      AlignedRead read = request.file().alignRead(request.offset(), request.length());
       int tag = Long.numberOfTrailingZeros(~usedTags);
+      long tagBuffer = tagBuffers + (long) tag * TAG_BUFFER_BYTES;
+      AlignedRead read =
+          request.file().alignRead(request.offset(), request.length(), tagBuffer, TAG_BUFFER_BYTES);
       usedTags |= 1L << tag;
       bytesInFlight += request.length();
       submissions[tag] = new Submission(request, read);
       context.prepareRead(tag, request.file().getDescriptor(), read);
+    }
+    if (waitingRequests.size() >= MAX_READS_IN_FLIGHT) {
+      burstDetector.recordQueueing(System.nanoTime());
     }
     context.submitReads(resultHandler);
   }

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
  * The buffer of one direct read, which covers the requested bytes with whole sectors.
  *
  * @param skippedLength the bytes that precede the requested ones
+ * @param ownsBuffer false if the buffer belongs to the caller
  */
 record AlignedRead(
     long address,
@@ -16,19 +17,24 @@ record AlignedRead(
     long fileOffset,
     int alignment,
     int skippedLength,
-    int requestedLength)
+    int requestedLength,
+    boolean ownsBuffer)
     implements AutoCloseable {
 
-  static AlignedRead allocate(long offset, int requestedLength, int alignment) {
+  /** Uses the caller's block-aligned spare buffer if it is long enough, and else allocates one. */
+  static AlignedRead create(
+      long offset, int requestedLength, int alignment, long spareAddress, int spareLength) {
     int skippedLength = (int) (offset & (alignment - 1));
     int length = (skippedLength + requestedLength + alignment - 1) & -alignment;
+    boolean ownsBuffer = length > spareLength;
     return new AlignedRead(
-        NativeMemory.allocateAligned(alignment, length),
+        ownsBuffer ? NativeMemory.allocateAligned(alignment, length) : spareAddress,
         length,
         offset - skippedLength,
         alignment,
         skippedLength,
-        requestedLength);
+        requestedLength,
+        ownsBuffer);
   }
 
   /** Copies the requested bytes that a read of {@code readLength} got, and returns their count. */
@@ -40,6 +46,8 @@ record AlignedRead(
 
   @Override
   public void close() {
-    NativeMemory.free(address);
+    if (ownsBuffer) {
+      NativeMemory.free(address);
+    }
   }
 }

@@ -2,9 +2,13 @@ package io.lineal.store.disk;
 
 import java.time.Duration;
 
-/** Tells when a count grows much faster than on average, as reads do when the hot keys change. */
+/**
+ * Tells when reads are much more frequent than on average, as when the hot keys change, or queue
+ * up. The rate alone is not enough, because a saturated disk limits it.
+ */
 final class BurstDetector {
   private static final long SAMPLE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long QUEUEING_HOLD_NANOS = Duration.ofMillis(200).toNanos();
   private static final double AVERAGE_SECONDS = 30;
   private static final double BURST_FACTOR = 1.5;
 
@@ -13,11 +17,18 @@ final class BurstDetector {
 
   private long sampleNanos;
   private long sampleCount;
+  private long queueingEndNanos;
   private double averageRate;
   private boolean inBurst;
 
   BurstDetector(long nowNanos) {
     sampleNanos = nowNanos;
+    queueingEndNanos = nowNanos;
+  }
+
+  /** Notes that as many reads wait as the disk may be given at once. */
+  void recordQueueing(long nowNanos) {
+    queueingEndNanos = nowNanos + QUEUEING_HOLD_NANOS;
   }
 
   boolean isInBurst(long nowNanos, long totalCount) {
@@ -29,6 +40,6 @@ final class BurstDetector {
       sampleNanos = nowNanos;
       sampleCount = totalCount;
     }
-    return inBurst;
+    return inBurst || nowNanos - queueingEndNanos < 0;
   }
 }

@@ -16,6 +16,7 @@ final class DirectFile implements StoreFile {
   private static final int AT_FDCWD = -100;
   private static final int O_RDWR = 0x2;
   private static final int O_CREAT = 0x40;
+  private static final int O_NOATIME = 0x40000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0b110_000_000;
   private static final int SECTOR_BYTES = 512;
@@ -31,7 +32,7 @@ final class DirectFile implements StoreFile {
     this.path = path;
     try (Arena arena = Arena.ofConfined()) {
       byte[] name = (path + "\0").getBytes(PATH_CHARSET);
-      long flags = O_RDWR | O_CREAT | O_CLOEXEC | Libc.O_DIRECT;
+      long flags = O_RDWR | O_CREAT | O_NOATIME | O_CLOEXEC | Libc.O_DIRECT;
       long address = arena.allocateFrom(JAVA_BYTE, name).address();
       long result = Libc.invoke(Call.OPENAT, AT_FDCWD, address, flags, OWNER_READ_WRITE);
       descriptor = (int) Libc.checkResult(result, "open, for direct I/O,", path);
@@ -43,13 +44,13 @@ final class DirectFile implements StoreFile {
   }
 
   /** Returns the extent that a direct read of these bytes must cover. */
-  AlignedRead alignRead(long offset, int length) {
-    return AlignedRead.allocate(offset, length, readAlignment);
+  AlignedRead alignRead(long offset, int length, long spareAddress, int spareLength) {
+    return AlignedRead.create(offset, length, readAlignment, spareAddress, spareLength);
   }
 
   @Override
   public int read(long offset, byte[] target, int length) throws IOException {
-    try (AlignedRead read = alignRead(offset, length)) {
+    try (AlignedRead read = alignRead(offset, length, 0, 0)) {
       long result =
           Libc.invoke(Call.PREAD, descriptor, read.address(), read.length(), read.fileOffset());
       if (result == -Libc.EINVAL && read.alignment() < BLOCK_BYTES) {

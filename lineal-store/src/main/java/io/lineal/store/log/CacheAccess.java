@@ -1,10 +1,14 @@
 package io.lineal.store.log;
 
 import io.lineal.protocol.Key;
+import java.util.List;
 
 /** What the {@link Cleaner} and the {@link Warmer} need from the record cache. */
 public interface CacheAccess {
   boolean isCached(Key key);
+
+  /** Makes the following lookups of {@code keys} faster. */
+  void prefetch(List<Key> keys);
 
   /** Returns true while adding records evicts none, and some are not cached. */
   boolean needsWarming();

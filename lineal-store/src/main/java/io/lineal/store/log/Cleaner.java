@@ -20,8 +20,13 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   private static final long MAX_SPARE_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** Without a backlog a segment is cleaned slowly, because a burst would delay clients' reads. */
-  private static final long STEP_PERIOD_NANOS = Duration.ofMillis(6).toNanos();
+  /**
+   * The period of steps at an urgency of 1, above which they are not paced. Below it the pace is
+   * proportional, because cleaning in spurts delays clients' reads.
+   */
+  private static final long STEP_PERIOD_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final double MIN_URGENCY = 0.2;
 
   private final RecordLog log;
   private final StoreTasks tasks;
@@ -50,8 +55,10 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
-    boolean due = tasks.getNanos() - stepNanos > STEP_PERIOD_NANOS && !tasks.isInReadBurst();
-    boolean ready = log.hasRoom() && (due || policy.hasBacklog());
+    double urgency = Math.max(policy.getUrgency(), MIN_URGENCY);
+    boolean due =
+        urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !tasks.isInReadBurst();
+    boolean ready = log.hasRoom() && (due || urgency > 1);
     if (ready) {
       stepNanos = tasks.getNanos();
     }

@@ -40,7 +40,7 @@ final class CleaningPolicy {
   private long oldSegmentNanos;
   private long budgetedOutdatedBytes;
   private long mergeBudgetBytes;
-  private boolean backlog;
+  private double urgency;
   private boolean behind;
 
   CleaningPolicy(StoreTasks tasks, int segmentBytes) {
@@ -54,9 +54,9 @@ final class CleaningPolicy {
     return behind;
   }
 
-  /** Returns true if the last selection found more cleaning due than may be postponed. */
-  boolean hasBacklog() {
-    return backlog;
+  /** Returns the cleaning that was due at the last selection, over what may be postponed. */
+  double getUrgency() {
+    return urgency;
   }
 
   /**
@@ -94,7 +94,7 @@ final class CleaningPolicy {
     behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
     long dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
-    backlog = dueBytes > MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes;
+    urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes);
     if (emptiest != null && dueBytes > segmentBytes) {
       mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
       return emptiest;

@@ -103,6 +103,7 @@ final class SegmentWalk {
         start,
         last.offset() + last.length() - start,
         (bytes, length) -> {
+          log.getDeltaCells().prefetch(needed.stream().map(Summary.Item::key).toList());
           needed.forEach(item -> visitItem(segment, item, bytes, start, length));
           tasks.execute(() -> runStep(segment, items));
         });
@@ -110,11 +111,7 @@ final class SegmentWalk {
 
   private List<Summary.Item> selectItems(Segment segment, Summary.Reader items) {
     List<Summary.Item> needed = new ArrayList<>();
-    int endOffset = items.getEntryOffset() + MAX_READ_BYTES;
-    for (int count = 0;
-        count < MAX_STEP_ITEM_COUNT && items.hasNext() && items.getEntryOffset() < endOffset;
-        count++) {
-      Summary.Item item = items.next();
+    for (Summary.Item item : takeItems(items)) {
       if (item.isDelta()) {
         visitor.visitDelta(item.key(), item.entry());
       } else if (item.entry().isRemoval()) {
@@ -128,6 +125,20 @@ final class SegmentWalk {
       }
     }
     return needed;
+  }
+
+  private List<Summary.Item> takeItems(Summary.Reader items) {
+    List<Summary.Item> taken = new ArrayList<>();
+    List<Key> keys = new ArrayList<>();
+    int endOffset = items.getEntryOffset() + MAX_READ_BYTES;
+    while (taken.size() < MAX_STEP_ITEM_COUNT
+        && items.hasNext()
+        && items.getEntryOffset() < endOffset) {
+      taken.add(items.next());
+      keys.add(taken.getLast().key());
+    }
+    cache.prefetch(keys);
+    return taken;
   }
 
   private void visitItem(Segment segment, Summary.Item item, byte[] bytes, int start, int length) {

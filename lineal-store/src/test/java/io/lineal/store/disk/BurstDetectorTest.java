@@ -22,6 +22,16 @@ final class BurstDetectorTest {
     assertThat(isInBurstAfter(1, 1000)).isFalse();
   }
 
+  @Test
+  void queueingIsABurstAtTheAverageRate() {
+    assertThat(isInBurstAfter(120, 5000)).isFalse();
+
+    detector.recordQueueing(nowNanos);
+
+    assertThat(detector.isInBurst(nowNanos, totalCount)).isTrue();
+    assertThat(isInBurstAfter(1, 5000)).isFalse();
+  }
+
   private boolean isInBurstAfter(int seconds, int rate) {
     boolean inBurst = false;
     for (int sample = 0; sample < 10 * seconds; sample++) {
