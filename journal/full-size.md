@@ -85,7 +85,7 @@ In the rehearsal all 110 nodes started at once. Four queue nodes stayed `INCOMPL
 40 shares had a partition that could not open its log. From the code, not from a test: `CatchUp.mayServe` counts the site's record as history.
 Once storage nodes have created logs, an ensemble with two members that have never served looks like one whose majority lost its data.
 
-Starting again from empty directories, with the storage nodes only after every bookie port listened, worked. **This is not fixed.**
+Starting again from empty directories, with the storage nodes only after every bookie port listened, worked. [queue-first-start.md](queue-first-start.md) has the later fix.
 The rehearsal therefore covered only the load and the scan of 16 shares.
 
 ### The generator's memory

@@ -75,7 +75,8 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    *
    * @param rememberedIncarnation what an earlier call returned, or null on a node's first start
    * @return the queue's incarnation, for the caller to persist
-   * @throws IOException if the queue is unreachable; the caller retries
+   * @throws IOException if the queue is unreachable, or is new and has a node that is not ready;
+   *     the caller retries
    */
   public UUID joinCluster(ClusterIdentity identity, @Nullable UUID rememberedIncarnation)
       throws IOException, QueueMismatchException {
@@ -86,6 +87,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
         throw QueueMismatchException.forLostQueue(
             "it is empty, but this node has used incarnation " + rememberedIncarnation);
       }
+      checkAllNodesReady();
       byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode();
       metadata.compareAndSet(SiteRecord.PATH, MetadataStore.ABSENT, proposal, deadline);
       value = metadata.read(SiteRecord.PATH, deadline);
@@ -108,6 +110,19 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     warmUp(createWarmUpLog(stored));
     site = stored;
     return stored.incarnation();
+  }
+
+  /**
+   * Q6: once the site's record exists, {@link CatchUp} treats an empty disk as a lost one. Two
+   * nodes of one ensemble that had never served would then be a lost majority, and never serve.
+   */
+  private void checkAllNodesReady() throws IOException {
+    for (QueueNodeAddress node : configuredNodes) {
+      if (!QueueNode.isReady(node, metadata.getSite(), tls)) {
+        throw new IOException(
+            "a new site needs all its queue nodes, and " + node.getBookieId() + " is not ready");
+      }
+    }
   }
 
   /** Returns the result of {@link #joinCluster}, which must have succeeded. */
