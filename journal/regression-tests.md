@@ -1,10 +1,12 @@
 # Tests that fail on 0.1.0
 
 Each test was copied into a checkout of 0178a9a and run once, unless the row links to an earlier run. Methods and assertions that need
-a newer API were removed. A1, B7, B8 and B10 concern the queue, and are not in this table.
+a newer API were removed. `QueueAddressTest` and `ServerOptionsTest` use only `bin/lineal`, commands and files, and ran unchanged.
+Their lookups block for ever instead of for 5 s, so that no assertion depends on a latency.
 
 | Fault | Test | On 0.1.0 |
 | --- | --- | --- |
+| A1, a queue node counted twice | `QueueAddressTest.queueNodeAtTwoMembersAddressesIsNoMajority`; the check `reused-address` | A write succeeds with one of three queue nodes alive; [P1](fault-sandbox.md#results) |
 | A2, a suspension | `ClientPauseTest.retryHasExpiredIfOnlyTheServersClockCountedThePause`; the checks `suspended-client` and `suspended-leader` | The retry had not expired; [P9, P4 and R2](fault-sandbox.md#results) |
 | A3, stale default reads | `ReadDefaultsTest.anotherSiteNeverShowsTheOldPassword` | [436 to 748 old passwords in 1,000 reads](read-defaults.md) |
 | A4, `READONLY` lowers a required level | `RedisReadLevelTest.selectsLevel` | `ANY` instead of `LATEST` in three cases with `redis.reads_latest` |
@@ -22,17 +24,22 @@ a newer API were removed. A1, B7, B8 and B10 concern the queue, and are not in t
 | B4, a slow standby | `SlowStandbyScenarioTest` | Three of four methods fail; [gaps of 14.6 and 39.7 s on real processes](back-pressure.md) |
 | B5, `timeout_ms=1` | `ExtremeRequestTest.httpReadsWithTheShortestTimeout` | A request gets no reply for 60 s |
 | B6, a multi-get overflows its token | `HttpReadLevelTest.multiGetIsNotRaisedByItsOwnKeys` | Five of six cases fail, four because the reads are raised to `LATEST` |
+| B7, a silent connection | `QueueAddressTest.leaderFollowsAQueueNodeFromASilentAddressToANewOne`; the check `new-address` | No write for 60 s once a second queue node is dead; [a gap of 12.5 s](fault-sandbox.md#results) |
+| B8, a slow lookup | `QueueAddressTest.writesSucceedWhileTheLookupOfADeadQueueNodeBlocks` | A write times out, with the lookup on the thread `shard0-7-1` |
+| B8, a reverse lookup under TLS | `QueueAddressTest.tlsConnectionToARestartedQueueNodeNeedsNoReverseLookup` | A write times out, with the lookup on `BookKeeperClientWorker` |
 | B9, a flipped byte in each replica | `DamagedRecordTest` | In both cases a node still waits for a readable replica after 60 s |
+| B10, another site's disk | `QueueAddressTest.onlyTheQueueNodeWithAnotherSitesDiskExits` | The node with that disk still runs after 60 s |
 | B11, seeds | `RoutingTest.returnsToItsSeedOnceEveryListedNodeIsGone` | No read succeeds in 10 s |
-| B11, names with `_`, and `listen_host` | `HostPortTest`, `ClusterConfigTest` | Not run, because the class and the setting do not exist in 0.1.0 |
+| B11, names with `_` | `ServerOptionsTest.commandReachesAHostNameWithAnUnderscore` | `address is 'app_store_1:15605'; expected host:port` |
+| B11, `listen_host` | `ServerOptionsTest.nodeListensOnItsListenHostInsteadOfItsHost` | The node exits: `unknown key` |
 | B12, a catch-up on a slow link | `SlowLinkScenarioTest.catchUpUsesTheLinkAndStarvesNoRequest` | Requests exceed the limit of 1.5 s, or end as `UNKNOWN` or `UNREACHABLE` |
 | B13, live leaders are replaced | `HealthScenarioTest.starvedLeaderIsKept`, `HandoverScenarioTest.stoppingLeaderHandsOverToAStarvedStandby` | Epoch 6 instead of 1; an `UNKNOWN` outcome |
 | B13, a standby stays behind | `BacklogScenarioTest` | 98 of 1,000 changes are applied |
-| B13, a rolling restart at five sites | The check `rolling-restart` | [It passed twice](health.md#live-leaders-that-were-fenced), so it does not show the fault reliably |
+| B13, a rolling restart at five sites | `DrainTest.runsNoPipelinedRequestAfterTheReplyThatEndsKeepAlive`, and the two tests of live leaders above | A draining node runs all three pipelined requests, answers each with `Connection: close`, and does not close. These are causes of failed runs: the check `rolling-restart` itself [passed twice](health.md#live-leaders-that-were-fenced), before it sent pipelines |
 | B14, a drained site that is off | `SiteCommandTest.siteIsDrainedThenDestroyedAndRebuilt` | `backup` exits with 1 |
 | B15, probes on a full port | `ConnectionLimitsTest.answersProbesWhileTheHttpPortIsFull` | No reply in all three cases |
-| B15, `-Xmx1g` | `JvmOverridesTest` | Not run, because its class does not exist in 0.1.0 |
-| B15, a cache above the memory limit | `CommandErrorsTest.serverRefusesACacheAboveTheMemoryLimit` | Not run, because without the refusal it starts a node with a cache of 100,000 GiB |
+| B15, `-Xmx1g` | `ServerOptionsTest.nodeStartsWithAMaximumHeapBelowTheDefaultInitialHeap` | With 32 GB of memory: `Initial heap size set to a larger value than the maximum heap size` |
+| B15, a cache above the memory limit | `ServerOptionsTest.nodeRefusesACacheAboveTheMemoryLimit` | The node starts with a cache of 100,000 GiB, and accepts a write |
 
 ## Two false failures
 
