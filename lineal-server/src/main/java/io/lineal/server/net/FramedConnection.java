@@ -2,6 +2,7 @@ package io.lineal.server.net;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -11,11 +12,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.Arrays;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A connection that exchanges frames on one shard. It decodes straight from the read buffer, and
@@ -32,6 +37,10 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_FRAMES_PER_TURN = 256;
 
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
+
+  /** A refused host connects again many times a second, for example while this node starts. */
+  private static final RepeatFilter LOGGED_ERRORS =
+      new RepeatFilter(Duration.ofSeconds(10), Ticker.systemTicker());
 
   protected final Shard shard;
   protected final FrameOutput output;
@@ -112,11 +121,18 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   /** Tells the other side {@code cause}, if the socket has room for it, and closes. */
   public final void closeWithError(String cause) {
     if (!closed) {
-      LOG.info("Closing the connection with {}: {}", getChannel().remoteAddress(), cause);
+      logError(cause);
       output.write(new ErrorFrame(cause));
       output.flush();
       close(cause);
     }
+  }
+
+  private void logError(String cause) {
+    SocketAddress address = getChannel().remoteAddress();
+    Object host = address instanceof InetSocketAddress socket ? socket.getHostString() : address;
+    LOG.atLevel(LOGGED_ERRORS.acceptEvent(Arrays.asList(host, cause)) ? Level.INFO : Level.DEBUG)
+        .log("Closing the connection with {}: {}", address, cause);
   }
 
   public final void close(String cause) {
