@@ -14,6 +14,12 @@ final class MasterTracker {
   /** The user's fifth consecutive write from one site must be local. */
   private static final int MAX_REMOTE_WRITE_COUNT = 4;
 
+  /** M7: writes of two sites may overlap if less than the p99.9 limit of the lag separates them. */
+  private static final int OVERLAP_MILLIS = 1000;
+
+  /** M7: a record with no write for this long is no longer contended. */
+  private static final int CONTENTION_MILLIS = 12_000;
+
   /** Makes the table's initial time of 0 lie long before the run. */
   private static final int CLOCK_OFFSET_MILLIS = 1_000_000;
 
@@ -75,7 +81,7 @@ final class MasterTracker {
 
   /** R3: a session read is local unless the lag limit allows that this site lacks the version. */
   Route routeSessionRead(int user, int version, long nowNanos) {
-    if (version <= table.getInt(user, KeyTable.getSiteVersionColumn(site))) {
+    if (version <= getSiteVersion(user)) {
       return LOCAL_READ;
     }
     Mastership mastership = getMastership(user);
@@ -107,16 +113,28 @@ final class MasterTracker {
 
   /** Records an answer of the master that did not take a version. */
   void recordAnswer(int user, int version, int masterSite, long nowNanos) {
-    advanceMastership(user, version, masterSite, Mastership.UNKNOWN_SITE, nowNanos);
+    advanceMastership(
+        user, version, masterSite, Mastership.UNKNOWN_SITE, /* sequential= */ false, nowNanos);
   }
 
-  /** Records a commit of a write from this site, and counts departures from the policy of M5. */
-  void recordCommit(int user, int version, int masterSite, long nowNanos, Tally tally) {
-    Mastership before = advanceMastership(user, version, masterSite, site, nowNanos);
+  /** Returns the highest version of the user's record that this site is known to have. */
+  int getSiteVersion(int user) {
+    return table.getInt(user, KeyTable.getSiteVersionColumn(site));
+  }
+
+  /**
+   * Records a commit of a write from this site, and counts departures from M5 and M7.
+   *
+   * @param siteVersion the result of {@link #getSiteVersion} before the write was sent
+   */
+  void recordCommit(
+      int user, int version, int siteVersion, int masterSite, long nowNanos, Tally tally) {
+    boolean sequential = siteVersion == version - 1;
+    Mastership before = advanceMastership(user, version, masterSite, site, sequential, nowNanos);
     if (version <= before.version()) {
       return;
     }
-    int writerCount = before.advanceTo(version, masterSite, site).writerCount();
+    int writerCount = before.advanceTo(version, masterSite, site, sequential).writerCount();
     if (masterSite != site && writerCount >= MAX_REMOTE_WRITE_COUNT && !driver.hasFixedMasters()) {
       tally.addCount(Counter.LATE_MOVES, 1);
     }
@@ -124,7 +142,7 @@ final class MasterTracker {
       tally.addCount(Counter.MOVES, 1);
       boolean previousWriterKnown =
           version == before.version() + 1 && before.writerSite() != Mastership.UNKNOWN_SITE;
-      if (previousWriterKnown && writerCount == 1) {
+      if (previousWriterKnown && before.writerSite() != site) {
         tally.addCount(Counter.PREMATURE_MOVES, 1);
       }
     }
@@ -132,17 +150,26 @@ final class MasterTracker {
 
   /** Stores the master as of {@code version} if that is newer, and returns the earlier state. */
   private Mastership advanceMastership(
-      int user, int version, int masterSite, int writerSite, long nowNanos) {
+      int user, int version, int masterSite, int writerSite, boolean sequential, long nowNanos) {
     while (true) {
       Mastership before = getMastership(user);
       if (version <= before.version()) {
         return before;
       }
+      int idleMillis = toClockMillis(nowNanos) - table.getInt(user, KeyTable.COMMIT_MILLIS);
+      boolean overlaps =
+          version > before.version() + 1
+              || (writerSite != before.writerSite() && !sequential && idleMillis < OVERLAP_MILLIS);
+      boolean contended = overlaps || (before.contended() && idleMillis < CONTENTION_MILLIS);
       table.setInt(user, KeyTable.COMMIT_MILLIS, toClockMillis(nowNanos));
       if (masterSite != before.site()) {
         table.setInt(user, KeyTable.MOVE_MILLIS, toClockMillis(nowNanos));
       }
-      long after = before.advanceTo(version, masterSite, writerSite).pack();
+      long after =
+          before
+              .advanceTo(version, masterSite, writerSite, sequential)
+              .withContended(contended)
+              .pack();
       if (table.compareAndSetLong(user, KeyTable.MASTERSHIP, before.pack(), after)) {
         return before;
       }

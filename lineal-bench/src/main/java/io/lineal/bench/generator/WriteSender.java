@@ -73,9 +73,9 @@ final class WriteSender {
         newKey
             ? masters.routeNewKey(key, LatencyClass.REMOTE_WRITE)
             : masters.routeToMaster((int) keyId, nowNanos, LatencyClass.REMOTE_WRITE);
+    PendingWrite pending = new PendingWrite(type, sent, route, scheduledNanos);
     worker.trackRequest(
-        worker.getConnection().writeRecord(key, createWrite(sent, newKey)),
-        new PendingWrite(type, sent, route, scheduledNanos));
+        worker.getConnection().writeRecord(key, createWrite(sent, newKey)), pending);
   }
 
   /** A re-insert has no condition, because an update may have recreated part of the record. */
@@ -121,12 +121,14 @@ final class WriteSender {
     private final SentWrite sent;
     private final Route route;
     private final long scheduledNanos;
+    private final int siteVersion;
 
     PendingWrite(OperationType type, SentWrite sent, Route route, long scheduledNanos) {
       this.type = type;
       this.sent = sent;
       this.route = route;
       this.scheduledNanos = scheduledNanos;
+      this.siteVersion = isNewKey() ? 0 : masters.getSiteVersion(getUser());
     }
 
     @Override
@@ -160,7 +162,8 @@ final class WriteSender {
       if (isNewKey()) {
         tally.addCount(Counter.NEW_KEYS, 1);
       } else {
-        masters.recordCommit(getUser(), relativeVersion, result.masterSite(), nowNanos, tally);
+        masters.recordCommit(
+            getUser(), relativeVersion, siteVersion, result.masterSite(), nowNanos, tally);
       }
       if (type == OperationType.DELETE) {
         scheduleReinsert(getUser(), nowNanos);

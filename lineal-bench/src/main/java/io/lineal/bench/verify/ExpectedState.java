@@ -157,7 +157,7 @@ public final class ExpectedState {
     table.setLong(
         user,
         KeyTable.MASTERSHIP,
-        new Mastership(version, masterSite, masterSite, Mastership.UNKNOWN_SITE, 0).pack());
+        new Mastership(version, masterSite, masterSite, Mastership.UNKNOWN_SITE, 0, false).pack());
     table.setInt(user, KeyTable.SEEN_VERSION, version);
     table.setInt(user, KeyTable.SESSION_VERSION, version);
     table.setInt(user, KeyTable.MIN_FINAL_VERSION, version);

@@ -12,6 +12,8 @@ import io.lineal.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The user's record starts at site 0, and every round trip is 100 ms. */
 class MasterTrackerTest {
@@ -51,7 +53,7 @@ class MasterTrackerTest {
 
   @Test
   void newMasterIsLocalAtOnceAndOtherSitesAfterTheLagLimit() {
-    newSite.recordCommit(USER, 1, 1, 1000 * MILLI, new Tally());
+    newSite.recordCommit(USER, 1, 0, 1, 1000 * MILLI, new Tally());
 
     assertThat(routeWrite(newSite, 1000).latencyClass()).isEqualTo(LatencyClass.AT_MASTER);
     assertThat(routeWrite(thirdSite, 1149).latencyClass()).isEqualTo(LatencyClass.DURING_MOVE);
@@ -60,7 +62,7 @@ class MasterTrackerTest {
 
   @Test
   void sessionReadIsRemoteOnlyWithinTheLagLimit() {
-    oldSite.recordCommit(USER, 1, 0, 1000 * MILLI, new Tally());
+    oldSite.recordCommit(USER, 1, 0, 0, 1000 * MILLI, new Tally());
 
     assertThat(oldSite.routeSessionRead(USER, 1, 1000 * MILLI).latencyClass())
         .isEqualTo(LatencyClass.LOCAL_READ);
@@ -68,6 +70,21 @@ class MasterTrackerTest {
         .isEqualTo(LatencyClass.REMOTE_READ);
     assertThat(thirdSite.routeSessionRead(USER, 1, 1150 * MILLI).latencyClass())
         .isEqualTo(LatencyClass.LOCAL_READ);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false, 0", "100, true, 1", "2000, false, 1", "2000, true, 1"})
+  void fourWritesMustMoveRecordUnlessTheyOverlapEachOtherAndAnotherSite(
+      long delayMillis, boolean sequential, int expectedLateCount) {
+    Tally tally = new Tally();
+    oldSite.recordCommit(USER, 1, 0, 0, 1000 * MILLI, tally);
+
+    for (int version = 2; version <= 5; version++) {
+      int siteVersion = sequential && version > 2 ? version - 1 : 0;
+      newSite.recordCommit(USER, version, siteVersion, 0, (1000 + delayMillis) * MILLI, tally);
+    }
+
+    assertThat(tally.getCount(Counter.LATE_MOVES)).isEqualTo(expectedLateCount);
   }
 
   private static Route routeWrite(MasterTracker site, long nowMillis) {

@@ -163,13 +163,15 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * M3: a request from the leader at the client's site.
+   * M3, M8: a request from the leader at {@code site}, which is the client's site or relays it.
    *
    * @param receiverEpoch the leader on whose clock the request's deadline is stated
    * @param routeVersion the version that names the receiver's site as the master
    * @param localVersion the version that the sender has
    * @param needsCopy S6: true if the sender's stream is backlogged, or has not delivered the
    *     version that it awaits
+   * @param clientVersion M7: the version that {@code clientSite} had when it sent the request
+   * @param redirected M8: true if the request has already missed its record at another site
    */
   record Forward(
       int site,
@@ -178,6 +180,9 @@ public sealed interface Message {
       long routeVersion,
       long localVersion,
       boolean needsCopy,
+      int clientSite,
+      long clientVersion,
+      boolean redirected,
       Request request)
       implements Message {}
 

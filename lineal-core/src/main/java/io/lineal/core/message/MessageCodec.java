@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
 public final class MessageCodec {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   private static final int PUSH = 1;
   private static final int HEARTBEAT = 2;
@@ -293,7 +293,9 @@ public final class MessageCodec {
     output.putByte(forward.site()).putLong(forward.senderEpoch()).putLong(forward.receiverEpoch());
     output.putLong(forward.routeVersion()).putLong(forward.localVersion());
     Request request = forward.request();
-    output.putBoolean(forward.needsCopy()).putBoolean(request instanceof WriteRequest);
+    output.putBoolean(forward.needsCopy()).putByte(forward.clientSite());
+    output.putLong(forward.clientVersion()).putBoolean(forward.redirected());
+    output.putBoolean(request instanceof WriteRequest);
     output.putLong(request.requestId()).putSized(request.key().getBytes());
     output.putLong(request.deadlineNanos());
     switch (request) {
@@ -314,6 +316,9 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         input.getLong(),
+        input.getLong(),
+        readBoolean(input),
+        input.get(),
         input.getLong(),
         readBoolean(input),
         readRequest(input));

@@ -60,6 +60,7 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
       }
       case Message.Forward forward -> {
         checkRemoteSite(forward.site());
+        checkRemoteSite(forward.clientSite());
         checkSlot(forward.request().key().getSlot());
         if (forward.request() instanceof WriteRequest write) {
           write.validate(siteCount);

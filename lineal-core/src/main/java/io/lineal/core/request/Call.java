@@ -20,6 +20,12 @@ final class Call extends IntrusiveList.Node<Call> {
   /** The site of the client. If it is another site, this call is a forwarded request. */
   final int clientSite;
 
+  /** M7: for a forwarded request, the version that the client's site had when it sent it. */
+  long clientVersion;
+
+  /** M8: true once the request has been sent to a site that no longer masters its record. */
+  boolean redirected;
+
   boolean finished;
 
   /** True while a commit, a cache load or a {@link CallQueue} holds the call, and resumes it. */
@@ -27,6 +33,9 @@ final class Call extends IntrusiveList.Node<Call> {
 
   /** Set while {@link CallBudget} counts the call's memory. */
   CallBudget.@Nullable Account account;
+
+  /** O6: true if {@link #account} also counts the call for its key. */
+  boolean chargedToKey;
 
   /** True while the call is listed among the waiters for its key. */
   boolean watchingKey;

@@ -3,24 +3,35 @@ package io.lineal.core.request;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.MemoryLimits;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
  * O1: counts the memory of a leader's calls. Writes and each read level have a limit of their own,
- * so that calls which wait for the queue or another site never block local reads.
+ * so that calls which wait for the queue or another site never block local reads. One key gets at
+ * most three quarters of a limit (O6).
  */
 final class CallBudget {
   private final Map<ReadLevel, Account> readAccounts = new EnumMap<>(ReadLevel.class);
   private final Account writeAccount;
 
   static final class Account {
+    private final long limitBytes;
+
+    /**
+     * Counts only the calls that found the account half full, so that the others cost no lookup.
+     */
+    private final Map<Key, Long> lateBytesByKey = new HashMap<>();
+
     private long freeBytes;
 
-    private Account(long freeBytes) {
-      this.freeBytes = freeBytes;
+    private Account(long limitBytes) {
+      this.limitBytes = limitBytes;
+      this.freeBytes = limitBytes;
     }
   }
 
@@ -34,17 +45,28 @@ final class CallBudget {
   /** Returns false, and counts nothing, if the limit for the kind of {@code call} is reached. */
   boolean tryCharge(Call call) {
     Account account = getAccount(call);
-    if (account.freeBytes > 0) {
-      account.freeBytes -= call.getMemoryBytes();
-      call.account = account;
+    if (account.freeBytes < account.limitBytes / 2) {
+      long keyBytes = account.lateBytesByKey.getOrDefault(call.getKey(), 0L);
+      if (account.freeBytes <= 0 || keyBytes >= account.limitBytes / 4) {
+        return false;
+      }
+      account.lateBytesByKey.put(call.getKey(), keyBytes + call.getMemoryBytes());
+      call.chargedToKey = true;
     }
-    return call.account != null;
+    account.freeBytes -= call.getMemoryBytes();
+    call.account = account;
+    return true;
   }
 
   /** A call that has expired stays in memory until the load or commit that it waits for ends. */
   void releaseIfUnused(Call call) {
     if (call.account != null && call.finished && !call.suspended) {
-      call.account.freeBytes += call.getMemoryBytes();
+      int callBytes = call.getMemoryBytes();
+      call.account.freeBytes += callBytes;
+      if (call.chargedToKey) {
+        call.account.lateBytesByKey.computeIfPresent(
+            call.getKey(), (_, keyBytes) -> keyBytes == callBytes ? null : keyBytes - callBytes);
+      }
       call.account = null;
     }
   }

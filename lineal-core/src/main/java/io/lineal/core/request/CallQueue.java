@@ -38,6 +38,10 @@ final class CallQueue {
     return false;
   }
 
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
+
   /** Returns true if a call that is enqueued now will probably be refused. */
   boolean isSaturated() {
     return !resuming && hasWaited(MAX_WAIT_NANOS / 2);

@@ -137,6 +137,9 @@ final class Forwarder {
             routeVersion,
             localVersion,
             attempt.needsCopy || replication.isBehind(site),
+            call.clientSite,
+            isRelay(call) ? call.clientVersion : localVersion,
+            call.redirected,
             request));
   }
 
@@ -198,6 +201,11 @@ final class Forwarder {
       }
       return;
     }
+    if (isRelay(call)) {
+      calls.replyWithHeader(call, Status.OK, reply.affectedCount(), record);
+      return;
+    }
+    call.redirected = false; // A request for a copy must reach the master itself.
     // R2, R3: the reply waits until this site has the version, so later reads here see it too.
     if (call.request instanceof WriteRequest) {
       // O1: the copy, which can be a whole record, is not part of the call's charge.
@@ -212,6 +220,11 @@ final class Forwarder {
     if (header.length == 0) {
       return; // Not a redirect: that node no longer leads.
     }
+    if (isRelay(call)) {
+      calls.replyWithHeader(call, Status.NOT_LEADER, 0, header);
+      return;
+    }
+    call.redirected = true;
     if (Records.getRouteVersion(header) > call.routeVersion) {
       call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
@@ -221,6 +234,11 @@ final class Forwarder {
     } else {
       attempt.retryNanos = host.getNanos();
     }
+  }
+
+  /** M8: the client's site acts on the replies to a call that this site only relays. */
+  private boolean isRelay(Call call) {
+    return call.clientSite != host.getSite();
   }
 
   private void awaitStream(Call.Forwarding attempt) {

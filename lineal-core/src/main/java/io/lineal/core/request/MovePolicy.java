@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * M4, M5: decides when a write takes its record to the writer's site. Safety does not depend on it.
+ * M4, M5, M7: decides when a write takes its record to the writer's site. Safety does not depend on
+ * it.
  */
 final class MovePolicy {
   private static final int CONSECUTIVE_WRITES_TO_MOVE = 3;
@@ -20,11 +21,13 @@ final class MovePolicy {
 
   private final Host host;
   private final Replication replication;
+  private final ContendedKeys contendedKeys;
   private final Map<Key, Long> hotKeyExpiryNanos = new HashMap<>();
 
   MovePolicy(Host host, Replication replication) {
     this.host = host;
     this.replication = replication;
+    this.contendedKeys = new ContendedKeys(host::getNanos);
   }
 
   static int countConsecutiveWrites(byte[] previous, int writerSite) {
@@ -33,9 +36,12 @@ final class MovePolicy {
         : 1;
   }
 
-  int selectMaster(Key key, byte[] previous, int writerSite) {
+  int selectMaster(Call call, byte[] previous) {
+    Key key = call.getKey();
+    int writerSite = call.clientSite;
     boolean followsWriter =
         writerSite != host.getSite()
+            && contendedKeys.countWrite(key, previous, writerSite, call.clientVersion)
             && (RecordFormat.getVersion(previous, 0) == 0
                 || countConsecutiveWrites(previous, writerSite) >= CONSECUTIVE_WRITES_TO_MOVE)
             && replication.acceptsRecords(writerSite)
@@ -52,6 +58,7 @@ final class MovePolicy {
   }
 
   void tick() {
+    contendedKeys.removeExpiredKeys();
     hotKeyExpiryNanos.values().removeIf(host::hasReached);
   }
 }

@@ -17,6 +17,7 @@ final class Overlay {
     private final ArrayDeque<RecentWrite> writes = new ArrayDeque<>(2);
     private byte[] record = Bytes.EMPTY;
     private boolean lacksValues;
+    private long heldBytes;
   }
 
   /**
@@ -49,18 +50,26 @@ final class Overlay {
     return pending == null ? 0 : pending.writes.size();
   }
 
-  void add(Key key, byte[] record, boolean lacksValues, RecentWrite write) {
+  /** O1: returns the memory that the ordered writes to {@code key} are charged for. */
+  long getHeldBytes(Key key) {
+    PendingKey pending = keys.get(key);
+    return pending == null ? 0 : pending.heldBytes;
+  }
+
+  void add(Key key, byte[] record, boolean lacksValues, RecentWrite write, long heldBytes) {
     PendingKey pending = keys.computeIfAbsent(key, _ -> new PendingKey());
     pending.record = record;
     pending.lacksValues = lacksValues;
     pending.writes.add(write);
+    pending.heldBytes += heldBytes;
   }
 
-  void removeOldest(Key key) {
+  void removeOldest(Key key, long heldBytes) {
     keys.computeIfPresent(
         key,
         (_, pending) -> {
           pending.writes.removeFirst();
+          pending.heldBytes -= heldBytes;
           return pending.writes.isEmpty() ? null : pending;
         });
   }

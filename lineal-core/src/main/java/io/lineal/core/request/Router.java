@@ -86,7 +86,9 @@ public final class Router {
       responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       return;
     }
-    Call call = new Call(forward.request(), responder, forward.site());
+    Call call = new Call(forward.request(), responder, forward.clientSite());
+    call.clientVersion = forward.clientVersion();
+    call.redirected = forward.redirected();
     call.routeVersion = forward.routeVersion();
     calls.submit(call);
   }
@@ -292,7 +294,7 @@ public final class Router {
     if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
       return partition.state().isMaster(header); // B6: otherwise it waits for earlier inserts.
     }
-    if (!isForwarded(call)) {
+    if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {
       calls.watchKey(call);
@@ -300,6 +302,17 @@ public final class Router {
       calls.replyWithHeader(call, Status.NOT_LEADER, 0, header);
     }
     return false;
+  }
+
+  /**
+   * M8: a second redirect could be followed by any number, because each takes a round trip in which
+   * the record can move again. A relayed request follows the record, and gains on it at each site.
+   */
+  private boolean shouldRelay(Call call, byte[] header) {
+    int masterSite = RecordFormat.getMasterSite(header, 0);
+    return call.redirected
+        && masterSite != call.clientSite
+        && replication.getSite(masterSite).isReachable();
   }
 
   private boolean isForwarded(Call call) {

@@ -18,7 +18,9 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the writes to records that this site masters (C2, C5, C6, M1, M2, T1, T5). */
@@ -35,6 +37,7 @@ final class Sequencer {
   private final HotKeyLimiter hotKeyLimiter;
   private final Overlay overlay = new Overlay();
   private final CallQueue waitingWrites;
+  private final Map<Key, CallQueue> hotKeyQueues = new LinkedHashMap<>();
   private final LogSpaceLimiter logSpace;
   private final long maxOrderedBytes;
   private long orderedBytes;
@@ -61,6 +64,10 @@ final class Sequencer {
 
   void resumeWrites() {
     waitingWrites.resumeCalls();
+    if (!hotKeyQueues.isEmpty()) {
+      List.copyOf(hotKeyQueues.values()).forEach(CallQueue::resumeCalls);
+      hotKeyQueues.values().removeIf(CallQueue::isEmpty);
+    }
   }
 
   boolean isSaturated() {
@@ -69,6 +76,19 @@ final class Sequencer {
 
   private boolean hasCapacity() {
     return orderedBytes < maxOrderedBytes && appender.hasWriteCapacity() && logSpace.hasCapacity();
+  }
+
+  /** O6: a key that holds half of the capacity waits in a queue of its own, and delays no other. */
+  private boolean admitOrEnqueueForKey(Call call) {
+    Key key = call.getKey();
+    return (hasCapacityForKey(key) && !hotKeyQueues.containsKey(key))
+        || hotKeyQueues
+            .computeIfAbsent(key, _ -> new CallQueue(host, calls, () -> hasCapacityForKey(key)))
+            .admitOrEnqueue(call);
+  }
+
+  private boolean hasCapacityForKey(Key key) {
+    return overlay.getHeldBytes(key) < maxOrderedBytes / 2;
   }
 
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
@@ -92,7 +112,9 @@ final class Sequencer {
     }
     byte[] header = pending == null ? partition.records().peekHeader(handle) : pending;
     if (WriteEffect.isConditionMet(write, header)
-        && (awaitsLaggingSite(write) || !waitingWrites.admitOrEnqueue(call))) {
+        && (awaitsLaggingSite(write)
+            || (pending != null && !admitOrEnqueueForKey(call))
+            || !waitingWrites.admitOrEnqueue(call))) {
       return;
     }
     byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
@@ -191,8 +213,7 @@ final class Sequencer {
       Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
     Key key = write.key();
     boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
-    int nextMaster =
-        automatic ? movePolicy.selectMaster(key, previous, call.clientSite) : write.masterSite();
+    int nextMaster = automatic ? movePolicy.selectMaster(call, previous) : write.masterSite();
     List<RecentWrite> carried = nextMaster == host.getSite() ? List.of() : collectRecentWrites(key);
     if (carried == null) {
       if (!automatic) {
@@ -216,17 +237,18 @@ final class Sequencer {
         call.clientSite,
         automatic ? MovePolicy.countConsecutiveWrites(previous, call.clientSite) : 0);
 
-    overlay.add(
-        key,
-        record,
-        lacksValues,
-        new RecentWrite(
-            write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS));
     call.suspended = true;
     call.unresolvedAttempts++;
     Change mutation = encodeMutation(write, previous, effect, carried);
     // O1: the overlay holds the whole record, and an entry can have two encodings.
     long heldBytes = record.length + 2L * mutation.getLength();
+    overlay.add(
+        key,
+        record,
+        lacksValues,
+        new RecentWrite(
+            write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS),
+        heldBytes);
     orderedBytes += heldBytes;
     logSpace.countBytes(mutation.getLength());
     Call.CommittedWrite result =
@@ -277,7 +299,7 @@ final class Sequencer {
 
   private void handleCommit(
       Call call, WriteRequest write, Call.CommittedWrite result, long heldBytes) {
-    overlay.removeOldest(write.key());
+    overlay.removeOldest(write.key(), heldBytes);
     orderedBytes -= heldBytes;
     calls.endSuspension(call);
     host.metrics().commits++;

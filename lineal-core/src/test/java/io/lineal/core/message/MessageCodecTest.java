@@ -47,14 +47,14 @@ class MessageCodecTest {
 
   /** A rolling upgrade compares only the versions, so the encoding must not change without one. */
   @Test
-  void encodingOfVersion3IsUnchanged() {
+  void encodingOfVersion4IsUnchanged() {
     random.setSeed(1);
     CRC32C checksum = new CRC32C();
     createMessages().forEach(message -> checksum.update(MessageCodec.encode(message)));
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2297736431L);
+        .isEqualTo(1875008964L);
   }
 
   private List<Message> createMessages() {
@@ -122,6 +122,9 @@ class MessageCodecTest {
             drawLong(),
             drawLong(),
             drawLong(),
+            drawLong(),
+            random.nextBoolean(),
+            drawSite(),
             drawLong(),
             random.nextBoolean(),
             drawRequest()),
