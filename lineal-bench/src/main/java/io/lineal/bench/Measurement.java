@@ -100,6 +100,9 @@ final class Measurement {
         collectedSeconds,
         (part, site) -> {
           tally.addTally(part);
+          if (collectedSeconds > workload.warmupSeconds()) {
+            record.addSiteTally(site, part);
+          }
           listener.onTally(collectedSeconds, site, part);
         });
     if (collectedSeconds > workload.warmupSeconds()) {

@@ -272,6 +272,7 @@ class BenchmarkTest {
         false,
         List.of(),
         report.latencyMs(),
+        report.p99MsBySite(),
         List.of(),
         rate,
         report.counts(),

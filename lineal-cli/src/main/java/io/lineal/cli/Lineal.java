@@ -38,6 +38,8 @@ import picocli.CommandLine.TypeConversionException;
       PreflightCommand.class,
       GetCommand.class,
       SetCommand.class,
+      SetIfAbsentCommand.class,
+      IncrementCommand.class,
       DeleteCommand.class,
       ScanCommand.class,
       LocateCommand.class,

@@ -39,13 +39,8 @@ final class SetCommand extends WriteCommand {
     }
     FieldsBuilder fields = new FieldsBuilder();
     for (String assignment : assignments) {
-      int separator = assignment.indexOf('=');
-      if (separator < 0) {
-        throw new IllegalArgumentException("A field has no '='; expected NAME=VALUE");
-      }
-      fields.set(
-          assignment.substring(0, separator).getBytes(UTF_8),
-          encoding.decodeArgument(assignment.substring(separator + 1), "VALUE"));
+      Field field = parseAssignment(assignment);
+      fields.set(field.name().getBytes(UTF_8), field.value());
     }
     removedNames.forEach(name -> fields.remove(name.getBytes(UTF_8)));
     Write write = replace ? Write.replace(fields.build()) : Write.update(fields.build());

@@ -1,5 +1,6 @@
 package io.lineal.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Session;
 import io.lineal.client.Write;
@@ -14,7 +15,15 @@ import picocli.CommandLine.Option;
 
 /** A command that makes one write, with the conditions and options that all writes have. */
 abstract class WriteCommand extends KeyCommand {
-  record Report(String key, long version, String masterSite, boolean changed, String session) {}
+  record Report(
+      String key,
+      long version,
+      String masterSite,
+      boolean changed,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long value,
+      String session) {}
+
+  record Field(String name, byte[] value) {}
 
   @Option(
       names = "--if-version",
@@ -32,7 +41,8 @@ abstract class WriteCommand extends KeyCommand {
       names = "--sites",
       paramLabel = "COUNT",
       description =
-          "Wait until this many sites have committed the write. Default: 1 or the operator's default.")
+          "Wait until this many sites have committed the write. Default: 1 or the operator's"
+              + " default.")
   private @Nullable Integer siteCount;
 
   abstract Write createWrite(List<String> siteNames);
@@ -45,11 +55,27 @@ abstract class WriteCommand extends KeyCommand {
     String masterSite = client.getSiteNames().get(result.masterSite());
     printResult(
         new Report(
-            keyText, result.version(), masterSite, result.changed(), session.getToken().encode()),
+            keyText,
+            result.version(),
+            masterSite,
+            result.changed(),
+            write.isIncrement() ? result.value() : null,
+            session.getToken().encode()),
         List.of(
             EncodingOption.formatHeading(keyText, result.version(), masterSite)
+                + (write.isIncrement() ? "  value " + result.value() : "")
                 + (result.changed() ? "" : "  unchanged")));
     return ExitCode.OK;
+  }
+
+  final Field parseAssignment(String assignment) {
+    int separator = assignment.indexOf('=');
+    if (separator < 0) {
+      throw new IllegalArgumentException("A field has no '='; expected NAME=VALUE");
+    }
+    return new Field(
+        assignment.substring(0, separator),
+        encoding.decodeArgument(assignment.substring(separator + 1), "VALUE"));
   }
 
   private Write addCondition(Write write) {

@@ -93,6 +93,23 @@ final class RecordCommandsTest {
   }
 
   @Test
+  void incrementsAndSetsIfAbsentFromBothSites() throws IOException {
+    assertThat(runCommand("increment", "post", "likes").out()).contains("value 1");
+    Result remote =
+        runCommand("increment", "post", "likes", "-70000", "--site", secondSite, "--json");
+    assertThat(remote.parseJson().get("value").asLong()).isEqualTo(-69_999);
+    assertThat(runCommand("set-if-absent", "post", "owner=Ada").out()).doesNotContain("unchanged");
+    assertThat(runCommand("set-if-absent", "post", "owner=Grace", "--site", secondSite).out())
+        .contains("unchanged");
+
+    assertThat(runCommand("increment", "post", "owner").err()).contains("not a 64-bit decimal");
+    assertThat(runCommand("increment", "post", "likes", Long.toString(Long.MIN_VALUE)).err())
+        .contains("overflow");
+    assertThat(runCommand("get", "post").out().lines().skip(1))
+        .containsExactly("  likes=-69999", "  owner=Ada");
+  }
+
+  @Test
   void invalidArgumentsExitWithTwo() {
     assertThat(runCommand("set", "key", "name").exitCode()).isEqualTo(2);
     assertThat(runCommand("set", "key", "a=b", "--if-absent", "--if-present").exitCode())

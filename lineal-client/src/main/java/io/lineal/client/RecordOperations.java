@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 public interface RecordOperations {
   CompletableFuture<VersionedRecord> getAsync(Key key, ReadOptions options);
 
-  /** Starts {@code write}: an update, replace, delete or move, with its condition and options. */
+  /** Starts {@code write}: any kind of {@link Write}, with its condition and options. */
   CompletableFuture<WriteResult> writeAsync(Key key, Write write);
 
   /**
@@ -60,6 +60,16 @@ public interface RecordOperations {
 
   default WriteResult replace(String key, Map<String, String> fields) {
     return write(key, Write.replace(fields));
+  }
+
+  /** Applies {@link Write#increment}, and returns the field's new value. */
+  default long increment(String key, String name, long amount) {
+    return write(key, Write.increment(name, amount)).value();
+  }
+
+  /** Applies {@link Write#setIfAbsent}, and returns true if it has set the field. */
+  default boolean setIfAbsent(String key, String name, String value) {
+    return write(key, Write.setIfAbsent(name, value)).changed();
   }
 
   default WriteResult delete(String key) {

@@ -33,7 +33,10 @@ public final class RefusedException extends LinealException {
       case TOO_LARGE -> "the record would exceed a size limit";
       case FORBIDDEN -> "the identity may not make the request";
       case RESTORING ->
-          "a restore into this cluster has not finished; if it was interrupted, run `lineal restore --resume`";
+          "a restore into this cluster has not finished; if it was interrupted, run `lineal restore"
+              + " --resume`";
+      case NOT_AN_INTEGER -> "the field's value is not a 64-bit decimal integer";
+      case OVERFLOW -> "the increment would overflow a 64-bit integer";
       case INVALID -> "the request is invalid";
       case OK, UNCHANGED, CONDITION_FAILED, UNKNOWN ->
           throw new IllegalArgumentException("status " + status + " is not a refusal");

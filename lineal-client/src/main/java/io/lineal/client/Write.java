@@ -3,6 +3,7 @@ package io.lineal.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
@@ -83,6 +84,28 @@ public final class Write {
     return new Write(Operation.REPLACE, encodedFields);
   }
 
+  /**
+   * Adds {@code amount} to the field {@code name} at the record's master. The field is a 64-bit
+   * decimal integer, or absent and then 0. {@link WriteResult#value} is the sum. The write is
+   * refused with {@code NOT_AN_INTEGER} or {@code OVERFLOW} if there is none.
+   */
+  public static Write increment(String name, long amount) {
+    return increment(name.getBytes(UTF_8), amount);
+  }
+
+  public static Write increment(byte[] name, long amount) {
+    return new Write(Operation.INCREMENT, Counters.encodeField(name, amount));
+  }
+
+  /** Sets the field {@code name} unless the record has it, as {@link WriteResult#changed} says. */
+  public static Write setIfAbsent(String name, String value) {
+    return setIfAbsent(name.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  public static Write setIfAbsent(byte[] name, byte[] value) {
+    return new Write(Operation.SET_IF_ABSENT, new FieldsBuilder().set(name, value).build());
+  }
+
   public static Write delete() {
     return new Write(Operation.DELETE, Bytes.EMPTY);
   }
@@ -129,6 +152,10 @@ public final class Write {
   public Write withTimeout(Duration newTimeout) {
     return new Write(
         operation, fields, condition, siteCount, masterSite, Arguments.checkTimeout(newTimeout));
+  }
+
+  public boolean isIncrement() {
+    return operation == Operation.INCREMENT;
   }
 
   /** Returns the site count, or {@link WriteRequest#DEFAULT_SITE_COUNT} if none was named. */

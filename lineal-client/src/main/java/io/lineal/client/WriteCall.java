@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -101,7 +102,8 @@ final class WriteCall extends Call<WriteResult> {
     if (status == Status.CONDITION_FAILED) {
       throw new ConditionFailedException(version, masterSite, RecordFormat.isPresent(header, 0));
     }
-    return new WriteResult(version, masterSite, status == Status.OK, reply.affectedCount());
+    long value = write.isIncrement() ? Counters.decodeField(header, RecordFormat.HEADER_BYTES) : 0;
+    return new WriteResult(version, masterSite, status == Status.OK, reply.affectedCount(), value);
   }
 
   @Override
@@ -114,6 +116,11 @@ final class WriteCall extends Call<WriteResult> {
   @Override
   boolean isBlocked() {
     return previous != null;
+  }
+
+  /** T4: in one queue, all users of a counter would share one increment per round trip. */
+  boolean isOrdered() {
+    return session != null || !write.isIncrement();
   }
 
   private boolean isObsolete(ReplyFrame reply) {

@@ -12,6 +12,9 @@ final class WriteOrder {
   private final Map<QueueId, WriteCall> tails = new HashMap<>();
 
   void add(WriteCall call) {
+    if (!call.isOrdered()) {
+      return;
+    }
     WriteCall tail = tails.put(new QueueId(call.session, call.key), call);
     if (tail != null) {
       tail.next = call;
@@ -21,6 +24,9 @@ final class WriteOrder {
 
   /** Removes {@code call} from any position, and returns the write that this unblocks, if any. */
   @Nullable WriteCall remove(WriteCall call) {
+    if (!call.isOrdered()) {
+      return null;
+    }
     WriteCall previous = call.previous;
     WriteCall next = call.next;
     call.previous = null;

@@ -38,6 +38,23 @@ final class WriteOrderTest extends ScriptedSite {
   }
 
   @Test
+  void incrementsWithoutSessionOverlapAndLeaveTheQueueIntact() throws Exception {
+    awaitRoundTrip();
+    Write increment = Write.increment("count", 1);
+    CompletableFuture<WriteResult> first = client.writeAsync(KEY, UPDATE.ifVersion(1));
+    CompletableFuture<WriteResult> overlapping = client.writeAsync(KEY, increment.ifVersion(7));
+    Attempt firstAttempt = takeWrite(1);
+    takeWrite(7).reply(Status.OVERFLOW);
+    assertRefused(overlapping, Status.OVERFLOW);
+
+    CompletableFuture<WriteResult> second = client.writeAsync(KEY, UPDATE.ifVersion(2));
+    awaitRoundTrip();
+    firstAttempt.reply(Status.OK, 2);
+    takeWrite(2).reply(Status.OK, 3);
+    assertThat(first.join().version()).isLessThan(second.join().version());
+  }
+
+  @Test
   void queuedWriteThatTimesOutIsRefusedAndUnblocksNothing() throws Exception {
     Session session = client.createSession();
     CompletableFuture<WriteResult> first = session.writeAsync(KEY, UPDATE.ifVersion(1));

@@ -15,6 +15,8 @@ import io.lineal.client.Session;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
+import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -100,13 +102,16 @@ public final class InMemorySite implements LinealClient {
           current.getVersion(), current.getMasterSite(), current.isPresent());
     }
     return switch (write.operation()) {
-      case UPDATE -> {
-        FieldMerger merger = new FieldMerger(encoding, write.fields(), 0);
-        yield commitWrite(
-            write,
-            current,
-            merger.hasEffect() ? merger.createRecord() : null,
-            merger.getAffectedCount());
+      case UPDATE -> commitChanges(write, encoding, write.fields());
+      case SET_IF_ABSENT ->
+          current.getBytes(FieldCursor.atOnlyField(write.fields(), 0).copyName()) == null
+              ? commitChanges(write, encoding, write.fields())
+              : commitWrite(write, current, null, 0);
+      case INCREMENT -> {
+        byte[] name = FieldCursor.atOnlyField(write.fields(), 0).copyName();
+        long sum = addToCounter(current.getBytes(name), Counters.decodeField(write.fields(), 0));
+        WriteResult result = commitChanges(write, encoding, Counters.encodeField(name, sum));
+        yield new WriteResult(result.version(), result.masterSite(), true, 0, sum);
       }
       case REPLACE ->
           commitWrite(
@@ -118,6 +123,29 @@ public final class InMemorySite implements LinealClient {
           commitWrite(write, current, current.isPresent() ? new byte[HEADER_BYTES] : null, 0);
       case MOVE -> commitWrite(write, current, encoding.clone(), 0);
     };
+  }
+
+  private static long addToCounter(byte @Nullable [] value, long amount) {
+    if (value == null) {
+      return amount;
+    }
+    try {
+      return Math.addExact(
+          amount,
+          Counters.parseValue(value, 0, value.length)
+              .orElseThrow(() -> new RefusedException(Status.NOT_AN_INTEGER)));
+    } catch (ArithmeticException _) {
+      throw new RefusedException(Status.OVERFLOW);
+    }
+  }
+
+  private WriteResult commitChanges(WriteRequest write, byte[] encoding, byte[] changes) {
+    FieldMerger merger = new FieldMerger(encoding, changes, 0);
+    return commitWrite(
+        write,
+        new VersionedRecord(write.key(), encoding),
+        merger.hasEffect() ? merger.createRecord() : null,
+        merger.getAffectedCount());
   }
 
   private WriteResult commitWrite(

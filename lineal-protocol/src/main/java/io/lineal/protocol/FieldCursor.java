@@ -21,6 +21,27 @@ public final class FieldCursor {
   }
 
   /**
+   * Returns a cursor at the only field of the encoding at {@code offset}.
+   *
+   * @throws IllegalArgumentException if the encoding has none or several
+   */
+  public static FieldCursor atOnlyField(byte[] bytes, int offset) {
+    FieldCursor cursor = new FieldCursor(bytes, offset);
+    Limits.checkRange("the field count", cursor.remainingCount, 1, 1);
+    cursor.next();
+    return cursor;
+  }
+
+  /** Advances to the field that has the name of {@code other}, or returns false if none has. */
+  public boolean advanceTo(FieldCursor other) {
+    int order = -1;
+    while (order < 0 && next()) {
+      order = compareName(other);
+    }
+    return order == 0;
+  }
+
+  /**
    * Advances to the next field. If there is none, returns false, and the entry and value offsets
    * are the ends of the directory and the values.
    */

@@ -9,5 +9,19 @@ public enum Operation {
   /** Erases the fields and leaves a tombstone. */
   DELETE,
   /** Changes the master site and no field. */
-  MOVE
+  MOVE,
+  /** Adds to one {@linkplain Counters counter}, which is 0 if it is absent. */
+  INCREMENT,
+  /** Sets one field, unless the record has it. */
+  SET_IF_ABSENT;
+
+  /** Returns true if the write changes some fields, and keeps the others. */
+  public boolean isPartial() {
+    return this == UPDATE || readsField();
+  }
+
+  /** Returns true if the write's effect and its reply depend on the current value of its field. */
+  public boolean readsField() {
+    return this == INCREMENT || this == SET_IF_ABSENT;
+  }
 }

@@ -5,7 +5,10 @@ package io.lineal.protocol;
  * means that this attempt was not and will not be applied; an earlier attempt still may be (T3).
  */
 public enum Status {
-  /** A read's reply has the record, present or not. A write's has the resulting header. */
+  /**
+   * A read's reply has the record, present or not. A write's has the resulting header, and an
+   * increment's also its field.
+   */
   OK,
   /** The write had nothing to change, as when deleting an absent key. Has the current header. */
   UNCHANGED,
@@ -32,5 +35,9 @@ public enum Status {
   /** The identity lacks a right, has expired or was removed. */
   FORBIDDEN,
   /** A restore into the cluster has started and has not finished. */
-  RESTORING
+  RESTORING,
+  /** The field of an increment is not a counter. The reply has the current header. */
+  NOT_AN_INTEGER,
+  /** The result of an increment would exceed 64 bits. The reply has the current header. */
+  OVERFLOW
 }

@@ -6,8 +6,8 @@ import static io.lineal.protocol.Limits.checkRange;
  * A write to one record.
  *
  * @param writeId T1: 64 unpredictable bits, the same in every attempt of this write
- * @param fields a valid {@link FieldsFormat} encoding for {@code UPDATE} and {@code REPLACE}, else
- *     empty
+ * @param fields a valid {@link FieldsFormat} encoding, or empty for {@code DELETE} and {@code
+ *     MOVE}. The one field of an {@code INCREMENT} has the amount as its value
  * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT}, {@link
  *     #IF_PRESENT} or {@link #IF_RESTORING}
  * @param siteCount T5: how many sites must commit the write before it is acknowledged, or {@link
@@ -90,8 +90,14 @@ public record WriteRequest(
     checkRange("masterSite", masterSite, minMasterSite, clusterSiteCount - 1);
     switch (operation) {
       case UPDATE -> FieldsFormat.validate(fields, /* allowRemovals= */ true);
-      case REPLACE -> FieldsFormat.validate(fields, /* allowRemovals= */ false);
+      case REPLACE, INCREMENT, SET_IF_ABSENT ->
+          FieldsFormat.validate(fields, /* allowRemovals= */ false);
       case DELETE, MOVE -> checkRange("the length of the fields", fields.length, 0, 0);
+    }
+    if (operation == Operation.INCREMENT) {
+      Counters.decodeField(fields, 0);
+    } else if (operation == Operation.SET_IF_ABSENT) {
+      FieldCursor.atOnlyField(fields, 0);
     }
   }
 }

@@ -109,6 +109,9 @@ public final class AccessPolicy {
         checkFields(write);
       }
     }
+    if (write.operation().readsField()) {
+      checkRight(Right.READ);
+    }
     if (write.masterSite() != WriteRequest.AUTOMATIC_MASTER) {
       auditMasterChange(write);
       checkRight(Right.ADMIN);

@@ -68,6 +68,7 @@ final class MessageObserver {
   /** A deadline that is rounded late by 1% would almost never show in the order of writes. */
   private void checkForward(Node target, Message.Forward forward) {
     environment.count(Coverage.FORWARD);
+    environment.count(Coverage.RELAYED_REQUEST, forward.site() == forward.clientSite() ? 0 : 1);
     if (forward.request() instanceof WriteRequest request
         && target.isLeader()
         && getSiteEpoch(target) == forward.receiverEpoch()) {

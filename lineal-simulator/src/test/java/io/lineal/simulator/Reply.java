@@ -12,7 +12,15 @@ record Reply(Status status, int affectedCount, byte[] record) {
   /** Returns true if the client has its answer, and false if it retries. */
   boolean isFinal() {
     return switch (status) {
-      case OK, UNCHANGED, CONDITION_FAILED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, FORBIDDEN ->
+      case OK,
+          UNCHANGED,
+          CONDITION_FAILED,
+          VERSION_NOT_FOUND,
+          TOO_LARGE,
+          INVALID,
+          FORBIDDEN,
+          NOT_AN_INTEGER,
+          OVERFLOW ->
           true;
       case NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, UNKNOWN, RESTORING ->
           false;

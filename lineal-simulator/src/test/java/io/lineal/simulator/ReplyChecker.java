@@ -8,6 +8,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -184,7 +185,7 @@ final class ReplyChecker {
     switch (reply.status()) {
       case OK -> checkAcknowledgement(attempt, write, reply);
       case UNKNOWN -> {}
-      case CONDITION_FAILED, UNCHANGED -> {
+      case CONDITION_FAILED, UNCHANGED, NOT_AN_INTEGER, OVERFLOW -> {
         checkUnappliedWrite(attempt, write, reply);
         checkRefusal(write, reply);
       }
@@ -209,6 +210,10 @@ final class ReplyChecker {
         write,
         reply.affectedCount(),
         version);
+    if (write.request.operation() == Operation.INCREMENT) {
+      checkIncrement(write, reply, version);
+      environment.count(Coverage.DUPLICATE_INCREMENT, attempt.latestFloor > write.version ? 1 : 0);
+    }
     long siteCount = timelines.getTimeline(attempt.key).countSitesThatLogged(write.version);
     require(
         siteCount >= write.request.siteCount(),
@@ -224,19 +229,41 @@ final class ReplyChecker {
     siteFloors.merge(new Scope(attempt.node.site, attempt.key), write.version, Math::max);
   }
 
+  /** T1: every attempt gets the value at the increment's own version. */
+  private static void checkIncrement(Write write, Reply reply, Version version) {
+    String name = Version.decodeField(write.request.fields(), 0).getKey();
+    Map.Entry<String, String> field =
+        Version.decodeField(reply.record(), RecordFormat.HEADER_BYTES);
+    require(
+        field.getKey().equals(name) && field.getValue().equals(version.fields().get(name)),
+        "wrong increment result",
+        "%s got %s; expected %s",
+        write,
+        field,
+        version);
+  }
+
+  private static boolean isRejectedBy(Version version, WriteRequest request, Status status) {
+    Status fieldStatus = version.evaluateField(request);
+    if (fieldStatus != Status.OK || request.operation() == Operation.INCREMENT) {
+      return status == fieldStatus;
+    }
+    Version result = version.apply(request, version.masterSite());
+    return status == Status.UNCHANGED
+        && result.isPresent() == version.isPresent()
+        && result.fields().equals(version.fields());
+  }
+
   /** C6, T1: the reply is a read of the latest version, which this write had not produced. */
   private void checkUnappliedWrite(Attempt attempt, Write write, Reply reply) {
     Version version = timelines.checkHeader(attempt.key, reply.record());
     WriteRequest request = write.request;
     requireAtLeast("stale " + reply.status(), attempt.key, version.number(), attempt.latestFloor);
     boolean isConditionMet = request.isConditionMet(version.number(), version.isPresent());
-    Version result = version.apply(request, version.masterSite());
     require(
         reply.status() == Status.CONDITION_FAILED
             ? !isConditionMet
-            : isConditionMet
-                && result.isPresent() == version.isPresent()
-                && result.fields().equals(version.fields()),
+            : isConditionMet && isRejectedBy(version, request, reply.status()),
         "wrong " + reply.status(),
         "%s at %s",
         write,
@@ -249,6 +276,11 @@ final class ReplyChecker {
         write.version,
         reply);
     environment.count(Coverage.CONDITION_FAILED, isConditionMet ? 0 : 1);
+    environment.count(Coverage.NOT_AN_INTEGER, reply.status() == Status.NOT_AN_INTEGER ? 1 : 0);
+    environment.count(Coverage.OVERFLOW, reply.status() == Status.OVERFLOW ? 1 : 0);
+    environment.count(
+        Coverage.FIELD_NOT_ABSENT,
+        isConditionMet && request.operation() == Operation.SET_IF_ABSENT ? 1 : 0);
   }
 
   private void checkRefusal(Write write, Reply reply) {

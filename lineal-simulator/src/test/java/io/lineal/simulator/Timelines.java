@@ -13,6 +13,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -271,6 +272,12 @@ final class Timelines {
     require(
         request.isConditionMet(previous.number(), previous.isPresent()),
         "condition ignored",
+        "%s committed after %s",
+        write,
+        previous);
+    require(
+        previous.evaluateField(request) == Status.OK,
+        "field ignored",
         "%s committed after %s",
         write,
         previous);

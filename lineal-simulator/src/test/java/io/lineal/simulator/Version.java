@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.math.BigInteger;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,10 +22,13 @@ record Version(
 
   Version apply(WriteRequest write, int nextMasterSite) {
     Operation operation = write.operation();
-    boolean keepsFields = operation == Operation.UPDATE || operation == Operation.MOVE;
+    boolean keepsFields = operation != Operation.REPLACE && operation != Operation.DELETE;
     Map<String, String> result = new TreeMap<>(keepsFields ? fields : Map.of());
     int affected = 0;
-    if (operation == Operation.UPDATE || operation == Operation.REPLACE) {
+    if (operation == Operation.INCREMENT) {
+      Map.Entry<String, String> amount = decodeField(write.fields(), 0);
+      result.put(amount.getKey(), addAmount(amount).toString());
+    } else if (operation != Operation.DELETE && operation != Operation.MOVE) {
       for (FieldCursor change = new FieldCursor(write.fields(), 0); change.next(); ) {
         String name = new String(change.copyName(), UTF_8);
         boolean changesNames =
@@ -36,6 +41,31 @@ record Version(
     // A record whose last field is removed stays present.
     boolean present = operation != Operation.DELETE && (isPresent || !result.isEmpty());
     return new Version(number + 1, nextMasterSite, present, result, affected);
+  }
+
+  /** Returns the status with which the field of {@code write} rejects it, or else {@code OK}. */
+  Status evaluateField(WriteRequest write) {
+    if (write.operation() != Operation.INCREMENT && write.operation() != Operation.SET_IF_ABSENT) {
+      return Status.OK;
+    }
+    Map.Entry<String, String> field = decodeField(write.fields(), 0);
+    if (write.operation() == Operation.SET_IF_ABSENT) {
+      return fields.containsKey(field.getKey()) ? Status.UNCHANGED : Status.OK;
+    }
+    if (!fields.getOrDefault(field.getKey(), "0").matches("0|-?[1-9][0-9]*")) {
+      return Status.NOT_AN_INTEGER;
+    }
+    return addAmount(field).bitLength() < Long.SIZE ? Status.OK : Status.OVERFLOW;
+  }
+
+  private BigInteger addAmount(Map.Entry<String, String> amount) {
+    return new BigInteger(fields.getOrDefault(amount.getKey(), "0"))
+        .add(new BigInteger(amount.getValue()));
+  }
+
+  static Map.Entry<String, String> decodeField(byte[] bytes, int offset) {
+    FieldCursor field = FieldCursor.atOnlyField(bytes, offset);
+    return Map.entry(new String(field.copyName(), UTF_8), new String(field.copyValue(), UTF_8));
   }
 
   Version moveTo(int site) {

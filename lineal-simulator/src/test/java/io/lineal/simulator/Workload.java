@@ -4,6 +4,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -27,6 +28,9 @@ final class Workload {
           Operation.UPDATE,
           Operation.UPDATE,
           Operation.UPDATE,
+          Operation.INCREMENT,
+          Operation.INCREMENT,
+          Operation.SET_IF_ABSENT,
           Operation.REPLACE,
           Operation.DELETE);
 
@@ -138,6 +142,10 @@ final class Workload {
     if (operation == Operation.DELETE || operation == Operation.MOVE) {
       return Bytes.EMPTY;
     }
+    if (operation == Operation.INCREMENT) {
+      long amount = environment.drawElement(List.of(1L, 1L, -7L, Long.MAX_VALUE, Long.MIN_VALUE));
+      return Counters.encodeField(environment.drawElement(FIELD_NAMES).getBytes(UTF_8), amount);
+    }
     FieldsBuilder fields = new FieldsBuilder();
     do {
       byte[] name = environment.drawElement(FIELD_NAMES).getBytes(UTF_8);
@@ -145,9 +153,10 @@ final class Workload {
         fields.remove(name);
       } else {
         int value = environment.random.nextInt(100_000, 1_200_000);
-        fields.set(name, Integer.toString(value).getBytes(UTF_8));
+        String prefix = operation == Operation.SET_IF_ABSENT ? "#" : "";
+        fields.set(name, (prefix + value).getBytes(UTF_8));
       }
-    } while (environment.drawBoolean(0.3));
+    } while (operation != Operation.SET_IF_ABSENT && environment.drawBoolean(0.3));
     return fields.build();
   }
 

@@ -27,6 +27,8 @@ final class Generator {
   private final KeyTable table;
   private final ReadSender reads;
   private final WriteSender writes;
+  private final MasterTracker masters;
+  private final SharedCounters counters;
   private final long tickNanos;
   private final long rampNanos;
   private final long endNanos;
@@ -37,11 +39,13 @@ final class Generator {
       List<Worker> workers,
       RequestStream stream,
       Driver driver,
-      ExpectedState state) {
+      ExpectedState state,
+      SharedCounters counters) {
     this.worker = worker;
     this.stream = stream;
     table = state.getTable();
-    MasterTracker masters = new MasterTracker(driver, table, worker.getSite());
+    this.counters = counters;
+    masters = new MasterTracker(driver, table, worker.getSite());
     reads = new ReadSender(worker, masters, state);
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);
@@ -103,7 +107,9 @@ final class Generator {
   private void sendRequest(int index, long scheduledNanos, long nowNanos) {
     OperationType type =
         writes.isReinsertDue(nowNanos) ? OperationType.INSERT : stream.getType(index);
-    if (type.isWrite()) {
+    if (type == OperationType.INCREMENT) {
+      counters.sendIncrement(worker, masters, stream.getUser(index), scheduledNanos);
+    } else if (type.isWrite()) {
       writes.sendWrite(type, stream.getUser(index), scheduledNanos, nowNanos);
     } else if (type == OperationType.MULTI_READ) {
       reads.sendMultiRead(position -> stream.drawReadKeyId(index, position), scheduledNanos);

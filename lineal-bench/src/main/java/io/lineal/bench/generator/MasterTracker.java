@@ -183,18 +183,22 @@ final class MasterTracker {
   /** Returns true if an event at {@code originSite} need not have reached this site yet. */
   private boolean isWithinLag(int user, int timeColumn, long nowNanos, int originSite) {
     int ageMillis = toClockMillis(nowNanos) - table.getInt(user, timeColumn);
+    return isWithinLag(ageMillis, originSite);
+  }
+
+  boolean isWithinLag(long ageMillis, int originSite) {
     long oneWayMillis = getOneWayNanos(originSite) / NANOS_PER_MILLI;
     return ageMillis < oneWayMillis + LatencyClass.LAG.getP99LimitMillis();
   }
 
-  private Route createRoute(int masterSite, LatencyClass remoteClass) {
+  Route createRoute(int masterSite, LatencyClass remoteClass) {
     return masterSite == site
         ? new Route(LatencyClass.AT_MASTER, 0, site)
         : new Route(remoteClass, roundTripNanos[site][masterSite], masterSite);
   }
 
   /** Allows twice the longest round trip among this site, the old master and the new master. */
-  private Route createMoveRoute(int oldSite, int newSite) {
+  Route createMoveRoute(int oldSite, int newSite) {
     long longestNanos =
         Math.max(
             roundTripNanos[oldSite][newSite],

@@ -54,11 +54,13 @@ public final class Traffic implements AutoCloseable {
    */
   public void connectGenerators(int exclusiveConnectionCount) {
     List<RequestStream> streams = connectWorkers(exclusiveConnectionCount);
+    SharedCounters counters = new SharedCounters(driver, state.getViolations());
     generators =
         IntStream.range(0, workers.size())
             .mapToObj(
                 index ->
-                    new Generator(workers.get(index), workers, streams.get(index), driver, state))
+                    new Generator(
+                        workers.get(index), workers, streams.get(index), driver, state, counters))
             .toList();
     driver.getCpuPlan().ifPresent(this::pinThreads);
   }

@@ -22,6 +22,7 @@ public record Report(
     boolean disturbed,
     List<String> settingDifferences,
     Map<String, Latency> latencyMs,
+    List<Map<String, Double>> p99MsBySite,
     List<String> failedLimits,
     double offeredOpsPerSecond,
     Map<String, Long> counts,

@@ -33,6 +33,7 @@ public final class RunRecord {
   private final List<String> settingDifferences;
   private final OptionalLong memoryCapBytes;
   private final Tally total = new Tally();
+  private final Map<Integer, Tally> siteTotals = new TreeMap<>();
   private final List<Window> windows = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
   private final List<StorageSample> storageSamples = new ArrayList<>();
@@ -82,6 +83,11 @@ public final class RunRecord {
     }
   }
 
+  /** Adds the part of a measured second that {@code site} sent. */
+  public void addSiteTally(int site, Tally tally) {
+    siteTotals.computeIfAbsent(site, _ -> new Tally()).addTally(tally);
+  }
+
   public double computeGeneratorCores() {
     return observations.getLast().computeGeneratorCores(observations.getFirst());
   }
@@ -108,6 +114,7 @@ public final class RunRecord {
         stolenFraction != null && stolenFraction > MAX_UNDISTURBED_STOLEN_FRACTION,
         settingDifferences,
         mapClasses(this::summarizeLatency),
+        siteTotals.values().stream().map(RunRecord::computeP99s).toList(),
         failedLimits,
         rate,
         getCounts(),
@@ -150,11 +157,15 @@ public final class RunRecord {
         startSecond,
         (double) windowTally.getCount(Counter.GOOD_OPERATIONS) / (secondCount - startSecond),
         windowTally.getCount(Counter.ERRORS),
-        mapClasses(latencyClass -> windowTally.getPercentileMillis(latencyClass, 99)),
+        computeP99s(windowTally),
         computeServerCores(period).orElse(null),
         findPeak(period, ResourceSample::getResidentBytes),
         findPeak(period, ResourceSample::getDiskBytes),
         LimitRules.checkPeriod(windowTally));
+  }
+
+  private static Map<String, Double> computeP99s(Tally tally) {
+    return mapClasses(latencyClass -> tally.getPercentileMillis(latencyClass, 99));
   }
 
   private Latency summarizeLatency(LatencyClass latencyClass) {

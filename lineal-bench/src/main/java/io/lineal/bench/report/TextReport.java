@@ -2,12 +2,14 @@ package io.lineal.bench.report;
 
 import io.lineal.bench.driver.NodeMemory;
 import io.lineal.bench.generator.Counter;
+import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.verify.Audit;
 import io.lineal.config.Units;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Formats a {@link Report} for a terminal. */
 public final class TextReport {
@@ -82,6 +84,15 @@ public final class TextReport {
                     latency.max(),
                     latency.p99Limit(),
                     latency.excessOver().isEmpty() ? "" : "  beyond " + latency.excessOver()));
+    for (LatencyClass writeClass : List.of(LatencyClass.AT_MASTER, LatencyClass.REMOTE_WRITE)) {
+      String p99s =
+          report.p99MsBySite().stream()
+              .map(site -> String.format(Locale.ROOT, " %8.2f", site.get(writeClass.getKey())))
+              .collect(Collectors.joining());
+      if (!p99s.isEmpty()) {
+        appendLine("%-28s%s", writeClass.getKey() + " p99 by site", p99s);
+      }
+    }
   }
 
   private void appendCounts() {

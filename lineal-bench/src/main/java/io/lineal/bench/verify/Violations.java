@@ -1,6 +1,7 @@
 package io.lineal.bench.verify;
 
 import io.lineal.bench.workload.KeySpace;
+import io.lineal.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +25,7 @@ public final class Violations {
     WRONG_CONDITION_RESULT,
     FORKED_VERSION,
     WRONG_CONTENTS,
+    WRONG_COUNTER_VALUE,
     LOST_WRITE,
     DIVERGED_REPLICAS
   }
@@ -35,10 +37,14 @@ public final class Violations {
     this.keySpace = keySpace;
   }
 
-  synchronized void addViolation(Kind kind, long keyId, String detail) {
+  void addViolation(Kind kind, long keyId, String detail) {
+    addViolation(kind, keySpace.createKey(keyId), detail);
+  }
+
+  synchronized void addViolation(Kind kind, Key key, String detail) {
     count++;
     if (examples.size() < MAX_EXAMPLE_COUNT) {
-      examples.add(new Violation(kind, keySpace.createKey(keyId).toString(), detail));
+      examples.add(new Violation(kind, key.toString(), detail));
     }
   }
 

@@ -13,7 +13,8 @@ public enum OperationType {
   CONDITIONAL_UPDATE(true),
   REPLACE(true),
   INSERT(true),
-  DELETE(true);
+  DELETE(true),
+  INCREMENT(true);
 
   private final boolean write;
 

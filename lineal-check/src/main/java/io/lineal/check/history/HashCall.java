@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * One Redis hash command. Unlike a {@link Call}, it reports no version.
+ * One Redis hash command, or its equivalent in another interface. Unlike a {@link Call}, it reports
+ * no version.
  *
  * @param words the command's name, its key and its other arguments
  * @param reply an array as {@code [a, b]}, a null as {@link #NIL}, or the cause of a failure

@@ -32,7 +32,7 @@ public record History(
     List<PartitionReport> audits,
     List<Call> calls,
     List<HashCall> hashCalls) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()

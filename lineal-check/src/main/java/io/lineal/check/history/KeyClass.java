@@ -6,6 +6,8 @@ public enum KeyClass {
   HOT,
   /** Read and written from all sites for a short time, with Redis hash commands. */
   HASH,
+  /** Written from all sites and interfaces for a short time, with increments and set-if-absent. */
+  COUNTER,
   /** Created by concurrent inserts at several sites. */
   INSERT,
   /** One per site and partition, written continuously to measure outages. */

@@ -17,4 +17,11 @@ interface BatchEndpoint extends Endpoint {
    * IDs count from {@code firstCallId}. Those that the server declares unread get no response.
    */
   List<Response> sendPipeline(long firstCallId, List<Request> requests);
+
+  /**
+   * Sends the hash command {@code words}, or its equivalent, which {@code HINCRBY} and {@code
+   * HSETNX} have in every interface. Returns the reply that Redis would give, or a failure's {@link
+   * Response}.
+   */
+  Object sendHashCommand(List<String> words) throws InterruptedException;
 }

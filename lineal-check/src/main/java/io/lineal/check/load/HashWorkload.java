@@ -1,5 +1,6 @@
 package io.lineal.check.load;
 
+import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Response;
@@ -12,7 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 
-/** Redis hash commands from all sites. They share one key at a time, which changes often. */
+/** Hash commands from all sites (P24, P25). They share one key at a time, which changes often. */
 public final class HashWorkload {
   /** The time that the check of one key takes is exponential in this. */
   private static final int COMMANDS_PER_KEY = 12;
@@ -26,6 +27,7 @@ public final class HashWorkload {
   private final Recorder recorder;
   private final String runId;
   private final AtomicInteger commandCount = new AtomicInteger();
+  private final AtomicInteger counterCommandCount = new AtomicInteger();
 
   public HashWorkload(Endpoints endpoints, Recorder recorder, String runId) {
     this.endpoints = endpoints;
@@ -35,30 +37,51 @@ public final class HashWorkload {
 
   /** Reads every key once more, which shows whether its last writes have survived. */
   public void readKeys() throws IOException, InterruptedException {
+    readKeys(KeyClass.HASH, commandCount.get());
+    readKeys(KeyClass.COUNTER, counterCommandCount.get());
+  }
+
+  private void readKeys(KeyClass keyClass, int sentCount) throws IOException, InterruptedException {
     AtomicInteger nextIndex = new AtomicInteger();
-    int keyCount = Math.ceilDiv(commandCount.get(), COMMANDS_PER_KEY);
+    int keyCount = Math.ceilDiv(sentCount, COMMANDS_PER_KEY);
     Concurrently.Step reader =
         () -> {
           for (int index = nextIndex.getAndIncrement();
               index < keyCount;
               index = nextIndex.getAndIncrement()) {
-            readKey(index);
+            readKey(keyClass, index);
           }
         };
     Concurrently.runSteps(Collections.nCopies(FINAL_READER_COUNT, reader));
   }
 
-  void sendRandomCommand(RandomGenerator random) {
+  void sendRandomCommand(RandomGenerator random) throws InterruptedException {
     int index = commandCount.getAndIncrement();
     String key = KeyClass.HASH.createKey(runId, index / COMMANDS_PER_KEY);
-    sendCommand(random, drawCommand(random, key, "value-" + index));
+    sendCommand(
+        endpoints.drawRedisEndpoint(random, key), drawCommand(random, key, "value-" + index));
   }
 
-  private void readKey(int index) throws IOException, InterruptedException {
+  /**
+   * Each amount is another power of four, so a sum shows which increments it has, and how often.
+   */
+  void sendCounterCommand(RandomGenerator random) throws InterruptedException {
+    int index = counterCommandCount.getAndIncrement();
+    String key = KeyClass.COUNTER.createKey(runId, index / COMMANDS_PER_KEY);
+    long amount = 1L << (2 * (index % COMMANDS_PER_KEY));
+    Protocol[] protocols = Protocol.values();
+    sendCommand(
+        endpoints.drawEndpoint(random, protocols[random.nextInt(protocols.length)], key),
+        random.nextInt(3) == 0
+            ? List.of("HSETNX", key, FIELDS.getFirst(), "value-" + index)
+            : List.of("HINCRBY", key, COUNTER_FIELD, Long.toString(amount)));
+  }
+
+  private void readKey(KeyClass keyClass, int index) throws IOException, InterruptedException {
     RandomGenerator random = new SplittableRandom(index);
-    List<String> read = List.of("HGETALL", KeyClass.HASH.createKey(runId, index));
+    List<String> read = List.of("HGETALL", keyClass.createKey(runId, index));
     for (int attempt = 1; ; attempt++) {
-      HashCall call = sendCommand(random, read);
+      HashCall call = sendCommand(endpoints.drawRedisEndpoint(random, read.get(1)), read);
       if (call.outcome() == Outcome.OK) {
         return;
       }
@@ -69,10 +92,10 @@ public final class HashWorkload {
     }
   }
 
-  private HashCall sendCommand(RandomGenerator random, List<String> words) {
-    RedisEndpoint endpoint = endpoints.drawRedisEndpoint(random, words.get(1));
+  private HashCall sendCommand(BatchEndpoint endpoint, List<String> words)
+      throws InterruptedException {
     long startNanos = recorder.getElapsedNanos();
-    Object reply = endpoint.sendCommands(List.of(words)).getFirst();
+    Object reply = endpoint.sendHashCommand(words);
     long endNanos = recorder.getElapsedNanos();
     HashCall call =
         reply instanceof Response failure

@@ -99,6 +99,27 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
   }
 
   @Override
+  public Object sendHashCommand(List<String> words) throws InterruptedException {
+    boolean isIncrement = words.getFirst().equals("HINCRBY");
+    String path = (isIncrement ? "/v1/increment/" : "/v1/set-if-absent/") + words.get(1);
+    try {
+      byte[] fields = MAPPER.writeValueAsBytes(Map.of(words.get(2), words.get(3)));
+      HttpResponse<byte[]> reply =
+          sendWithToken(
+              connector
+                  .createHttpRequest(node.getHttpAddress(), path)
+                  .POST(BodyPublishers.ofByteArray(fields)),
+              new Cookie(0));
+      JsonNode body = MAPPER.readTree(reply.body());
+      return reply.statusCode() == 200
+          ? body.required(isIncrement ? "value" : "changed").asLong()
+          : parseReply(reply.statusCode(), body);
+    } catch (IOException e) {
+      return convertFailure(e);
+    }
+  }
+
+  @Override
   public Call.Protocol getProtocol() {
     return Call.Protocol.HTTP;
   }

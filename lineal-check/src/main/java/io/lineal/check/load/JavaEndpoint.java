@@ -69,6 +69,18 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
   }
 
   @Override
+  public Object sendHashCommand(List<String> words) {
+    Session session = client.createSession();
+    try {
+      return words.getFirst().equals("HINCRBY")
+          ? session.increment(words.get(1), words.get(2), Long.parseLong(words.get(3)))
+          : session.setIfAbsent(words.get(1), words.get(2), words.get(3)) ? 1 : 0;
+    } catch (LinealException e) {
+      return convertFailure(e);
+    }
+  }
+
+  @Override
   public Call.Protocol getProtocol() {
     return protocol;
   }

@@ -49,6 +49,11 @@ final class RedisEndpoint implements BatchEndpoint, AutoCloseable {
     return sendCommands(commands).stream().map(RedisEndpoint::parseReply).toList();
   }
 
+  @Override
+  public Object sendHashCommand(List<String> words) {
+    return sendCommands(List.of(words)).getFirst();
+  }
+
   /** Returns each command's reply, or a {@link Response} for an error or a failed connection. */
   List<Object> sendCommands(List<List<String>> commands) {
     RespConnection connection = takeIdleConnection();

@@ -27,7 +27,8 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
 
   /** Records {@code record} as an {@code ANY} read, so that P4 compares it with its timeline. */
   public void addRead(VersionedRecord record) {
-    if (KeyClass.HASH.containsKey(record.getKey().toString())) {
+    String key = record.getKey().toString();
+    if (KeyClass.HASH.containsKey(key) || KeyClass.COUNTER.containsKey(key)) {
       return; // Hash commands report no versions, so the key has no timeline.
     }
     long nowNanos = recorder.getElapsedNanos();

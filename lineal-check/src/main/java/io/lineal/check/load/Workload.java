@@ -61,6 +61,7 @@ public final class Workload {
         8 * scale, 20, random -> batches.sendMultiRead(random, new Endpoint.Cookie(0)));
     scheduler.scheduleLowPriorityTask(20 * scale, 50, batches::sendPipeline);
     scheduler.scheduleLowPriorityTask(50 * scale, 100, hashes::sendRandomCommand);
+    scheduler.scheduleLowPriorityTask(50 * scale, 100, hashes::sendCounterCommand);
     for (StorageNodeConfig node : config.getStorageNodes()) {
       scheduler.scheduleLowPriorityTask(
           60 * scale, (int) (400 * scale), random -> readAtNode(random, node));

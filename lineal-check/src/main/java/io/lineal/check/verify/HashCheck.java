@@ -3,6 +3,7 @@ package io.lineal.check.verify;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
+import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Response.Outcome;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,8 +14,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * P24: Redis hash commands are linearizable. Their replies have no version, so this searches for an
- * order of each key's commands. The search is exponential, so the workload sends few to one key.
+ * P24, P25: hash commands, and their equivalents in the other interfaces, are linearizable. Their
+ * replies have no version, so this searches for an order of each key's commands. The search is
+ * exponential, so the workload sends few to one key.
  */
 final class HashCheck {
   /** {@code remaining} are the commands that are not ordered yet. */
@@ -41,7 +43,7 @@ final class HashCheck {
         && !canOrder(new SearchState(HashModel.EMPTY, Set.copyOf(calls)), new HashSet<>())) {
       violations.accept(
           new Violation(
-              "P24",
+              KeyClass.COUNTER.containsKey(calls.getFirst().getKey()) ? "P25" : "P24",
               "no order of a key's hash commands gives their replies",
               calls.stream()
                   .sorted(Comparator.comparingLong(HashCall::startNanos))

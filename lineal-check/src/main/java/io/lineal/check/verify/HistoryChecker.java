@@ -75,10 +75,20 @@ public final class HistoryChecker {
     Map<String, Long> counts = new LinkedHashMap<>();
     counts.put("successful_multi_reads", batchCounts.getOrDefault(true, 0L));
     counts.put("successful_pipelines", batchCounts.getOrDefault(false, 0L));
-    counts.put(
-        "successful_hash_commands",
-        history.hashCalls().stream().filter(call -> call.outcome() == Response.Outcome.OK).count());
+    counts.put("successful_hash_commands", countSuccessfulCommands(history, KeyClass.HASH));
+    if (history.format() > 2) {
+      counts.put("successful_counter_writes", countSuccessfulCommands(history, KeyClass.COUNTER));
+    }
     return counts;
+  }
+
+  /** The final read of a counter does not count. */
+  private static long countSuccessfulCommands(History history, KeyClass keyClass) {
+    return history.hashCalls().stream()
+        .filter(
+            call -> call.outcome() == Response.Outcome.OK && keyClass.containsKey(call.getKey()))
+        .filter(call -> keyClass == KeyClass.HASH || !call.words().getFirst().equals("HGETALL"))
+        .count();
   }
 
   /** Returns the reasons why the absence of violations in {@code history} would prove nothing. */

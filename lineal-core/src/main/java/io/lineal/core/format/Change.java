@@ -14,16 +14,19 @@ import java.util.List;
  * <pre>
  * offset  0  i32  length of the change
  *         4  u8   {@link Kind}
- *         5  u8   1 if every site must log it in full (T5)
+ *         5  u8   flags: 1 if every site must log it in full (T5); 2 if it has wide results
  *         6  u16  key length
  *         8  i64  sequence of the record's previous mutation (X3)
  *        16  i64  write ID
  *        24  i64  commit time, in wall clock milliseconds
  *        32  u16  origin of the record's previous mutation
- *        34  u16  affected field count
+ *        34  u16  {@linkplain RecentWrite#result result}
  *        36  i32  recent write count
  *        40  the key, the recent writes, then a {@link RecordFormat} record
  * </pre>
+ *
+ * <p>A recent write is its ID, its version, a u16 result and the u16 remaining milliseconds. If a
+ * result does not fit, all are wide: they are i64, and the change's own follows the key.
  *
  * <p>The record's header has the mutation's origin, sequence, version and next master. A {@link
  * Kind#COPY_END} has three {@link SequenceVector}s after its kind, and nothing else.
@@ -33,16 +36,17 @@ public record Change(byte[] bytes, int offset) {
   public static final int MAX_RECENT_WRITE_COUNT = 250_000;
 
   private static final int KIND = 4;
-  private static final int MULTI_SITE = 5;
+  private static final int FLAGS = 5;
   private static final int KEY_LENGTH = 6;
   private static final int AFTER_SEQUENCE = 8;
   private static final int WRITE_ID = 16;
   private static final int COMMIT_TIME = 24;
   private static final int AFTER_ORIGIN = 32;
-  private static final int AFFECTED_COUNT = 34;
+  private static final int RESULT = 34;
   private static final int RECENT_WRITE_COUNT = 36;
   private static final int HEADER_BYTES = 40;
-  private static final int RECENT_WRITE_BYTES = 20;
+  private static final int MULTI_SITE_FLAG = 1;
+  private static final int WIDE_RESULTS_FLAG = 2;
   private static final Kind[] KINDS = Kind.values();
 
   /** The ordinals are stored in logs: add new kinds at the end. */
@@ -62,7 +66,7 @@ public record Change(byte[] bytes, int offset) {
       int afterOrigin,
       long afterSequence,
       long writeId,
-      int affectedCount,
+      long result,
       long commitTimeMillis,
       boolean multiSite) {
     private static final Metadata NONE = new Metadata(0, 0, 0, 0, 0, false);
@@ -102,19 +106,41 @@ public record Change(byte[] bytes, int offset) {
   private static ByteSink startEncoding(
       Kind kind, Key key, Metadata metadata, List<RecentWrite> recentWrites, int recordLength) {
     byte[] keyBytes = key.getBytes();
+    boolean wide = isWide(metadata.result());
+    for (RecentWrite write : recentWrites) {
+      wide |= isWide(write.result());
+    }
     int length =
-        HEADER_BYTES + keyBytes.length + recentWrites.size() * RECENT_WRITE_BYTES + recordLength;
+        computeRecentWriteOffset(keyBytes.length, wide, recentWrites.size()) + recordLength;
     ByteSink output = new ByteSink(length);
-    output.putInt(length).putByte(encodeKind(kind)).putBoolean(metadata.multiSite());
+    output.putInt(length).putByte(encodeKind(kind));
+    output.putByte((metadata.multiSite() ? MULTI_SITE_FLAG : 0) | (wide ? WIDE_RESULTS_FLAG : 0));
     output.putShort(keyBytes.length).putLong(metadata.afterSequence());
     output.putLong(metadata.writeId()).putLong(metadata.commitTimeMillis());
-    output.putShort(metadata.afterOrigin()).putShort(metadata.affectedCount());
+    output.putShort(metadata.afterOrigin()).putShort(wide ? 0 : (int) metadata.result());
     output.putInt(recentWrites.size()).put(keyBytes);
+    if (wide) {
+      output.putLong(metadata.result());
+    }
     for (RecentWrite write : recentWrites) {
       output.putLong(write.writeId()).putLong(write.version());
-      output.putShort(write.affectedCount()).putShort(write.remainingMillis());
+      if (wide) {
+        output.putLong(write.result());
+      } else {
+        output.putShort((int) write.result());
+      }
+      output.putShort(write.remainingMillis());
     }
     return output;
+  }
+
+  private static boolean isWide(long result) {
+    return result >>> Short.SIZE != 0;
+  }
+
+  private static int computeRecentWriteOffset(int keyLength, boolean wide, int index) {
+    int writeBytes = 2 * Long.BYTES + (wide ? Long.BYTES : Short.BYTES) + Short.BYTES;
+    return HEADER_BYTES + keyLength + (wide ? Long.BYTES : 0) + index * writeBytes;
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of Kind is part of the format.
@@ -145,7 +171,11 @@ public record Change(byte[] bytes, int offset) {
   }
 
   public boolean isMultiSite() {
-    return bytes[offset + MULTI_SITE] != 0;
+    return (bytes[offset + FLAGS] & MULTI_SITE_FLAG) != 0;
+  }
+
+  private boolean hasWideResults() {
+    return (bytes[offset + FLAGS] & WIDE_RESULTS_FLAG) != 0;
   }
 
   public Key getKey() {
@@ -164,8 +194,10 @@ public record Change(byte[] bytes, int offset) {
     return Bytes.getLong(bytes, offset + WRITE_ID);
   }
 
-  public int getAffectedCount() {
-    return Bytes.getUnsignedShort(bytes, offset + AFFECTED_COUNT);
+  public long getResult() {
+    return hasWideResults()
+        ? Bytes.getLong(bytes, offset + HEADER_BYTES + getKeyLength())
+        : Bytes.getUnsignedShort(bytes, offset + RESULT);
   }
 
   public long getCommitTimeMillis() {
@@ -178,11 +210,14 @@ public record Change(byte[] bytes, int offset) {
 
   public RecentWrite getRecentWrite(int index) {
     int start = getRecentWriteOffset(index);
+    int resultOffset = start + 2 * Long.BYTES;
     return new RecentWrite(
         Bytes.getLong(bytes, start),
         Bytes.getLong(bytes, start + Long.BYTES),
-        Bytes.getUnsignedShort(bytes, start + 2 * Long.BYTES),
-        Bytes.getUnsignedShort(bytes, start + 2 * Long.BYTES + Short.BYTES));
+        hasWideResults()
+            ? Bytes.getLong(bytes, resultOffset)
+            : Bytes.getUnsignedShort(bytes, resultOffset),
+        Bytes.getUnsignedShort(bytes, getRecentWriteOffset(index + 1) - Short.BYTES));
   }
 
   public int getRecordOffset() {
@@ -222,6 +257,6 @@ public record Change(byte[] bytes, int offset) {
   }
 
   private int getRecentWriteOffset(int index) {
-    return offset + HEADER_BYTES + getKeyLength() + index * RECENT_WRITE_BYTES;
+    return offset + computeRecentWriteOffset(getKeyLength(), hasWideResults(), index);
   }
 }

@@ -25,9 +25,9 @@ public record LogEntry(
     Membership membership,
     byte[] bytes,
     int changesOffset) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
-  /** Version 3 only added values to a byte of {@link Member}. */
+  /** Version 3 added values to a byte of {@link Member}, and 4 a flag of {@link Change}. */
   private static final int MIN_FORMAT_VERSION = 2;
 
   public static LogEntry create(

@@ -18,9 +18,9 @@ public record Progress(
     SequenceVector required,
     SequenceVector predecessors,
     Membership membership) {
-  public static final int CHECKPOINT_FORMAT_VERSION = 3;
+  public static final int CHECKPOINT_FORMAT_VERSION = 4;
 
-  /** Version 3 only added values to a byte of {@link Member}. */
+  /** Version 3 added values to a byte of {@link Member}, and 4 widened the stored results. */
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
 
   public static Progress createEmpty(int partition, int siteCount) {

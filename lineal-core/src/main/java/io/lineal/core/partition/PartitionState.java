@@ -242,7 +242,7 @@ public final class PartitionState {
           new RecentWrite(
               change.getWriteId(),
               change.getVersion(),
-              change.getAffectedCount(),
+              change.getResult(),
               RecentWrites.RETENTION_MILLIS));
     }
   }

@@ -31,7 +31,7 @@ public final class RecentWrites {
   private static final int KEY_HASH = 0;
   private static final int WRITE_ID = 1;
   private static final int VERSION = 2;
-  private static final int AFFECTED_COUNT = 3;
+  private static final int RESULT = 3;
   private static final int EXPIRY_NANOS = 4;
 
   /** The link to the previous entry by ID, above the link to the previous entry by key. */
@@ -92,7 +92,7 @@ public final class RecentWrites {
     entries[offset + KEY_HASH] = key.getHash();
     entries[offset + WRITE_ID] = write.writeId();
     entries[offset + VERSION] = write.version();
-    entries[offset + AFFECTED_COUNT] = write.affectedCount();
+    entries[offset + RESULT] = write.result();
     entries[offset + EXPIRY_NANOS] =
         startNanos + TimeUnit.MILLISECONDS.toNanos(write.remainingMillis());
     linkWrite(next++);
@@ -161,7 +161,7 @@ public final class RecentWrites {
     return new RecentWrite(
         getField(number, WRITE_ID),
         getField(number, VERSION),
-        (int) getField(number, AFFECTED_COUNT),
+        getField(number, RESULT),
         remainingMillis);
   }
 

@@ -166,7 +166,7 @@ public final class Records {
     FieldCursor change = new FieldCursor(delta, deltaOffset + HEADER_BYTES);
     for (int index = 0; change.next(); index++) {
       if (change.isRemoval()
-          || !advanceTo(existing, change)
+          || !existing.advanceTo(change)
           || existing.getValueLength() != change.getValueLength()) {
         return false;
       }
@@ -179,14 +179,6 @@ public final class Records {
     }
     store.patch(handle, 0, delta, deltaOffset, HEADER_BYTES);
     return true;
-  }
-
-  private static boolean advanceTo(FieldCursor existing, FieldCursor change) {
-    int order = -1;
-    while (order < 0 && existing.next()) {
-      order = existing.compareName(change);
-    }
-    return order == 0;
   }
 
   private byte[] readPrefix(long handle, int length) {

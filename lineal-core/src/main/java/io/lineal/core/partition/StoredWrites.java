@@ -17,12 +17,12 @@ import java.util.Objects;
  * stored too. They follow the checkpoint's progress, and are read from the end:
  *
  * <pre>
- * per write  i64 key hash, i64 write ID, i64 version, u16 affected count, u16 remaining ms
+ * per write  i64 key hash, i64 write ID, i64 version, i64 result (u16 before version 4), u16 remaining ms
  * then       i64 hash seed, i32 write count
  * </pre>
  */
 final class StoredWrites {
-  private static final int WRITE_BYTES = 3 * Long.BYTES + 2 * Short.BYTES;
+  private static final int WIDE_RESULT_FORMAT_VERSION = 4;
   private static final int FOOTER_BYTES = Long.BYTES + Integer.BYTES;
 
   private final long hashSeed;
@@ -43,7 +43,7 @@ final class StoredWrites {
 
     void add(long keyHash, RecentWrite write) {
       output.putLong(keyHash).putLong(write.writeId()).putLong(write.version());
-      output.putShort(write.affectedCount()).putShort(write.remainingMillis());
+      output.putLong(write.result()).putShort(write.remainingMillis());
       writeCount++;
     }
 
@@ -55,14 +55,21 @@ final class StoredWrites {
   static StoredWrites parse(byte[] checkpoint) {
     int footerOffset = checkpoint.length - FOOTER_BYTES;
     StoredWrites writes = new StoredWrites(Bytes.getLong(checkpoint, footerOffset));
-    int length = Bytes.getInt(checkpoint, footerOffset + Long.BYTES) * WRITE_BYTES;
+    boolean wide = checkpoint[0] >= WIDE_RESULT_FORMAT_VERSION;
+    int writeBytes = 3 * Long.BYTES + (wide ? Long.BYTES : Short.BYTES) + Short.BYTES;
+    int length = Bytes.getInt(checkpoint, footerOffset + Long.BYTES) * writeBytes;
     ByteBuffer input =
         ByteBuffer.wrap(checkpoint, footerOffset - length, length).order(ByteOrder.LITTLE_ENDIAN);
     while (input.hasRemaining()) {
       writes
           .writesByKeyHash
           .computeIfAbsent(input.getLong(), _ -> new ArrayList<>())
-          .add(new RecentWrite(input.getLong(), input.getLong(), input.getChar(), input.getChar()));
+          .add(
+              new RecentWrite(
+                  input.getLong(),
+                  input.getLong(),
+                  wide ? input.getLong() : input.getChar(),
+                  input.getChar()));
     }
     return writes;
   }

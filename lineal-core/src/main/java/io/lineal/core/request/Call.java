@@ -1,10 +1,16 @@
 package io.lineal.core.request;
 
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A request that a leader could not answer at once, with what is known about it so far. */
@@ -65,7 +71,20 @@ final class Call extends IntrusiveList.Node<Call> {
   /** T5: set once the write has committed here, while it waits for other sites. */
   @Nullable CommittedWrite awaitedWrite;
 
-  record CommittedWrite(byte[] header, int affectedCount) {}
+  /** The reply to a write. Its {@code record} is a header, and for an increment also its field. */
+  record CommittedWrite(byte[] record, int affectedCount) {
+    /** Takes the header from the start of {@code record}. */
+    static CommittedWrite create(WriteRequest write, byte[] record, long result) {
+      if (write.operation() != Operation.INCREMENT) {
+        return new CommittedWrite(Arrays.copyOf(record, HEADER_BYTES), (int) result);
+      }
+      byte[] name = FieldCursor.atOnlyField(write.fields(), 0).copyName();
+      byte[] field = Counters.encodeField(name, result);
+      byte[] reply = Arrays.copyOf(record, HEADER_BYTES + field.length);
+      System.arraycopy(field, 0, reply, HEADER_BYTES, field.length);
+      return new CommittedWrite(reply, 0);
+    }
+  }
 
   /** The last attempt to forward a call. */
   static final class Forwarding {

@@ -13,6 +13,7 @@ import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
 
 /** Returns the reply to a forwarded request, with fields only where the sender lacks them. */
@@ -32,9 +33,9 @@ record ForwardResponder(
       return;
     }
     // Copied first, because `record` may be a buffer that reading the store overwrites.
+    boolean keepsFields = (isNewer && isLatestRead) || forward.request() instanceof WriteRequest;
     byte[] result =
-        Arrays.copyOf(
-            record, isNewer && isLatestRead ? length : Math.min(length, RecordFormat.HEADER_BYTES));
+        Arrays.copyOf(record, keepsFields ? length : Math.min(length, RecordFormat.HEADER_BYTES));
     boolean awaitsStream =
         isNewer && !isLatestRead && (status == Status.OK || status == Status.NOT_LEADER);
     byte[] copy =

@@ -202,7 +202,7 @@ final class Forwarder {
       return;
     }
     if (isRelay(call)) {
-      calls.replyWithHeader(call, Status.OK, reply.affectedCount(), record);
+      calls.acknowledge(call, reply.affectedCount(), record);
       return;
     }
     call.redirected = false; // A request for a copy must reach the master itself.
@@ -221,7 +221,7 @@ final class Forwarder {
       return; // Not a redirect: that node no longer leads.
     }
     if (isRelay(call)) {
-      calls.replyWithHeader(call, Status.NOT_LEADER, 0, header);
+      calls.replyWithHeader(call, Status.NOT_LEADER, header);
       return;
     }
     call.redirected = true;

@@ -156,8 +156,12 @@ final class PendingCalls {
     }
   }
 
-  void replyWithHeader(Call call, Status status, int affectedCount, byte[] record) {
-    reply(call, status, affectedCount, record, RecordFormat.HEADER_BYTES);
+  void replyWithHeader(Call call, Status status, byte[] record) {
+    reply(call, status, 0, record, RecordFormat.HEADER_BYTES);
+  }
+
+  void acknowledge(Call call, int affectedCount, byte[] record) {
+    reply(call, Status.OK, affectedCount, record, record.length);
   }
 
   /** After a step of the wall clock the sender may have time left, so it is told to retry. */

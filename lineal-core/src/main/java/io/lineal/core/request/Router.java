@@ -170,13 +170,14 @@ public final class Router {
   }
 
   /**
-   * A write needs the record's old values only to log them in a move or for several sites, or, if
-   * it was forwarded, to send them to a lagging site.
+   * A write needs the record's old values only to compute its own, to log them in a move or for
+   * several sites, or, if it was forwarded, to send them to a lagging site.
    */
   private long findOutline(Call call) {
     if (!(call.request instanceof WriteRequest write)
         || isForwarded(call)
         || write.operation() == Operation.MOVE
+        || write.operation().readsField()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
         || write.siteCount() > 1) {
       return RecordStore.NOT_CACHED;
@@ -234,7 +235,7 @@ public final class Router {
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
     } else {
-      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, 0, records.peekHeader(handle));
+      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, records.peekHeader(handle));
     }
   }
 
@@ -276,8 +277,7 @@ public final class Router {
         sequencer.handleWrite(call, write, handle);
       }
     } else if (records.getVersion(handle) >= RecordFormat.getVersion(acknowledgement.record(), 0)) {
-      calls.replyWithHeader(
-          call, Status.OK, acknowledgement.affectedCount(), acknowledgement.record());
+      calls.acknowledge(call, acknowledgement.affectedCount(), acknowledgement.record());
     } else {
       calls.watchKey(call);
       forwarder.forward(call, records.peekHeader(handle));
@@ -299,7 +299,7 @@ public final class Router {
     } else if (isBehindRoute) {
       calls.watchKey(call);
     } else {
-      calls.replyWithHeader(call, Status.NOT_LEADER, 0, header);
+      calls.replyWithHeader(call, Status.NOT_LEADER, header);
     }
     return false;
   }

@@ -17,7 +17,6 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +141,7 @@ final class Sequencer {
 
   /** An update merges into a new array, so it needs no copy of the committed record. */
   private byte[] peekCommitted(WriteRequest write, long handle) {
-    return write.operation() == Operation.UPDATE
+    return write.operation().isPartial()
         ? partition.records().peekRecord(handle)
         : copyCommitted(write, handle);
   }
@@ -174,7 +173,7 @@ final class Sequencer {
       byte[] committed = copyCommitted(write, handle);
       Status status = WriteEffect.evaluate(write, committed).status();
       if (status != Status.OK) {
-        calls.replyWithHeader(call, status, 0, committed);
+        calls.replyWithHeader(call, status, committed);
         return;
       }
     }
@@ -246,14 +245,11 @@ final class Sequencer {
         key,
         record,
         lacksValues,
-        new RecentWrite(
-            write.writeId(), version, effect.affectedCount(), RecentWrites.RETENTION_MILLIS),
+        new RecentWrite(write.writeId(), version, effect.result(), RecentWrites.RETENTION_MILLIS),
         heldBytes);
     orderedBytes += heldBytes;
     logSpace.countBytes(mutation.getLength());
-    Call.CommittedWrite result =
-        new Call.CommittedWrite(
-            Arrays.copyOf(record, RecordFormat.HEADER_BYTES), effect.affectedCount());
+    Call.CommittedWrite result = Call.CommittedWrite.create(write, record, effect.result());
     appender.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
   }
 
@@ -282,18 +278,18 @@ final class Sequencer {
             RecordFormat.getOrigin(previous, 0),
             isInsert(previous) ? 0 : RecordFormat.getSequence(previous, 0),
             write.writeId(),
-            effect.affectedCount(),
+            effect.result(),
             host.scheduler().getWallMillis(),
             multiSite);
     // B3, T5: a site that logs a mutation in full must be able to apply it without the earlier
     // ones.
     boolean isDelta =
-        write.operation() == Operation.UPDATE
+        write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
             && RecordFormat.getMasterSite(record, 0) == host.getSite()
             && !multiSite;
     return isDelta
-        ? Change.createDelta(write.key(), record, write.fields(), metadata)
+        ? Change.createDelta(write.key(), record, effect.changes(), metadata)
         : Change.createImage(write.key(), record, metadata, carried);
   }
 
@@ -303,40 +299,40 @@ final class Sequencer {
     orderedBytes -= heldBytes;
     calls.endSuspension(call);
     host.metrics().commits++;
-    if (RecordFormat.getMasterSite(result.header(), 0) != host.getSite()) {
+    if (RecordFormat.getMasterSite(result.record(), 0) != host.getSite()) {
       host.metrics().moves++;
     }
     if (write.siteCount() > 1) {
       call.awaitedWrite = result;
       calls.route(call);
     } else {
-      calls.replyWithHeader(call, Status.OK, result.affectedCount(), result.header());
+      calls.acknowledge(call, result.affectedCount(), result.record());
     }
   }
 
   /** T1. The current record's last mutation stands in for the write's own, which precedes it. */
   private void acknowledgeDuplicate(
-      Call call, WriteRequest write, RecentWrite result, byte[] current) {
+      Call call, WriteRequest write, RecentWrite original, byte[] current) {
     byte[] header = current.clone();
     RecordFormat.setState(
-        header, result.version(), host.getSite(), write.operation() != Operation.DELETE);
+        header, original.version(), host.getSite(), write.operation() != Operation.DELETE);
     call.unresolvedAttempts++;
-    Call.CommittedWrite committed = new Call.CommittedWrite(header, result.affectedCount());
+    Call.CommittedWrite committed = Call.CommittedWrite.create(write, header, original.result());
     call.awaitedWrite = committed;
     acknowledgeIfReplicated(call, write, committed);
   }
 
   /** T5: acknowledges a committed write once enough sites have committed it. */
   void acknowledgeIfReplicated(Call call, WriteRequest write, Call.CommittedWrite committed) {
-    int origin = RecordFormat.getOrigin(committed.header(), 0);
-    long sequence = RecordFormat.getSequence(committed.header(), 0);
+    int origin = RecordFormat.getOrigin(committed.record(), 0);
+    long sequence = RecordFormat.getSequence(committed.record(), 0);
     long siteCount =
         1
             + replication.getSites().stream()
                 .filter(site -> site.hasApplied(origin, sequence))
                 .count();
     if (siteCount >= write.siteCount()) {
-      calls.replyWithHeader(call, Status.OK, committed.affectedCount(), committed.header());
+      calls.acknowledge(call, committed.affectedCount(), committed.record());
     } else {
       calls.watchSites(call);
     }

@@ -3,20 +3,26 @@ package io.lineal.core.request;
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a write does to the fields of a record.
  *
  * @param status {@code OK} if the write takes a version, else why not (C6)
  * @param record for {@code OK}, a new array with the resulting fields after an unset header
+ * @param changes for a partial write, the fields that it sets and removes, with their new values
+ * @param result see {@link io.lineal.core.format.RecentWrite#result}
  */
-record WriteEffect(Status status, byte[] record, int affectedCount) {
+record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   static WriteEffect evaluate(WriteRequest write, byte[] previous) {
     boolean present = RecordFormat.isPresent(previous, 0);
@@ -29,12 +35,17 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
       case REPLACE -> createReplacement(write.fields());
       case DELETE ->
           present
-              ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], 0)
+              ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, 0)
               : createRejection(Status.UNCHANGED);
       case MOVE ->
           version == 0 || write.masterSite() == RecordFormat.getMasterSite(previous, 0)
               ? createRejection(Status.UNCHANGED)
-              : new WriteEffect(Status.OK, previous.clone(), 0);
+              : new WriteEffect(Status.OK, previous.clone(), Bytes.EMPTY, 0);
+      case INCREMENT -> evaluateIncrement(write.fields(), previous);
+      case SET_IF_ABSENT ->
+          findField(previous, FieldCursor.atOnlyField(write.fields(), 0)) == null
+              ? evaluateUpdate(write.fields(), previous)
+              : createRejection(Status.UNCHANGED);
     };
   }
 
@@ -45,7 +56,7 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
 
   /** Returns false if {@link #evaluate} reads only the header of the previous record. */
   static boolean needsFields(WriteRequest write, byte[] header) {
-    return (write.operation() == Operation.UPDATE || write.operation() == Operation.MOVE)
+    return (write.operation().isPartial() || write.operation() == Operation.MOVE)
         && isConditionMet(write, header);
   }
 
@@ -61,16 +72,42 @@ record WriteEffect(Status status, byte[] record, int affectedCount) {
     if (!FieldsFormat.isWithinLimits(merger.getFieldCount(), merger.getFieldsLength())) {
       return createRejection(Status.TOO_LARGE);
     }
-    return new WriteEffect(Status.OK, merger.createRecord(), merger.getAffectedCount());
+    return new WriteEffect(Status.OK, merger.createRecord(), changes, merger.getAffectedCount());
+  }
+
+  /** The effect is that of an update to the sum, which is all that other replicas see. */
+  private static WriteEffect evaluateIncrement(byte[] fields, byte[] previous) {
+    FieldCursor amount = FieldCursor.atOnlyField(fields, 0);
+    FieldCursor counter = findField(previous, amount);
+    OptionalLong value = counter == null ? OptionalLong.of(0) : Counters.parseValue(counter);
+    if (value.isEmpty()) {
+      return createRejection(Status.NOT_AN_INTEGER);
+    }
+    long sum;
+    try {
+      sum = Math.addExact(value.getAsLong(), Counters.decodeField(fields, 0));
+    } catch (ArithmeticException _) {
+      return createRejection(Status.OVERFLOW);
+    }
+    WriteEffect update = evaluateUpdate(Counters.encodeField(amount.copyName(), sum), previous);
+    return new WriteEffect(update.status, update.record, update.changes, sum);
+  }
+
+  private static @Nullable FieldCursor findField(byte[] record, FieldCursor named) {
+    if (!RecordFormat.isPresent(record, 0)) {
+      return null;
+    }
+    FieldCursor field = new FieldCursor(record, HEADER_BYTES);
+    return field.advanceTo(named) ? field : null;
   }
 
   private static WriteEffect createReplacement(byte[] fields) {
     byte[] record = new byte[HEADER_BYTES + fields.length];
     System.arraycopy(fields, 0, record, HEADER_BYTES, fields.length);
-    return new WriteEffect(Status.OK, record, 0);
+    return new WriteEffect(Status.OK, record, Bytes.EMPTY, 0);
   }
 
   private static WriteEffect createRejection(Status status) {
-    return new WriteEffect(status, Bytes.EMPTY, 0);
+    return new WriteEffect(status, Bytes.EMPTY, Bytes.EMPTY, 0);
   }
 }

@@ -7,6 +7,8 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.HexFormat;
 import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 /** Pins the bytes of the stored formats, which every later release must read. */
@@ -52,7 +54,7 @@ class StoredFormatTest {
       "02" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
 
   @Test
-  void writesLogEntryVersion3() {
+  void writesLogEntryVersion4() {
     byte[] record = RecordFormat.createHeader(5, 0);
     RecordFormat.setLastMutation(record, 1, 9);
     ByteSink changes = new ByteSink(0);
@@ -65,7 +67,7 @@ class StoredFormatTest {
 
     assertThat(LogEntry.create(3, 100, 1000, createVector(), createMembership(), changes).bytes())
         .asHexString()
-        .isEqualToIgnoringCase("03" + ENTRY.substring(2));
+        .isEqualToIgnoringCase("04" + ENTRY.substring(2));
   }
 
   @Test
@@ -90,20 +92,37 @@ class StoredFormatTest {
   }
 
   @Test
-  void readsCheckpointVersion2AndWritesVersion3() {
+  void readsCheckpointVersion2AndWritesVersion4() {
     Progress progress = Progress.parseCheckpoint(HexFormat.of().parseHex(CHECKPOINT));
 
     assertThat(progress.position()).isEqualTo(11);
     assertThat(progress.cursor().toList()).containsExactly(7L, 9L);
     assertThat(progress.encodeCheckpoint())
         .asHexString()
-        .isEqualToIgnoringCase("03" + CHECKPOINT.substring(2));
+        .isEqualToIgnoringCase("04" + CHECKPOINT.substring(2));
+  }
+
+  @Property(seed = "1", tries = 200)
+  void changeKeepsEveryResult(@ForAll long ownResult, @ForAll long recentResult) {
+    List<RecentWrite> writes =
+        List.of(new RecentWrite(40, 3, recentResult, 400), new RecentWrite(41, 4, 1, 500));
+    Change change =
+        Change.createImage(
+            Key.of("k"),
+            RecordFormat.createHeader(5, 0),
+            new Change.Metadata(0, 7, 42, ownResult, 1000, false),
+            writes);
+
+    assertThat(change.getResult()).isEqualTo(ownResult);
+    assertThat(List.of(change.getRecentWrite(0), change.getRecentWrite(1))).isEqualTo(writes);
+    assertThat(change.getVersion()).isEqualTo(5);
+    assertThat(change.isMultiSite()).isFalse();
   }
 
   @Test
   void refusesALaterVersion() {
-    assertThatThrownBy(() -> LogEntry.parse(new byte[] {4}))
-        .hasMessageContaining("format version 4");
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {5}))
+        .hasMessageContaining("format version 5");
   }
 
   private static Membership createMembership() {

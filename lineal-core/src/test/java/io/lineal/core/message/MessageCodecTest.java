@@ -54,7 +54,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(1875008964L);
+        .isEqualTo(2782171164L);
   }
 
   private List<Message> createMessages() {

@@ -2,6 +2,8 @@ package io.lineal.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Progress;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.Key;
@@ -37,17 +39,28 @@ class RecentWritesTest {
 
   @Test
   void storesOnlyTheUnexpiredWrites() {
-    writes.add(ALICE, new RecentWrite(7, 3, 2, 1000));
+    writes.add(ALICE, new RecentWrite(7, 3, Long.MIN_VALUE, 1000));
     writes.add(BOB, new RecentWrite(8, 1, 0, 100));
     nowNanos += Duration.ofMillis(400).toNanos();
-    StoredWrites.Encoder encoder = new StoredWrites.Encoder(new byte[] {1, 2, 3});
+    StoredWrites.Encoder encoder =
+        new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION, 2, 3});
     writes.store(encoder);
 
     RecentWrites restored = new RecentWrites(() -> 0);
     restored.restore(encoder.finish(Key.getHashSeed()));
 
-    assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 2, 600));
+    assertThat(restored.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, Long.MIN_VALUE, 600));
     assertThat(restored.collect(BOB)).isEmpty();
+  }
+
+  @Test
+  void restoresTheWritesOfCheckpointVersion2() {
+    ByteSink checkpoint = new ByteSink(64).putByte(2);
+    checkpoint.putLong(ALICE.getHash()).putLong(7).putLong(3).putShort(2).putShort(1000);
+
+    writes.restore(checkpoint.putLong(Key.getHashSeed()).putInt(1).finish());
+
+    assertThat(writes.find(ALICE, 7)).isEqualTo(new RecentWrite(7, 3, 2, 1000));
   }
 
   @Test
@@ -55,7 +68,8 @@ class RecentWritesTest {
     long seed = Key.getHashSeed() + 1;
     RecentWrite aliceWrite = new RecentWrite(7, 3, 2, 1000);
     RecentWrite bobWrite = new RecentWrite(8, 1, 0, 100);
-    StoredWrites.Encoder encoder = new StoredWrites.Encoder(new byte[0]);
+    StoredWrites.Encoder encoder =
+        new StoredWrites.Encoder(new byte[] {Progress.CHECKPOINT_FORMAT_VERSION});
     encoder.add(ALICE.computeHash(seed), aliceWrite);
     encoder.add(BOB.computeHash(seed), bobWrite);
 

@@ -13,14 +13,19 @@ import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.client.WriteResult;
 import io.lineal.config.ConfigException;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
@@ -46,6 +51,36 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         "/v1/move/" + Router.KEY,
         List.of("site", "sites", "timeout_ms"),
         request -> writeRecord(request, Write.move(getTargetSite(request.parameters()))));
+    router.addRoute(
+        POST,
+        "/v1/increment/" + Router.KEY,
+        List.of("sites", "timeout_ms", "name_encoding"),
+        this::incrementField);
+    router.addRoute(POST, "/v1/set-if-absent/" + Router.KEY, WRITE_NAMES, this::setIfAbsent);
+  }
+
+  private CompletableFuture<Response> incrementField(ApiRequest request) {
+    byte[] fields =
+        new RecordJson(node, request.parameters()).readAmounts(request.message().body());
+    Write write = Write.increment(getOnlyField(fields).copyName(), Counters.decodeField(fields, 0));
+    return writeRecord(
+        request, write, result -> generator -> generator.writeNumberField("value", result.value()));
+  }
+
+  private CompletableFuture<Response> setIfAbsent(ApiRequest request) {
+    FieldCursor field = getOnlyField(readFields(request, false));
+    return writeRecord(
+        request,
+        Write.setIfAbsent(field.copyName(), field.copyValue()),
+        result -> generator -> generator.writeBooleanField("changed", result.changed()));
+  }
+
+  private static FieldCursor getOnlyField(byte[] fields) {
+    int fieldCount = FieldsFormat.getCount(fields, 0);
+    if (fieldCount != 1) {
+      throw Json.createProblem("the body has " + fieldCount + " fields; expected 1");
+    }
+    return FieldCursor.atOnlyField(fields, 0);
   }
 
   private CompletableFuture<Response> readRecord(ApiRequest request) {
@@ -96,6 +131,11 @@ record RecordEndpoints(NodeContext node, RecordService records) {
   }
 
   private CompletableFuture<Response> writeRecord(ApiRequest request, Write change) {
+    return writeRecord(request, change, _ -> _ -> {});
+  }
+
+  private CompletableFuture<Response> writeRecord(
+      ApiRequest request, Write change, Function<WriteResult, Json.Members> extraMembers) {
     Key key = request.getKey();
     Parameters parameters = request.parameters();
     RecordJson json = new RecordJson(node, parameters);
@@ -112,7 +152,12 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         .write(request.caller(), key, write, request.session())
         .thenApply(
             result ->
-                Response.ofJson(json.describeVersion(key, result.version(), result.masterSite()))
+                Response.ofJson(
+                        generator -> {
+                          json.describeVersion(key, result.version(), result.masterSite())
+                              .writeTo(generator);
+                          extraMembers.apply(result).writeTo(generator);
+                        })
                     .setVersion(result.version()))
         .exceptionally(failure -> describeFailure(key, failure, json));
   }

@@ -1,11 +1,13 @@
 package io.lineal.frontend.http;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_ACCEPTABLE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -96,6 +98,25 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
             throw Json.createProblem(
                 subject + " must be a JSON string" + (allowRemovals ? " or null" : ""));
           }
+        });
+    return fields.build();
+  }
+
+  /** Returns the fields encoding of a body that is an object of integers. */
+  byte[] readAmounts(byte[] body) {
+    FieldsBuilder fields = new FieldsBuilder();
+    Set<ByteBuffer> names = new HashSet<>();
+    Json.readObject(
+        body,
+        (nameText, parser) -> {
+          byte[] name = nameEncoding.decode(nameText, "a field name");
+          addName(names, name, nameText);
+          byte[] amount = parser.getText().getBytes(US_ASCII);
+          if (Counters.parseValue(amount, 0, amount.length).isEmpty()) {
+            throw Json.createProblem(
+                "the amount of field '" + nameText + "' must be a 64-bit integer");
+          }
+          fields.set(name, amount);
         });
     return fields.build();
   }

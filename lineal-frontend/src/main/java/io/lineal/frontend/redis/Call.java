@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.ReadOptions;
 import io.lineal.frontend.service.Caller;
+import io.lineal.protocol.Counters;
 import io.lineal.protocol.Key;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /**
  * One invocation of a command. Invalid arguments cause an {@link IllegalArgumentException}.
@@ -22,7 +21,6 @@ record Call(
     ReadOptions readOptions,
     Caller caller,
     ConnectionState connection) {
-  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9][0-9]{0,18}");
   private static final int MAX_KEYWORD_BYTES = 64;
 
   Key getKey() {
@@ -57,19 +55,15 @@ record Call(
     return parseInteger(getBytes(index), "value is not an integer or out of range");
   }
 
+  static long parseInteger(byte[] word, String errorMessage) {
+    return Counters.parseValue(word, 0, word.length)
+        .orElseThrow(() -> new IllegalArgumentException(errorMessage));
+  }
+
   /** Returns {@code word} in upper case, truncated so that an error can quote it. */
   static String toKeyword(byte[] word) {
     return new String(word, 0, Math.min(word.length, MAX_KEYWORD_BYTES), UTF_8)
         .toUpperCase(Locale.ROOT);
-  }
-
-  /** Parses a 64-bit integer in the canonical form that Redis requires. */
-  static long parseInteger(byte[] word, String errorMessage) {
-    String text = toKeyword(word);
-    if (!INTEGER.matcher(text).matches() || new BigInteger(text).bitLength() >= Long.SIZE) {
-      throw new IllegalArgumentException(errorMessage);
-    }
-    return Long.parseLong(text);
   }
 
   static IllegalArgumentException createSyntaxError(String cause) {

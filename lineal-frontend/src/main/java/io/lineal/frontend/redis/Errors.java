@@ -26,6 +26,8 @@ final class Errors {
       case RefusedException refusal ->
           switch (refusal.getStatus()) {
             case TOO_LARGE, INVALID -> Reply.error("ERR " + cause.getMessage());
+            case NOT_AN_INTEGER -> Reply.error("ERR hash value is not an integer");
+            case OVERFLOW -> Reply.error("ERR increment or decrement would overflow");
             default -> new Reply.Refusal("TRYAGAIN " + cause.getMessage());
           };
       default -> {

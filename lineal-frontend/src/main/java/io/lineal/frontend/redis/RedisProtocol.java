@@ -27,7 +27,6 @@ public final class RedisProtocol implements Listener.Protocol {
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node.config().sites().size()).addTo(commands);
-    new ConditionalCommands(records).addTo(commands);
     new ScanCommand(records, slots).addTo(commands);
     new ClusterCommands(node, slots).addTo(commands);
     new ConnectionCommands(connectionCount).addTo(commands);

@@ -17,7 +17,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** The commands that write without reading first. */
+/** The commands that write. */
 record WriteCommands(RecordService records, int siteCount) {
   void addTo(CommandTable table) {
     table.addWrite(
@@ -26,6 +26,8 @@ record WriteCommands(RecordService records, int siteCount) {
         FIRST,
         call -> setFields(call).thenApply(result -> Reply.integer(result.affectedCount())));
     table.addWrite("HMSET", -4, FIRST, call -> setFields(call).thenApply(_ -> Reply.OK));
+    table.addWrite("HSETNX", 4, FIRST, this::setIfAbsent);
+    table.addWrite("HINCRBY", 4, FIRST, this::incrementField);
     table.addWrite("HDEL", -3, FIRST, this::removeFields);
     table.addWrite("DEL", -2, ALL, this::deleteRecords);
     table.addWrite("UNLINK", -2, ALL, this::deleteRecords);
@@ -34,6 +36,20 @@ record WriteCommands(RecordService records, int siteCount) {
 
   private CompletableFuture<WriteResult> setFields(Call call) {
     return records.write(call.caller(), call.getKey(), parseUpdate(call, 2), null);
+  }
+
+  private CompletableFuture<Reply> setIfAbsent(Call call) {
+    Write write = Write.setIfAbsent(call.getBytes(2), call.getBytes(3));
+    return records
+        .write(call.caller(), call.getKey(), write, null)
+        .thenApply(result -> Reply.integer(result.changed() ? 1 : 0));
+  }
+
+  private CompletableFuture<Reply> incrementField(Call call) {
+    Write write = Write.increment(call.getBytes(2), call.getInteger(3));
+    return records
+        .write(call.caller(), call.getKey(), write, null)
+        .thenApply(result -> Reply.integer(result.value()));
   }
 
   /** Parses the names and values that start at {@code startIndex}. */

@@ -86,6 +86,51 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - {name: site, in: query, required: true, schema: {type: string}}
       responses: *writeResponses
+  /v1/increment/{key}:
+    post:
+      operationId: incrementField
+      summary: Add to an integer field. The status is 409 if it is not one, or would overflow
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/NameEncoding"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              additionalProperties: {type: [integer, string], format: int64}
+      responses: *writeResponses
+  /v1/set-if-absent/{key}:
+    post:
+      operationId: setFieldIfAbsent
+      summary: Set a field unless the record has it
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Session"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+        - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Encoding"
+        - $ref: "#/components/parameters/NameEncoding"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              minProperties: 1
+              maxProperties: 1
+              additionalProperties: {type: string}
+      responses: *writeResponses
   /v1/multi-get:
     post:
       operationId: getRecords
@@ -316,6 +361,8 @@ components:
         version: {type: integer, format: int64}
         master_site: {type: string}
         fields: {$ref: "#/components/schemas/Fields"}
+        value: {type: integer, format: int64, description: The result of an increment.}
+        changed: {type: boolean, description: Whether a set-if-absent has set its field.}
     FailedRead:
       type: object
       required: [error]

@@ -92,6 +92,31 @@ final class HttpApiTest {
   }
 
   @Test
+  void incrementsAFieldAndSetsOneIfAbsent() throws Exception {
+    String increment = "/v1/increment/k";
+    assertJson(
+        sendRequest("POST", increment, "{'n':5}"),
+        "{'key':'k','version':1,'master_site':'eu','value':5}");
+    assertJson(
+        sendRequest("POST", increment, "{'n':'-7'}"),
+        "{'key':'k','version':2,'master_site':'eu','value':-2}");
+    assertJson(
+        sendRequest("POST", "/v1/set-if-absent/k", "{'a':'x'}"),
+        "{'key':'k','version':3,'master_site':'eu','changed':true}");
+    assertJson(
+        sendRequest("POST", "/v1/set-if-absent/k", "{'a':'y'}"),
+        "{'key':'k','version':3,'master_site':'eu','changed':false}");
+
+    assertProblem(sendRequest("POST", increment, "{'a':1}"), 409, "not a 64-bit decimal integer");
+    assertProblem(sendRequest("POST", increment, "{'n':-9223372036854775807}"), 409, "overflow");
+    assertProblem(sendRequest("POST", increment, "{'n':1.5}"), 400, "amount of field 'n'");
+    assertProblem(sendRequest("POST", increment, "{'n':{}}"), 400, "amount of field 'n'");
+    assertProblem(sendRequest("POST", increment, "{'n':1,'m':1}"), 400, "2 fields; expected 1");
+    assertProblem(sendRequest("POST", "/v1/set-if-absent/k", "{}"), 400, "0 fields; expected 1");
+    assertProblem(sendRequest("POST", increment, "{'n':1}", "If-Match", "\"1\""), 412, "version 3");
+  }
+
+  @Test
   void enforcesConditions() throws Exception {
     assertProblem(sendRequest("PUT", PATH, "{}", "If-Match", "*"), 412, "absent");
     assertThat(sendRequest("PUT", PATH, "{}", "If-None-Match", "*").statusCode()).isEqualTo(200);
@@ -287,9 +312,11 @@ final class HttpApiTest {
     assertThat(sendGet("/metrics").body())
         .contains(
             "lineal_lag_seconds{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 1.5",
-            "lineal_copy_progress_ratio{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"} 0.25",
+            "lineal_copy_progress_ratio{node=\"eu-a\",origin=\"us\",partition=\"0\",site=\"eu\"}"
+                + " 0.25",
             "lineal_commits_total{node=\"eu-a\",partition=\"0\",site=\"eu\"} 11",
-            "lineal_frontend_failures_total{node=\"eu-a\",operation=\"write\",outcome=\"condition_failed\",protocol=\"http\",site=\"eu\"} 1")
+            "lineal_frontend_failures_total{node=\"eu-a\",operation=\"write\",outcome=\"condition_failed\",protocol=\"http\",site=\"eu\"}"
+                + " 1")
         .doesNotContain("lineal_catchup_remaining_seconds");
     node.setLeader(0, 1);
     assertThat(sendGet("/metrics").body())

@@ -209,7 +209,7 @@ final class RedisCommandsTest {
   }
 
   @Test
-  void repeatsAnIncrementAfterAConcurrentWrite() throws IOException {
+  void incrementAddsToAConcurrentWrite() throws IOException {
     CompletableFuture<Boolean> increment = node.getSite().holdNextWrite();
     socket.send("HINCRBY a n 1\r\n");
     await().until(() -> increment.getNumberOfDependents() > 0);

@@ -47,6 +47,9 @@ record ValkeyClient(RespConnection connection, byte[] scriptDigest, int masterSi
 
   @Override
   public CompletableFuture<WriteResult> writeRecord(WriteRequest request) {
+    if (request.operation().readsField()) {
+      throw new IllegalArgumentException("the adapter does not support " + request.operation());
+    }
     List<byte[]> arguments =
         new ArrayList<>(List.of(EVALSHA, scriptDigest, encodeText(1), request.key().getBytes()));
     arguments.add(encodeText(request.operation()));

@@ -125,15 +125,19 @@ class FramesTest {
   void codesOfVersionTwoAreStable() {
     assertThat(Arrays.toString(FrameType.values()))
         .startsWith(
-            "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY, SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER, ADMIN");
+            "[HELLO, ERROR, WELCOME, PING, PONG, TOPOLOGY_REQUEST, TOPOLOGY, READ, WRITE, REPLY,"
+                + " SCAN, SCAN_PAGE, STATUS_REQUEST, STATUS, PEER, ADMIN");
     assertThat(Arrays.toString(Status.values()))
         .startsWith(
-            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL, DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN, RESTORING");
+            "[OK, UNCHANGED, CONDITION_FAILED, NOT_LEADER, UNREACHABLE, OVERLOADED, QUEUE_FULL,"
+                + " DEADLINE_EXCEEDED, VERSION_NOT_FOUND, TOO_LARGE, INVALID, UNKNOWN, FORBIDDEN,"
+                + " RESTORING, NOT_AN_INTEGER, OVERFLOW");
     assertThat(Arrays.toString(ReadFrame.Mode.values())).startsWith("[NAMED, DEFAULT, REPLICA");
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
-    assertThat(Arrays.toString(Operation.values())).startsWith("[UPDATE, REPLACE, DELETE, MOVE");
+    assertThat(Arrays.toString(Operation.values()))
+        .startsWith("[UPDATE, REPLACE, DELETE, MOVE, INCREMENT, SET_IF_ABSENT");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))
-        .isEqualTo("15000000004c494e4c03000200ffffffff0000000000000000");
+        .isEqualTo("15000000004c494e4c04000200ffffffff0000000000000000");
   }
 
   @Test
@@ -154,10 +158,10 @@ class FramesTest {
   @Test
   void otherVersionIsRefusedByNumber() {
     ByteBuf hello =
-        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 4);
+        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 5);
     assertThatThrownBy(() -> Frames.read(hello, Frames.MAX_LENGTH))
         .isInstanceOf(MalformedFrameException.class)
-        .hasMessageContaining("protocol version is 4; expected 2 to 3");
+        .hasMessageContaining("protocol version is 5; expected 2 to 4");
   }
 
   @Property(seed = "1", tries = 3000)
