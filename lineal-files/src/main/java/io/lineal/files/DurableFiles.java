@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
+  private static final String DEVICE_ATTRIBUTE = "unix:dev";
+
   private DurableFiles() {}
 
   /** Flushes a file or a directory. */
@@ -20,11 +23,20 @@ public final class DurableFiles {
     }
   }
 
-  public static void createDirectories(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      createDirectories(getParent(directory));
-      Files.createDirectories(directory);
-      sync(getParent(directory));
+  /**
+   * Creates the missing directories, and syncs the ancestors within their file system: a process
+   * may have been killed after it created one of them.
+   */
+  public static void createDirectories(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    Path realPath = Files.createDirectories(directory, attributes).toRealPath();
+    Object device = Files.getAttribute(realPath, DEVICE_ATTRIBUTE);
+    for (Path parent = realPath.getParent();
+        parent != null && device.equals(Files.getAttribute(parent, DEVICE_ATTRIBUTE));
+        parent = parent.getParent()) {
+      if (Files.isReadable(parent) && Files.isWritable(parent)) {
+        sync(parent);
+      }
     }
   }
 

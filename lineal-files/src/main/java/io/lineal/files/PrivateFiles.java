@@ -24,7 +24,7 @@ public final class PrivateFiles {
    * belong to root, so the process also needs the umask that bin/lineal sets.
    */
   public static void prepareDirectory(Path directory) throws IOException {
-    Files.createDirectories(
+    DurableFiles.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Files.walkFileTree(
