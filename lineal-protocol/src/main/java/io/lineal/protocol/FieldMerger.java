@@ -20,6 +20,7 @@ public final class FieldMerger {
 
   private final byte[] base;
   private final byte[] changes;
+  private final int changesOffset;
   private final int[] runs;
   private int runCount;
   private int affectedCount;
@@ -37,24 +38,34 @@ public final class FieldMerger {
     boolean present = RecordFormat.isPresent(record, 0);
     this.base = present ? record : NO_FIELDS;
     this.changes = changes;
+    this.changesOffset = changesOffset;
     this.runs = new int[(2 * FieldsFormat.getCount(changes, changesOffset) + 1) * RUN_LENGTH];
-    findRuns(present ? HEADER_BYTES : 0, changesOffset, keepsRemovals);
+    findRuns(present ? HEADER_BYTES : 0, keepsRemovals);
   }
 
   /**
    * Returns the record that a delta, which is a header and field changes, makes of {@code base}.
    */
   public static byte[] applyDelta(byte[] base, byte[] delta, int offset) {
-    byte[] record = new FieldMerger(base, delta, offset + HEADER_BYTES).createRecord();
-    System.arraycopy(delta, offset, record, 0, HEADER_BYTES);
-    return record;
+    return new FieldMerger(base, delta, offset + HEADER_BYTES).writeDeltaResult(Bytes.EMPTY);
   }
 
   /** Returns one delta with the effect of {@code earlier} followed by {@code later}. */
   public static byte[] combineDeltas(byte[] earlier, byte[] later, int offset) {
-    byte[] delta = new FieldMerger(earlier, later, offset + HEADER_BYTES, true).createRecord();
-    System.arraycopy(later, offset, delta, 0, HEADER_BYTES);
-    return delta;
+    return new FieldMerger(earlier, later, offset + HEADER_BYTES, true)
+        .writeDeltaResult(Bytes.EMPTY);
+  }
+
+  /**
+   * For changes that are a delta's: writes its header and the merged fields to {@code buffer}, or
+   * to a new array if that is too short. Returns the array.
+   */
+  public byte[] writeDeltaResult(byte[] buffer) {
+    int length = HEADER_BYTES + getFieldsLength();
+    byte[] record = buffer.length < length ? new byte[length] : buffer;
+    System.arraycopy(changes, changesOffset - HEADER_BYTES, record, 0, HEADER_BYTES);
+    writeFields(record);
+    return record;
   }
 
   /** Returns the number of fields added plus the number removed. */
@@ -83,7 +94,7 @@ public final class FieldMerger {
   }
 
   /** Writes the merged fields after the header of {@code record}, which must not be an input. */
-  public void writeFields(byte[] record) {
+  private void writeFields(byte[] record) {
     int entryOffset = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
     int valueOffset = entryOffset + directoryBytes;
     FieldsFormat.putHeader(record, HEADER_BYTES, fieldCount, valueOffset - HEADER_BYTES);
@@ -99,7 +110,7 @@ public final class FieldMerger {
     }
   }
 
-  private void findRuns(int baseOffset, int changesOffset, boolean keepsRemovals) {
+  private void findRuns(int baseOffset, boolean keepsRemovals) {
     FieldCursor existing = new FieldCursor(base, baseOffset);
     FieldCursor change = new FieldCursor(changes, changesOffset);
     fieldCount = FieldsFormat.getCount(base, baseOffset);

@@ -204,6 +204,7 @@ final class CachedStore implements PartitionStore {
   @Override
   public void setDamageListener(Consumer<Key> listener) {
     damageListener = listener;
+    tasks.execute(() -> log.getDamagedDeltaKeys().forEach(listener));
   }
 
   @Override

@@ -20,9 +20,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,23 +130,64 @@ final class DiskFaultTest {
   }
 
   @Test
-  void damagedDeltaGivesStandInOfItsVersion() throws IOException {
-    Key key = createKey(0);
-    machine.blocking.put(key, createRecordWithField(1, "a".repeat(RECORD_BYTES)));
-    putRecords(1, RECORD_COUNT, 1);
-    byte[] delta = createRecordWithField(2, "changed value");
-    assertThat(machine.store.find(key)).isEqualTo(RecordStore.NOT_CACHED);
-    assertThat(machine.store.peekUncached(key, delta.length, new byte[delta.length])).isTrue();
-    machine.store.putDelta(key, delta, 0, delta.length);
+  void unreadableSectorKeepsOnlyItsOwnRecordsFromBeingCleaned() {
+    directory.setUnreadableSector("0.segment", 20_000);
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(3));
+    List<Key> unreadableKeys = machine.damagedKeys.stream().distinct().toList();
+    assertThat(unreadableKeys).hasSizeBetween(1, 2);
+
+    unreadableKeys.forEach(key -> machine.blocking.put(key, createRecord(key, 1, RECORD_BYTES)));
     machine.blocking.flush();
-    for (String name : directory.listFiles()) {
-      int offset = new String(directory.getBytes(name), ISO_8859_1).indexOf("changed value");
-      if (offset >= 0) {
-        directory.getBytes(name)[offset] ^= 1;
-      }
-    }
+    machine.runFor(Duration.ofMinutes(3));
+
+    assertThat(directory.listFiles()).doesNotContain("0.segment");
+    assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  @Test
+  void unreadableSectorCostsOnlyItsOwnDeltas() throws IOException {
+    int deltaCount = 100;
+    putDeltas(deltaCount);
+    findInFiles("changed value 50.").forEach(directory::setUnreadableSector);
 
     restartMachine();
+
+    long standInCount =
+        IntStream.range(0, deltaCount)
+            .mapToObj(index -> machine.blocking.get(createKey(index)))
+            .filter(record -> Arrays.equals(record, RecordFormat.createDamaged(2, 1, 2)))
+            .count();
+    assertThat(standInCount).isBetween(1L, 10L);
+  }
+
+  @Test
+  void damagedDeltaIsReportedWithoutARead() throws IOException {
+    restartWithDamagedDelta();
+
+    machine.runFor(Duration.ofSeconds(1));
+
+    assertThat(machine.damagedKeys).containsOnly(createKey(0));
+  }
+
+  @Test
+  void cleanerReportsTheStandInThatItMakesOfADamagedDelta() throws IOException {
+    restartWithDamagedDelta();
+    machine.runFor(Duration.ofSeconds(1));
+    machine.damagedKeys.clear();
+
+    machine.stepWallClock(Duration.ofDays(2));
+    machine.runFor(Duration.ofMinutes(3));
+
+    assertThat(machine.damagedKeys).containsOnly(createKey(0));
+  }
+
+  @Test
+  void damagedDeltaGivesStandInOfItsVersion() throws IOException {
+    Key key = createKey(0);
+    byte[] delta = createRecordWithField(2, "changed value");
+
+    restartWithDamagedDelta();
 
     assertThat(machine.store.findOutline(key, 0)).isNull();
     assertThat(machine.store.peekUncached(key, delta.length, new byte[delta.length])).isFalse();
@@ -308,9 +352,42 @@ final class DiskFaultTest {
     return record;
   }
 
+  /** Gives each of the first {@code count} keys a durable delta. */
+  private void putDeltas(int count) {
+    for (int index = 0; index < count; index++) {
+      machine.blocking.put(createKey(index), createRecordWithField(1, "a".repeat(RECORD_BYTES)));
+    }
+    putRecords(count, RECORD_COUNT, 1);
+    for (int index = 0; index < count; index++) {
+      Key key = createKey(index);
+      byte[] delta = createRecordWithField(2, "changed value " + index + ".");
+      assertThat(machine.store.find(key)).isEqualTo(RecordStore.NOT_CACHED);
+      assertThat(machine.store.peekUncached(key, delta.length, new byte[delta.length])).isTrue();
+      machine.store.putDelta(key, delta, 0, delta.length);
+    }
+    machine.blocking.flush();
+  }
+
+  private void restartWithDamagedDelta() throws IOException {
+    putDeltas(1);
+    findInFiles("changed value").forEach((name, offset) -> directory.getBytes(name)[offset] ^= 1);
+    restartMachine();
+  }
+
   private boolean isInFiles(Key key) {
-    return directory.listFiles().stream()
-        .anyMatch(name -> new String(directory.getBytes(name), ISO_8859_1).contains("" + key));
+    return !findInFiles(key.toString()).isEmpty();
+  }
+
+  /** Returns the first offset of {@code text} in each file that has it. */
+  private Map<String, Integer> findInFiles(String text) {
+    Map<String, Integer> offsets = new HashMap<>();
+    for (String name : directory.listFiles()) {
+      int offset = new String(directory.getBytes(name), ISO_8859_1).indexOf(text);
+      if (offset >= 0) {
+        offsets.put(name, offset);
+      }
+    }
+    return offsets;
   }
 
   private void restartMachine() throws IOException {

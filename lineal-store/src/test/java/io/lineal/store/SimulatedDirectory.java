@@ -41,6 +41,7 @@ final class SimulatedDirectory implements StoreDirectory {
     private final List<Change> unsyncedChanges = new ArrayList<>();
     private byte[] durableBytes;
     private byte[] bytes;
+    private int unreadableOffset = -1;
 
     private Contents(byte[] initialBytes) {
       durableBytes = initialBytes;
@@ -66,6 +67,11 @@ final class SimulatedDirectory implements StoreDirectory {
   /** Makes a power loss leave random bytes in the first unsynced sector of each file. */
   void enableSectorCorruption() {
     corruptingSectors = true;
+  }
+
+  /** Makes every read that includes the sector at {@code offset} fail. */
+  void setUnreadableSector(String name, int offset) {
+    requireNonNull(files.get(name)).unreadableOffset = offset / SECTOR_BYTES * SECTOR_BYTES;
   }
 
   /** Returns the file's bytes, which a test may change. */
@@ -147,6 +153,11 @@ final class SimulatedDirectory implements StoreDirectory {
     public int read(long offset, byte[] target, int length) throws IOException {
       if (closed) {
         throw new IOException("Bad file descriptor");
+      }
+      if (file.unreadableOffset >= 0
+          && file.unreadableOffset < offset + length
+          && offset < file.unreadableOffset + SECTOR_BYTES) {
+        throw new IOException("Input/output error");
       }
       int count = Math.clamp(file.bytes.length - offset, 0, length);
       System.arraycopy(file.bytes, (int) Math.min(offset, file.bytes.length), target, 0, count);

@@ -8,7 +8,9 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.store.cache.RecordCache;
 import io.lineal.store.memory.PagePool;
-import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The updates of records that were changed without being read. A key's delta has all its changes
@@ -49,6 +51,11 @@ final class DeltaTable {
     return cells.getLength(cell) - LOCATION_BYTES;
   }
 
+  /** Returns true if {@code cell} stands in for a delta that recovery found damaged. */
+  boolean isStandIn(long cell) {
+    return getLength(cell) == HEADER_BYTES;
+  }
+
   /** Returns an array that starts with the delta. The next call of this table overwrites it. */
   byte[] readDelta(long cell) {
     cells.read(cell, LOCATION_BYTES, scratch, 0, getLength(cell));
@@ -74,7 +81,7 @@ final class DeltaTable {
   /** Passes the record that the delta in {@code cell} makes of the start of {@code base}. */
   void applyDelta(long cell, byte[] base, RecordLog.RecordCallback callback) {
     byte[] delta = readDelta(cell);
-    if (RecordFormat.isDamaged(base, 0) || getLength(cell) == HEADER_BYTES) {
+    if (RecordFormat.isDamaged(base, 0) || isStandIn(cell)) {
       byte[] standIn =
           RecordFormat.createDamaged(
               RecordFormat.getVersion(delta, 0),
@@ -84,13 +91,8 @@ final class DeltaTable {
       return;
     }
     FieldMerger merger = new FieldMerger(base, delta, HEADER_BYTES);
-    int length = HEADER_BYTES + merger.getFieldsLength();
-    if (merged.length < length) {
-      merged = new byte[length];
-    }
-    System.arraycopy(delta, 0, merged, 0, HEADER_BYTES);
-    merger.writeFields(merged);
-    callback.handleRecord(merged, length, true);
+    merged = merger.writeDeltaResult(merged);
+    callback.handleRecord(merged, HEADER_BYTES + merger.getFieldsLength(), true);
   }
 
   /** Returns the file number, offset and length of the delta's entry, or {@link #NO_LOCATION}. */
@@ -108,14 +110,11 @@ final class DeltaTable {
 
   /** Returns the locations of all deltas, in the order of files and offsets. */
   long[] listLocations() {
-    long[] locations = new long[cells.getRecordCount()];
-    for (int id = 0, count = 0; count < locations.length; id++) {
-      if (cells.getCell(id) >= 0) {
-        locations[count++] = getLocation(cells.getCell(id));
-      }
-    }
-    Arrays.sort(locations);
-    return locations;
+    return streamCells().map(this::getLocation).sorted().toArray();
+  }
+
+  List<Key> listStandInKeys() {
+    return streamCells().filter(this::isStandIn).mapToObj(cells::getKey).toList();
   }
 
   static long encodeLocation(IndexEntry entry) {
@@ -134,6 +133,12 @@ final class DeltaTable {
 
   static int getEntryLength(long location) {
     return (int) location & ((1 << OFFSET_SHIFT) - 1);
+  }
+
+  private LongStream streamCells() {
+    return IntStream.range(0, cells.getIdLimit())
+        .mapToLong(cells::getCell)
+        .filter(cell -> cell >= 0);
   }
 
   private void putDelta(Key key, long cell, long location, byte[] source, int offset, int length) {

@@ -18,6 +18,7 @@ final class LogRecovery {
   private final StoreDirectory directory;
   private final Set<String> unlistedFiles = new HashSet<>();
   private final Summary summary = new Summary();
+  private final EntryCodec codec = new EntryCodec();
 
   LogRecovery(StoreDirectory directory) throws IOException {
     this.directory = directory;
@@ -76,22 +77,27 @@ final class LogRecovery {
   /** Reads the bodies of the current deltas. A flush writes them in runs, so few reads do. */
   void restoreDeltas(LogContents contents) {
     long[] locations = contents.deltas.listLocations();
-    EntryCodec codec = new EntryCodec();
     for (int first = 0, end; first < locations.length; first = end) {
       end = findRunEnd(locations, first);
-      Segment segment = contents.segments.getSegment(DeltaTable.getFileNumber(locations[first]));
-      int start = DeltaTable.getOffset(locations[first]);
-      byte[] bytes = new byte[getEndOffset(locations[end - 1]) - start];
-      int length = readBytes(segment, start, bytes);
-      for (int index = first; index < end; index++) {
-        int offset = DeltaTable.getOffset(locations[index]) - start;
-        if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
-          contents.restoreDelta(
-              EntryCodec.getKey(bytes, offset),
-              locations[index],
-              codec.decodeRecord(bytes, offset),
-              EntryCodec.getRecordLength(bytes, offset));
-        }
+      restoreRun(contents, locations, first, end);
+    }
+  }
+
+  private void restoreRun(LogContents contents, long[] locations, int first, int end) {
+    Segment segment = contents.segments.getSegment(DeltaTable.getFileNumber(locations[first]));
+    int start = DeltaTable.getOffset(locations[first]);
+    byte[] bytes = new byte[getEndOffset(locations[end - 1]) - start];
+    int length = readBytes(segment, start, bytes);
+    for (int index = first; index < end; index++) {
+      int offset = DeltaTable.getOffset(locations[index]) - start;
+      if (codec.isIntact(bytes, offset, length, segment, start + offset)) {
+        contents.restoreDelta(
+            EntryCodec.getKey(bytes, offset),
+            locations[index],
+            codec.decodeRecord(bytes, offset),
+            EntryCodec.getRecordLength(bytes, offset));
+      } else if (length < bytes.length && end - first > 1) {
+        restoreRun(contents, locations, index, index + 1); // The bad sector may be another's.
       }
     }
   }

@@ -44,6 +44,7 @@ public final class RecordLog {
   private final KeyIndex index;
   private final int segmentBytes;
   private byte @Nullable [] metadata;
+  private List<Key> damagedDeltaKeys = List.of();
   private long revision;
   private long nextOrdinal;
   private long commitNanos;
@@ -122,6 +123,7 @@ public final class RecordLog {
     }
     manifest.fieldNames().forEach(contents.fieldNames::addName);
     recovery.restoreDeltas(contents);
+    damagedDeltaKeys = contents.deltas.listStandInKeys();
     metadata = manifest.metadata();
     revision = manifest.revision();
     commitNanos = tasks.getNanos();
@@ -144,6 +146,11 @@ public final class RecordLog {
 
   public byte @Nullable [] getMetadata() {
     return metadata;
+  }
+
+  /** Returns the keys whose delta was damaged when the log was opened. */
+  public List<Key> getDamagedDeltaKeys() {
+    return damagedDeltaKeys;
   }
 
   /** Returns the address of a current entry. That of an unwritten one is above all others. */
@@ -343,6 +350,12 @@ public final class RecordLog {
     } else {
       contents.deltas.applyDelta(cell, stored, callback);
     }
+  }
+
+  /** Returns true if the key's delta makes a stand-in of its stored record. */
+  boolean hasDamagedDelta(Key key) {
+    long cell = damagedDeltaKeys.isEmpty() ? RecordCache.NONE : contents.deltas.find(key);
+    return cell != RecordCache.NONE && contents.deltas.isStandIn(cell);
   }
 
   /** Appends the key's delta again if {@code entry} is its current one. */

@@ -5,6 +5,7 @@ import io.lineal.store.disk.StoreTasks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -92,21 +93,40 @@ final class SegmentWalk {
       return;
     }
     List<Summary.Item> needed = selectItems(segment, items);
+    Runnable nextStep = () -> tasks.execute(() -> runStep(segment, items));
     if (needed.isEmpty()) {
-      tasks.execute(() -> runStep(segment, items));
-      return;
+      nextStep.run();
+    } else {
+      readItems(segment, needed, nextStep);
     }
-    int start = needed.getFirst().entry().offset();
-    IndexEntry last = needed.getLast().entry();
+  }
+
+  private void readItems(Segment segment, List<Summary.Item> items, Runnable onVisited) {
+    int start = items.getFirst().entry().offset();
+    IndexEntry last = items.getLast().entry();
+    int requestedLength = last.offset() + last.length() - start;
     tasks.read(
         segment.getFile(),
         start,
-        last.offset() + last.length() - start,
+        requestedLength,
         (bytes, length) -> {
-          log.getDeltaCells().prefetch(needed.stream().map(Summary.Item::key).toList());
-          needed.forEach(item -> visitItem(segment, item, bytes, start, length));
-          tasks.execute(() -> runStep(segment, items));
+          if (length < requestedLength && items.size() > 1) {
+            readItemsSingly(segment, items.iterator(), onVisited);
+          } else {
+            log.getDeltaCells().prefetch(items.stream().map(Summary.Item::key).toList());
+            items.forEach(item -> visitItem(segment, item, bytes, start, length));
+            onVisited.run();
+          }
         });
+  }
+
+  /** One unreadable sector fails a whole read, although the other records in it are intact. */
+  private void readItemsSingly(Segment segment, Iterator<Summary.Item> items, Runnable onVisited) {
+    if (items.hasNext() && !segment.retired) {
+      readItems(segment, List.of(items.next()), () -> readItemsSingly(segment, items, onVisited));
+    } else {
+      onVisited.run();
+    }
   }
 
   private List<Summary.Item> selectItems(Segment segment, Summary.Reader items) {
@@ -148,10 +168,11 @@ final class SegmentWalk {
     }
     int offset = entry.offset() - start;
     boolean intact = codec.isIntact(bytes, offset, length, segment, entry.offset());
+    boolean hasDamagedDelta = log.hasDamagedDelta(item.key());
     if (intact) {
       visitor.visitRecord(item.key(), entry, bytes, offset);
     }
-    if (!intact || EntryCodec.isMarkedDamaged(bytes, offset)) {
+    if (!intact || hasDamagedDelta || EntryCodec.isMarkedDamaged(bytes, offset)) {
       visitor.visitDamaged(item.key());
     }
   }
