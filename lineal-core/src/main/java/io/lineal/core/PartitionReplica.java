@@ -318,9 +318,18 @@ public final class PartitionReplica implements Replica {
       next.start();
     } else if (!stopped) {
       stopped = true;
-      host.scheduler().execute(onStopped);
+      Runnable callback = onStopped;
+      host.scheduler().execute(() -> finishStop(callback));
     }
     announceRouting();
+  }
+
+  private void finishStop(Runnable callback) {
+    if (health.isStoreImpaired()) {
+      callback.run();
+    } else {
+      partition.checkpointer().checkpointBeforeStop(callback);
+    }
   }
 
   private void announceRouting() {

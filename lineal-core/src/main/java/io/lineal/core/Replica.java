@@ -59,7 +59,8 @@ public interface Replica {
   long getClusterId();
 
   /**
-   * Hands leadership to a current standby, if it has both, then stops and runs {@code onStopped}.
+   * Hands leadership to a current standby, if it has both, then stops, tries to checkpoint within a
+   * timeout, and runs {@code onStopped}.
    */
   void stop(Runnable onStopped);
 }

@@ -82,9 +82,10 @@ class HealthScenarioTest extends ScriptedScenario {
     assertReturnsAfter(repair);
   }
 
-  @Test
-  void slowDiskOfAnIdleStandbyGetsNoLeadership() {
-    preferred.getStore().setRequiresLoads(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowDiskOfAnIdleStandbyGetsNoLeadership(boolean requiresLoads) {
+    preferred.getStore().setRequiresLoads(requiresLoads);
     preferred.getDevice().startFault(DiskDevice.Fault.SLOW);
     writeFor(3 * SECOND);
     long epoch = standby.getStatus().epoch();
@@ -93,6 +94,37 @@ class HealthScenarioTest extends ScriptedScenario {
     assertThat(standby.isLeader()).isTrue();
     assertThat(standby.getStatus().epoch()).isEqualTo(epoch);
     assertThat(preferred.getStatus().problem()).contains(Impairment.READS_SLOW.getDescription());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SLOW", "HUNG"})
+  void diskThatFailsUnderAnIdleStandbyGetsNoLeadership(DiskDevice.Fault fault) {
+    preferred.stop(preferred::start);
+    waitUntil(() -> preferred.isRunning() && preferred.getStatus().readable());
+    preferred.startWarmUp(10 * SECOND);
+    environment.loop.runFor(9 * SECOND);
+    long epoch = standby.getStatus().epoch();
+
+    Runnable repair = preferred.getDevice().startFault(fault);
+    environment.loop.runFor(60 * SECOND);
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
+    assertThat(preferred.getStatus().problem()).contains("its disk");
+    assertReturnsAfter(repair);
+  }
+
+  @Test
+  void shortDiskStallsReplaceNoLeader() {
+    long epoch = preferred.getStatus().epoch();
+    for (int stallCount = 0; stallCount < 20; stallCount++) {
+      Runnable repair = preferred.getDevice().startFault(DiskDevice.Fault.HUNG);
+      writeFor(400 * MILLISECOND);
+      repair.run();
+      writeFor(400 * MILLISECOND);
+      assertThat(preferred.getStatus().problem()).isEmpty();
+    }
+
+    assertThat(getHighestEpoch()).isEqualTo(epoch);
   }
 
   @ParameterizedTest
@@ -251,6 +283,19 @@ class HealthScenarioTest extends ScriptedScenario {
 
     assertThat(environment.loop.runUntil(() -> stopped[0], MAX_WRITE_GAP)).isTrue();
     waitUntil(standby::isLeader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stoppingReplicaCheckpointsAllThatItHasApplied(boolean isLeader) {
+    Node node = isLeader ? preferred : standby;
+    long position = node.getStatus().position();
+    assertThat(node.getCheckpoint().position()).isLessThan(position);
+
+    node.stop(() -> {});
+    waitUntil(() -> !node.getProcess().isAlive());
+
+    assertThat(node.getCheckpoint().position()).isGreaterThanOrEqualTo(position);
   }
 
   @Test

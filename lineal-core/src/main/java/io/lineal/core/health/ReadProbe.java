@@ -6,12 +6,15 @@ import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 
 /**
- * Tests a disk whose reads were slow, with a burst of one-record scans. A standby reads so little
- * that its own reads do not show whether the disk could serve a leader again.
+ * Tests a disk with a burst of one-record scans. A replica that applies deltas reads so little that
+ * its own reads show late, or never, whether the disk can serve a leader.
  */
 final class ReadProbe {
   private static final int SCAN_COUNT = 64;
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  // Outlasts the delay of a handover, so that one burst is enough for it.
+  private static final long VALIDITY_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final RecordStore store;
   private final RunClock clock;
@@ -21,6 +24,8 @@ final class ReadProbe {
   private int burstCount;
   private int pendingScanCount;
   private long nextBurstNanos;
+  private long startNanos;
+  private long passedUntilNanos;
   private boolean required;
 
   ReadProbe(
@@ -32,9 +37,14 @@ final class ReadProbe {
     this.onRead = onRead;
   }
 
-  /** Returns true from {@link #require} until a burst has ended within the timeout. */
+  /** Returns true from {@link #require}, or a late burst, until a burst has ended in time. */
   boolean isRequired() {
     return required;
+  }
+
+  /** Returns true if a burst has recently ended within the timeout. */
+  boolean hasPassed() {
+    return !required && clock.getNanos() < passedUntilNanos;
   }
 
   void require() {
@@ -43,10 +53,17 @@ final class ReadProbe {
   }
 
   void tick() {
-    if (!required || pendingScanCount > 0 || clock.getNanos() < nextBurstNanos) {
+    required |= pendingScanCount > 0 && isBurstLate();
+    if (required) {
+      startBurstIfDue();
+    }
+  }
+
+  void startBurstIfDue() {
+    if (pendingScanCount > 0 || clock.getNanos() < nextBurstNanos) {
       return;
     }
-    long startNanos = clock.getNanos();
+    startNanos = clock.getNanos();
     pendingScanCount = SCAN_COUNT;
     burstCount++; // Each burst reads other slots, which an earlier one cannot have cached.
     for (int index = 0; index < SCAN_COUNT; index++) {
@@ -55,15 +72,20 @@ final class ReadProbe {
           ScanPosition.atSlot(slots.firstSlot() + offset),
           /* maxBytes= */ 1,
           (_, _) -> true,
-          _ -> finishScan(startNanos));
+          _ -> finishScan());
     }
   }
 
-  private void finishScan(long startNanos) {
+  private void finishScan() {
     onRead.run();
     if (--pendingScanCount == 0) {
-      required = clock.getNanosSince(startNanos) >= timeoutNanos;
+      required = isBurstLate();
+      passedUntilNanos = clock.getNanos() + VALIDITY_NANOS;
       nextBurstNanos = clock.getNanos() + INTERVAL_NANOS;
     }
+  }
+
+  private boolean isBurstLate() {
+    return clock.getNanosSince(startNanos) >= timeoutNanos;
   }
 }

@@ -91,6 +91,18 @@ public final class ReplicaHealth {
     return storeMonitor.getImpairment() != Impairment.NONE;
   }
 
+  /** H3: returns true if the disk has recently served a burst of reads in time. */
+  public boolean isDiskVerified() {
+    return storeMonitor.getReadProbe().hasPassed();
+  }
+
+  /** Tests the disk unless it {@link #isDiskVerified}. A failure impairs the replica. */
+  public void verifyDisk() {
+    if (!isDiskVerified()) {
+      storeMonitor.getReadProbe().startBurstIfDue();
+    }
+  }
+
   private void setImpairment(Impairment latest) {
     int partition = host.settings().partition();
     if (latest == Impairment.NONE && isImpaired()) {

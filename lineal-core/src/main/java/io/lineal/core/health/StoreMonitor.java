@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StoreMonitor {
   private static final long WAIT_TIMEOUT_NANOS = Duration.ofMillis(600).toNanos();
+  private static final long SUSPECT_WAIT_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_LOAD_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long MIN_OPERATIONS_PER_SECOND = 500;
   private static final int BYTES_PER_OPERATION = 4096;
@@ -61,6 +62,10 @@ final class StoreMonitor {
     return impairment;
   }
 
+  ReadProbe getReadProbe() {
+    return readProbe;
+  }
+
   LoadGroup startLoad() {
     if (loadGroups.isEmpty() || loadGroups.getLast().start.nanos != clock.getNanos()) {
       loadGroups.add(new LoadGroup(new Sample(clock.getNanos(), completedLoadCount)));
@@ -106,6 +111,8 @@ final class StoreMonitor {
     Impairment writes = checkWrites();
     if (reads != Impairment.NONE) {
       readProbe.require();
+    } else if (isDiskSuspect()) {
+      readProbe.startBurstIfDue();
     }
     readProbe.tick();
     Impairment current =
@@ -137,6 +144,18 @@ final class StoreMonitor {
             || clock.getNanosSince(oldest.start.nanos) >= MAX_LOAD_NANOS
         ? Impairment.READS_SLOW
         : Impairment.NONE;
+  }
+
+  /**
+   * A disk that serves slightly fewer loads than arrive takes seconds to reach the timeout. On a
+   * starved thread a late load says nothing about the disk.
+   */
+  private boolean isDiskSuspect() {
+    LoadGroup oldest = loadGroups.peekFirst();
+    return oldest != null
+        && clock.getNanosSince(oldest.start.nanos) >= SUSPECT_WAIT_NANOS
+        && isRateLow(oldest.start, completedLoadCount)
+        && clock.getStarvationNanos() < SUSPECT_WAIT_NANOS;
   }
 
   private Impairment checkWrites() {

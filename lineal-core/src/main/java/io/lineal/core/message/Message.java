@@ -46,7 +46,8 @@ public sealed interface Message {
    * @param generation raised to make the leader push again from {@code receivedPosition + 1}
    * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
-   * @param warm false while its process is preparing to run a leader's code
+   * @param warm true if its process is prepared to run a leader's code, and its disk has passed a
+   *     recent test
    * @param missingImportCount {@link Progress#countMissingImports} at {@code appliedPosition}
    * @param storeImpaired true if its store is impaired, whichever {@code impairment} is reported
    * @param onProbation H3: true if it was impaired as a leader, and has not been healthy for long

@@ -28,6 +28,9 @@ public final class Checkpointer {
   // Encoding this many occupies the thread for a few milliseconds.
   private static final int MAX_STORED_WRITE_COUNT = 100_000;
 
+  private static final long STOP_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long STOP_POLL_NANOS = Duration.ofMillis(10).toNanos();
+
   private final Host host;
   private final RecordStore store;
   private final PartitionState state;
@@ -63,6 +66,26 @@ public final class Checkpointer {
     requested = true;
   }
 
+  /**
+   * Checkpoints a stopped replica, so that its restart has little to replay. Runs {@code onDone}
+   * after a short timeout at the latest, and the last completed checkpoint then stays in effect.
+   */
+  public void checkpointBeforeStop(Runnable onDone) {
+    pollLastCheckpoint(host.getNanos() + STOP_TIMEOUT_NANOS, onDone);
+  }
+
+  private void pollLastCheckpoint(long deadlineNanos, Runnable onDone) {
+    // A new checkpoint that cannot store the write IDs would outlast the timeout.
+    boolean hasWork = inProgress || (hasChanges() && areWritesStorable());
+    if (!hasWork || host.hasReached(deadlineNanos)) {
+      onDone.run();
+      return;
+    }
+    requestCheckpoint();
+    tick();
+    host.scheduler().schedule(STOP_POLL_NANOS, () -> pollLastCheckpoint(deadlineNanos, onDone));
+  }
+
   public void tick() {
     long elapsedNanos = host.getNanos() - startedNanos;
     boolean overdue = requested || isSizeReached();
@@ -72,8 +95,7 @@ public final class Checkpointer {
       if (overdue) {
         store.expediteFlush();
       }
-    } else if (state.getPosition() != checkpoint.position()
-        || state.getAppliedBytes() != startedAppliedBytes) {
+    } else if (hasChanges()) {
       if (overdue || elapsedNanos >= MAX_INTERVAL_NANOS) {
         long intervalNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS);
         startCheckpoint(requested ? MIN_DURATION_NANOS : (long) (intervalNanos * flushFraction));
@@ -81,6 +103,15 @@ public final class Checkpointer {
     } else {
       requested = false;
     }
+  }
+
+  private boolean hasChanges() {
+    return state.getPosition() != checkpoint.position()
+        || state.getAppliedBytes() != startedAppliedBytes;
+  }
+
+  private boolean areWritesStorable() {
+    return state.getRecentWrites().isStorable(MAX_STORED_WRITE_COUNT);
   }
 
   /**
@@ -114,7 +145,7 @@ public final class Checkpointer {
 
   private void saveIfPossible(boolean overdue) {
     boolean writesExpired = host.hasReached(startedNanos + MIN_DURATION_NANOS);
-    if (writesExpired || (overdue && state.getRecentWrites().isStorable(MAX_STORED_WRITE_COUNT))) {
+    if (writesExpired || (overdue && areWritesStorable())) {
       StoredWrites.Encoder encoder = new StoredWrites.Encoder(started.encodeCheckpoint());
       if (!writesExpired) {
         state.getRecentWrites().store(encoder);

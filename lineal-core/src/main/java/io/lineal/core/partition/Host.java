@@ -72,6 +72,14 @@ public record Host(
     return transport.getReplicaNodes(getSite());
   }
 
+  /** Returns true if {@code node} is placed here, and {@code otherNode} after it or not at all. */
+  public boolean isPreferred(int node, int otherNode) {
+    List<Integer> nodes = getLocalNodes();
+    int rank = nodes.indexOf(node);
+    int otherRank = nodes.indexOf(otherNode);
+    return rank >= 0 && (otherRank < 0 || rank < otherRank);
+  }
+
   /** Sends {@code message} to every replica at {@code site} except this one. */
   public void broadcast(int site, Message message) {
     for (int node : transport.getReplicaNodes(site)) {

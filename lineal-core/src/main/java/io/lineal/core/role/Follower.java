@@ -147,7 +147,7 @@ final class Follower {
             partition.checkpointer().getCheckpoint().position(),
             isCopying(),
             context.eligibility().isPromotable(),
-            context.eligibility().isWarm(),
+            context.eligibility().isWarm() && context.health().isDiskVerified(),
             partition.state().getProgress().countMissingImports(),
             context.health().getImpairment(),
             context.health().isStoreImpaired(),

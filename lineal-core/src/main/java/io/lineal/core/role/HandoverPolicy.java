@@ -6,7 +6,6 @@ import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +41,9 @@ final class HandoverPolicy {
     }
     Integer candidate =
         standbys.findSuccessor(feed -> isFit(feed, missingCount) && !feed.isOnProbation());
-    List<Integer> nodes = host.getLocalNodes();
-    int ownRank = nodes.indexOf(host.settings().node());
     if (candidate == null
         || health.isImpaired()
-        || (ownRank >= 0 && ownRank < nodes.indexOf(candidate))) {
+        || !host.isPreferred(candidate, host.settings().node())) {
       balancedNanos = host.getNanos();
     }
     return host.hasReached(balancedNanos + DELAY_NANOS)

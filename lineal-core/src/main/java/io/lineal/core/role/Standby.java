@@ -98,6 +98,9 @@ public final class Standby implements Role {
     if (!context.health().isImpaired()) {
       eligibility.serveProbation();
     }
+    if (expectsHandover()) {
+      context.health().verifyDisk();
+    }
     if (follower != null) {
       follower.sendStatus();
     }
@@ -153,6 +156,15 @@ public final class Standby implements Role {
   /** F8: gives up waiting for a replica that can replay the log. */
   public void handleRebuildOrder() {
     rebuildOrdered = logTrimmed && host.settings().siteCount() > 1;
+  }
+
+  private boolean expectsHandover() {
+    return follower != null
+        && host.isPreferred(host.settings().node(), follower.getLeaderNode())
+        && eligibility.isPromotable()
+        && eligibility.isWarm()
+        && !eligibility.isOnProbation()
+        && !context.health().isImpaired();
   }
 
   /** Returns the follower of {@code epoch}, or null if a later epoch exists. */
