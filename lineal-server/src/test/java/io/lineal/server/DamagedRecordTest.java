@@ -7,6 +7,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.config.Settings;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class DamagedRecordTest {
   private static final int RECORD_COUNT = 400;
   private static final int VALUE_BYTES = 10_000;
-
-  /** The first checkpoint starts once half of the retention is logged. */
-  private static final int MIN_CHECKPOINTED_RECORD_COUNT = 100;
+  private static final int FILLER_BYTES = Limits.MAX_RECORD_BYTES - "value".length();
 
   @ParameterizedTest(name = "{0} sites, bytes {1} and {2}")
   @CsvSource({"1, 50000, 150000", "2, 50000, 50000"})
@@ -36,15 +35,17 @@ final class DamagedRecordTest {
         new TestCluster(
             TestConfigs.create(directory, siteCount, 2, 1)
                 .withOverrides(Map.of(Settings.RETENTION_SIZE, "2MiB")))) {
+      // A killed process takes no further checkpoint.
+      cluster.startQueue(0);
+      cluster.startProcess(0);
+      cluster.startProcess(1);
       cluster.startAll();
       for (int index = 0; index < RECORD_COUNT; index++) {
         cluster
             .getClient(0)
             .write(createKey(index), Write.update(Map.of("value", createValue(index))));
       }
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(() -> hasCheckpoint(cluster, 0) && hasCheckpoint(cluster, 1));
+      waitForEqualCheckpoints(cluster);
       cluster.stopAll();
       flipByte(cluster.getNode(0).dataDirectory(), firstOffset);
       flipByte(cluster.getNode(1).dataDirectory(), secondOffset);
@@ -63,15 +64,41 @@ final class DamagedRecordTest {
               .isEqualTo(createValue(index));
         }
         assertThat(cluster.getCounter(node, "repaired_records")).isOne();
-        // A standby whose checkpoint is older than its leader's copies the records after it.
-        assertThat(cluster.getCounter(node, "copied_records"))
-            .isLessThanOrEqualTo(RECORD_COUNT - MIN_CHECKPOINTED_RECORD_COUNT);
+        assertThat(cluster.getCounter(node, "completed_copies")).isZero();
       }
     }
   }
 
-  private static boolean hasCheckpoint(TestCluster cluster, int node) throws IOException {
-    return cluster.getCounter(node, "checkpoints") > 0;
+  /** A standby whose checkpoint is older than its leader's would copy the records after it. */
+  private static void waitForEqualCheckpoints(TestCluster cluster) {
+    await()
+        .atMost(TestCluster.TIMEOUT.multipliedBy(3))
+        .until(() -> checkpointBothReplicas(cluster));
+  }
+
+  /** Returns true if both replicas started the checkpoint at the same position. */
+  private static boolean checkpointBothReplicas(TestCluster cluster) throws IOException {
+    long position = getReplicaStatus(cluster, 0, "position");
+    // One entry of half the retention starts a checkpoint, however little was logged before it.
+    cluster
+        .getClient(0)
+        .write(Key.of("filler"), Write.update(Map.of("value", "x".repeat(FILLER_BYTES))));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                getCheckpointPosition(cluster, 0) > position
+                    && getCheckpointPosition(cluster, 1) > position);
+    return getCheckpointPosition(cluster, 0) == getCheckpointPosition(cluster, 1);
+  }
+
+  private static long getCheckpointPosition(TestCluster cluster, int node) throws IOException {
+    return getReplicaStatus(cluster, node, "checkpoint_position");
+  }
+
+  private static long getReplicaStatus(TestCluster cluster, int node, String member)
+      throws IOException {
+    return cluster.getStatus(node).get("replicas").get(0).get(member).asLong();
   }
 
   /** Flips a byte of the oldest file that is large enough, which a checkpoint has completed. */
