@@ -8,22 +8,15 @@ import java.util.List;
 final class Arguments {
   private Arguments() {}
 
-  static void checkRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      String range = max == Long.MAX_VALUE ? min + " or more" : min + " to " + max;
-      throw new IllegalArgumentException(name + " is " + value + "; expected " + range);
-    }
-  }
-
   static Duration checkTimeout(Duration timeout) {
-    checkRange("timeout in ms", timeout.toMillis(), 1, Limits.MAX_TIMEOUT.toMillis());
+    Limits.checkRange("timeout in ms", timeout.toMillis(), 1, Limits.MAX_TIMEOUT.toMillis());
     return timeout;
   }
 
   static void checkFieldNames(List<byte[]> names) {
-    checkRange("field name count", names.size(), 0, Limits.MAX_FIELD_COUNT);
+    Limits.checkRange("field name count", names.size(), 0, Limits.MAX_FIELD_COUNT);
     for (byte[] name : names) {
-      checkRange("field name length", name.length, 0, Limits.MAX_FIELD_NAME_BYTES);
+      Limits.checkRange("field name length", name.length, 0, Limits.MAX_FIELD_NAME_BYTES);
     }
   }
 }

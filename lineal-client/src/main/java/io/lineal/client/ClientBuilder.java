@@ -69,21 +69,21 @@ public final class ClientBuilder {
 
   /** Sets how long {@link #connect} retries the seeds. The default is 5 s. */
   public ClientBuilder connectTimeout(Duration value) {
-    Arguments.checkRange("connectTimeout in ms", value.toMillis(), 1, Integer.MAX_VALUE);
+    Limits.checkRange("connectTimeout in ms", value.toMillis(), 1, Integer.MAX_VALUE);
     connectTimeout = value;
     return this;
   }
 
   /** Limits unfinished operations; further ones are refused at once. The default is 65,536. */
   public ClientBuilder maxInFlightRequests(int value) {
-    Arguments.checkRange("maxInFlightRequests", value, 1, CallTable.MAX_CAPACITY);
+    Limits.checkRange("maxInFlightRequests", value, 1, CallTable.MAX_CAPACITY);
     maxInFlightRequests = value;
     return this;
   }
 
   /** Limits the key and field bytes of unfinished operations. The default is 64 MiB. */
   public ClientBuilder maxInFlightBytes(int value) {
-    Arguments.checkRange("maxInFlightBytes", value, 1, Integer.MAX_VALUE);
+    Limits.checkRange("maxInFlightBytes", value, 1, Integer.MAX_VALUE);
     maxInFlightBytes = value;
     return this;
   }

@@ -171,7 +171,7 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public CompletableFuture<ChangePage> pullChangesAsync(PullRequest request) {
-    Arguments.checkRange("partition", request.partition(), 0, partitionCount - 1);
+    Limits.checkRange("partition", request.partition(), 0, partitionCount - 1);
     return transport.dispatcher.submit(new PullCall(request));
   }
 
@@ -185,7 +185,7 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public CompletableFuture<?> rebuildReplicaAsync(int nodeId, int partition) {
-    Arguments.checkRange("partition", partition, 0, partitionCount - 1);
+    Limits.checkRange("partition", partition, 0, partitionCount - 1);
     List<String> words = List.of("rebuild-replica", Integer.toString(partition));
     // The command includes a handover, which may outlast the default timeout.
     return transport.dispatcher.submit(
@@ -196,13 +196,13 @@ final class NativeClient implements LinealClient, Admin {
   }
 
   private static void checkPosition(ScanPosition position) {
-    Arguments.checkRange("slot", position.slot(), 0, Slots.COUNT - 1);
-    Arguments.checkRange("afterKey length", position.afterKey().length, 0, Limits.MAX_KEY_BYTES);
+    Limits.checkRange("slot", position.slot(), 0, Slots.COUNT - 1);
+    Limits.checkRange("afterKey length", position.afterKey().length, 0, Limits.MAX_KEY_BYTES);
   }
 
   private CompletableFuture<RecordPage> submitScan(int node, ScanPosition position, int limit) {
     checkPosition(position);
-    Arguments.checkRange("limit", limit, 1, Long.MAX_VALUE);
+    Limits.checkRange("limit", limit, 1, Long.MAX_VALUE);
     return transport.dispatcher.submit(
         new ScanCall(partitionCount, node, defaultTimeoutNanos, position, limit));
   }

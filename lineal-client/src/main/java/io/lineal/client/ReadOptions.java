@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import java.time.Duration;
 import java.util.Arrays;
@@ -34,7 +35,7 @@ public record ReadOptions(
   public static final ReadOptions LATEST = of(ReadLevel.LATEST);
 
   public ReadOptions {
-    Arguments.checkRange("minVersion", minVersion, 0, Long.MAX_VALUE);
+    Limits.checkRange("minVersion", minVersion, 0, Long.MAX_VALUE);
     if (fieldNames != null) {
       Arguments.checkFieldNames(fieldNames);
     }

@@ -117,7 +117,7 @@ public final class Write {
 
   /** Commits only if the record is at {@code version}; 0 means that the key never existed. */
   public Write ifVersion(long version) {
-    Arguments.checkRange("version", version, 0, Long.MAX_VALUE);
+    Limits.checkRange("version", version, 0, Long.MAX_VALUE);
     return withCondition(version);
   }
 
@@ -139,13 +139,13 @@ public final class Write {
    * 1, unless the operator has set another.
    */
   public Write withSiteCount(int count) {
-    Arguments.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
+    Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
     return new Write(operation, fields, condition, count, masterSite, timeout);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
-    Arguments.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
+    Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
     return new Write(operation, fields, condition, siteCount, site, timeout);
   }
 

@@ -1,7 +1,6 @@
 package io.lineal.protocol;
 
 import java.time.Duration;
-import java.util.Locale;
 
 /** The limits of the data model, the same on every interface. */
 public final class Limits {
@@ -22,8 +21,8 @@ public final class Limits {
   /** Throws {@link IllegalArgumentException} if {@code value} is outside the inclusive bounds. */
   public static void checkRange(String name, long value, long minimum, long maximum) {
     if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          String.format(Locale.ROOT, "%s is %d; expected %d to %d", name, value, minimum, maximum));
+      String range = maximum == Long.MAX_VALUE ? minimum + " or more" : minimum + " to " + maximum;
+      throw new IllegalArgumentException(name + " is " + value + "; expected " + range);
     }
   }
 }

@@ -10,6 +10,11 @@ public record Fault(
     Kind kind, String target, int site, long startNanos, long endNanos, long recordCount) {
   public static final int ALL_SITES = -1;
 
+  private enum Outage {
+    BOUNDED,
+    UNBOUNDED
+  }
+
   public enum Kind {
     KILL,
     FREEZE,
@@ -32,43 +37,40 @@ public record Fault(
     CUT_LINK,
     CUT_ONE_WAY,
     SLOW_LINK,
-    FULL_DISK,
-    SLOW_DISK,
-    HUNG_DISK,
-    CUT_FROM_QUEUE,
-    CUT_FROM_REPLICAS,
-    CUT_FROM_SITES,
+    FULL_DISK(Outage.BOUNDED),
+    SLOW_DISK(Outage.BOUNDED),
+    HUNG_DISK(Outage.BOUNDED),
+    CUT_FROM_QUEUE(Outage.BOUNDED),
+    CUT_FROM_REPLICAS(Outage.BOUNDED),
+    CUT_FROM_SITES(Outage.BOUNDED),
     /** A queue node's disk is slow, and then another queue node is killed. */
-    SLOW_QUEUE_NODE,
+    SLOW_QUEUE_NODE(Outage.BOUNDED),
     /** A node's host vanishes without closing its connections, and the node returns elsewhere. */
-    NEW_ADDRESS,
-    KILL_AFTER_MOVE,
+    NEW_ADDRESS(Outage.BOUNDED),
+    KILL_AFTER_MOVE(Outage.BOUNDED),
     REUSE_ADDRESS,
     /** The interval lies within the time in which most of a site's queue nodes are dead. */
     NO_QUEUE_MAJORITY,
     SUSPEND_NODE,
     SUSPEND_CLIENT,
     /** The time from the end of a node's fault until it has all its work again. */
-    REJOIN,
+    REJOIN(Outage.BOUNDED),
     /** The whole run against a cluster whose faults another program injects. */
     EXTERNAL;
 
+    private final Outage outage;
+
+    Kind() {
+      this(Outage.UNBOUNDED);
+    }
+
+    Kind(Outage outage) {
+      this.outage = outage;
+    }
+
     /** Returns true if P22 limits the time without writes. */
     public boolean hasBoundedOutage() {
-      return switch (this) {
-        case FULL_DISK,
-            SLOW_DISK,
-            HUNG_DISK,
-            CUT_FROM_QUEUE,
-            CUT_FROM_REPLICAS,
-            CUT_FROM_SITES,
-            SLOW_QUEUE_NODE,
-            NEW_ADDRESS,
-            KILL_AFTER_MOVE,
-            REJOIN ->
-            true;
-        default -> false;
-      };
+      return outage == Outage.BOUNDED;
     }
 
     public boolean affectsOnlyWan() {
