@@ -89,9 +89,25 @@ instead of 50, against a slow disk's 20. Two of them failed. I guessed that a st
 | Scenario | Cause | Change |
 | --- | --- | --- |
 | An overload moved the leader twice | The lighter load left the second leader a second without a late read, so its probe started. The loads behind those 64 scans waited 3 s, only loads counted as completions, and a *stalled* leader always leaves | The probe's reads count as completions. The scenario runs at both rates |
-| A slow leader was replaced after 3.14 s, not within 3 | A backlog that grows by 5 reads a second takes 2.8 s to reach 600 ms, as specified. The leadership never returned | That scenario's writes all read again |
+| A slow leader was replaced after 3.14 s, not within 3 | A backlog that grows by 5 reads a second takes 2.8 s to reach 600 ms, as specified. The leadership never returned | That scenario's writes all read again. That weakened the test, and the next section undoes it |
 
 The monitor also did not count deltas, so a full cache that took only deltas looked stalled (`MonitoredStoreTest`).
+
+## Testing a disk before its symptoms show
+
+Deltas left two gaps. A leader's disk that serves slightly fewer reads than arrive was noticed late, which was the 3.14 s above. And an idle standby whose disk had
+never been late was handed the leadership untested, even with a hung disk (`diskThatFailsUnderAnIdleStandbyGetsNoLeadership`). The second was
+taken for the cause of the first, but in that scenario the slow disk is the leader's from the start.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter timeout for loads | Every stall of that length would move a leader |
+| **A load that has waited 200 ms, at a low rate, starts the probe** | Chosen. The probe's 600 ms decide, so stalls of 400 ms move nothing (`shortDiskStallsReplaceNoLeader`). A starved thread does not start it, because its loads are late whatever the disk does |
+| One test read a second at each standby | An idle disk that is capped at 20 IOPS serves it at once |
+| A burst every few seconds at each standby | An idle cluster would read for ever, and the bursts of many replicas could exceed a healthy disk's cap |
+| **A burst only at a standby that is preferred to its leader** | Chosen. It reports itself warm only for 8 s after a pass, so no message changes. A return normally costs one burst |
+
+Afterwards, single runs of `check --sites 2 --duration 1` on 8 cores had write gaps of 1,070 ms for `slow-disk` and 1,234 ms for `hung-disk`, and 140 and 176 ms at the return.
 
 ## Thirty minutes beside other processes
 
@@ -101,7 +117,9 @@ shared the 32 cores, at a load average of 38 to 90. There was no failover and no
 ## Limits
 
 - The floors are per replica and fixed. A disk that serves over 500 reads a second is slow only once a read has waited 3 s.
-- A disk that becomes slow under a standby shows only once that standby reads, or its writes fall behind. It can get the leadership once before that.
+- A disk that becomes slow under a standby shows only once that standby reads, or its writes fall behind. It can get the leadership once before that, from a leader that is
+  impaired, stops, dies or lacks imports, or within 8 s of a passed probe.
+- The probe reads only records that are not cached, and tests no write.
 - A slow leader that stays also runs the probe, which delays its loads by 64 reads each time.
 - A node that stays impaired keeps its replicas. Only a silent one has them moved after `failover.rebuild_delay`.
 - An idle leader appends for a silent standby for 10 minutes. A longer cut with no writes costs a failover that often.

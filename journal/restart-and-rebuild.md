@@ -29,7 +29,14 @@ So these runs do not show that a replay is faster. It only spares the leader's r
 
 A wrong guess: that the indexes are rebuilt after the warm-up. The log shows that they overlap. Opening a store of 375,000 records took 0.5 s of CPU (up to 1.4 s),
 spread over parsing, hashing and the index, which extrapolates to 21 s of CPU on 8 threads for 16 million. That was left as it is.
-A checkpoint at a planned stop was not built.
+
+### A checkpoint at a planned stop
+
+Without one, a restart replays two minutes of log or more. A stopped replica now expedites the checkpoint in progress and takes another, for 1.5 s at most.
+It polls on its own thread, which never waits for the disk, so a hung disk costs only that timeout (`stoppingLeaderWithHungDiskEnds`).
+
+Waiting until the checkpoint ends was rejected: above 100,000 recent write IDs it must wait 11 s for their expiry, and a busy node has gigabytes to write.
+Such a node may therefore gain nothing. The gain in restart time was not measured.
 
 ## An empty standby (S8)
 

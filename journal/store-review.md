@@ -12,16 +12,17 @@ read the code against what Linux promises, planted bugs, and read the tests that
 | An outline came from the index while a later stand-in was cached | A write ordered from a stale version | `changedStandInHasNoOutline` |
 | The warmer cached a stand-in before the replica had set its damage listener | The core, which looks for stand-ins only after a report, takes it for a tombstone | `listenerThatIsSetAfterWarmingIsToldOfStandIn` |
 | A version 1 store without its `MANIFEST` gave a plain I/O error | The replica restarts for ever, where 0.1.0 copied it from a peer | `ConversionTest.missingFileIsReported` |
+| One unreadable sector failed a whole read of the cleaner | 122 records were reported as damaged, and kept their segment. They are now read singly after a failure | `unreadableSectorKeepsOnlyItsOwnRecordsFromBeingCleaned` |
+| The same in the recovery of deltas | All 100 deltas of a run became stand-ins | `unreadableSectorCostsOnlyItsOwnDeltas` |
+| A damaged delta was reported only when its key was read or warmed, and the cleaner merged it silently | Its repair could be a day late. Both the opened store and the cleaner now report it | `damagedDeltaIsReportedWithoutARead`, `cleanerReportsTheStandInThatItMakesOfADamagedDelta` |
+| The parent of a directory that a killed process had created was not synced, nor that of a node's data directory | A power loss could remove the directory. All its ancestors in the file system are now synced | `DurableFilesTest` |
 
 ## Found by reading, not reproduced or fixed
 
-- The cleaner reads up to 192 KiB at once. One unreadable sector fails that read, so its intact, uncached neighbours keep their
-  segment beyond the 24 hours. Recovery likewise turns a whole run of deltas into stand-ins.
-- A damaged delta is reported only when its key is read or warmed. The cleaner merges it into a stand-in silently, and reports that a day later.
+- Beyond 1,024 repairs in progress, a damaged record or delta is reported again only when it is read or cleaned, which can take a day.
 - A delta that arrives within 5 s of a transient read error makes the stand-in permanent. A peer must then have the record.
 - A write thread can close a descriptor between `getDescriptor` and `io_submit`. If its number is reused meanwhile, the read goes to another file.
   The store discards the result.
-- `DurableFiles.createDirectories` does not sync the parent of a directory that a killed process created.
 
 ## Planted bugs
 
@@ -56,6 +57,8 @@ One at a time, against the store's 69 tests of faults, contract, engine, model a
 
 | Change | Verdict |
 | --- | --- |
+| `DamagedRecordTest` allowed 300 copied records | **Weaker, restored.** It now gives both replicas equal checkpoints, kills them, and allows no copy |
+| `slowDiskOfAnIdleStandbyGetsNoLeadership` made every write read its record | **Weaker, restored.** It runs in both forms, and [the system was changed](health.md#testing-a-disk-before-its-symptoms-show) |
 | `CorruptionTest` deleted | **Weaker, restored.** `DiskFaultTest` covers the new format, but the conversion still reads the old one. Its 12 cases of damage are now in `ConversionTest`. They truncate a file to half, not by 3 bytes, because this fixture's manifest ends with a record that names no data |
 | The simulator's watermark check tolerates the clock skew of a drained site | **Weaker than W4 requires, narrowed.** It also excused watermarks from before the drain |
 | `OrderCheck` and `FaultyHistoryTest` leave `ANY` reads out of P12; `SessionTokenTest` | Justified by the changelog. The token's version is recorded as such a read's minimum, which P5 checks |
