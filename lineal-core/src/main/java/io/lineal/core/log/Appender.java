@@ -28,8 +28,6 @@ public final class Appender implements PartitionLog.Listener {
   private static final int MAX_UNCOMMITTED_ENTRIES = 8;
   private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
 
-  private static final long PAUSE_PER_ITEM_NANOS = Duration.ofMillis(1).toNanos() * 2 / 3;
-
   /** Adds at most this to the replication lag, whose limit is 100 ms. */
   private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
 
@@ -47,6 +45,7 @@ public final class Appender implements PartitionLog.Listener {
   private final PartitionLog.Writer writer;
   private final Lease lease;
   private final Listener listener;
+  private final AppendPause pause;
   private final SequenceVector appended;
   private final ByteSink allChanges = new ByteSink(1024);
   private final ByteSink loggedChanges = new ByteSink(1024);
@@ -65,7 +64,6 @@ public final class Appender implements PartitionLog.Listener {
   private long pendingImportBytes;
   private long uncommittedBytes;
   private long lastSealNanos;
-  private long pauseNanos;
   private long timerNanos;
   private boolean timerSet;
   private boolean awaited;
@@ -112,6 +110,7 @@ public final class Appender implements PartitionLog.Listener {
     this.writer = writer;
     this.lease = lease;
     this.listener = listener;
+    this.pause = new AppendPause(host.settings().appendInterval());
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
     this.nextPosition = writer.getRecoveredPosition() + 1;
@@ -205,6 +204,7 @@ public final class Appender implements PartitionLog.Listener {
   public void addOwnMutation(Change mutation, Runnable onApplied) {
     addChange(mutation, /* logged= */ true);
     countItem(/* isAwaited= */ true);
+    pause.recordRequest(host.getNanos());
     appended.set(mutation.getOrigin(), mutation.getSequence());
     writeAllowanceBytes -= mutation.getLength();
     callbacks.add(onApplied);
@@ -232,6 +232,7 @@ public final class Appender implements PartitionLog.Listener {
   public void addBarrier(Runnable onApplied) {
     callbacks.add(onApplied);
     countItem(/* isAwaited= */ true);
+    pause.recordRequest(host.getNanos());
   }
 
   /** Stops postponing the imports that have been added, because something waits for them. */
@@ -297,8 +298,8 @@ public final class Appender implements PartitionLog.Listener {
   private long computeDueNanos() {
     long intervalNanos = host.settings().appendInterval().toNanos();
     long dueNanos =
-        intervalNanos == 0 || (uncommitted.isEmpty() && pauseNanos < intervalNanos)
-            ? lastSealNanos + pauseNanos
+        intervalNanos == 0 || (uncommitted.isEmpty() && pause.getNanos() < intervalNanos)
+            ? lastSealNanos + pause.getNanos()
             : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
     return awaited || !host.hasReached(dueNanos) ? dueNanos : lastSealNanos + IMPORT_INTERVAL_NANOS;
   }
@@ -334,9 +335,7 @@ public final class Appender implements PartitionLog.Listener {
             : LogEntry.create(
                 writer.getEpoch(), loggedBytes, nowMillis, required, membership, loggedChanges);
     sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
-    pauseNanos =
-        Math.min(
-            (itemCount - 1) * PAUSE_PER_ITEM_NANOS, host.settings().appendInterval().toNanos());
+    pause.recordEntry(itemCount);
     lastSealNanos = host.getNanos();
     callbacks = new ArrayList<>();
     allChanges.clear();
