@@ -32,9 +32,13 @@ abstract class Call<T> extends GuardedFuture<T> {
   int retryCount;
 
   Call(int partition, int node, long timeoutNanos, int byteCount) {
+    this(partition, node, System.nanoTime(), timeoutNanos, byteCount);
+  }
+
+  Call(int partition, int node, long startNanos, long timeoutNanos, int byteCount) {
     this.partition = partition;
     this.node = node;
-    this.deadlineNanos = System.nanoTime() + timeoutNanos;
+    this.deadlineNanos = startNanos + timeoutNanos;
     this.byteCount = byteCount;
   }
 

@@ -27,7 +27,7 @@ final class CallTable {
   private int indexCount;
   private long serial;
 
-  /** No call is due before this time, so most ticks need no scan. */
+  /** No call is due before this time, so no timer is needed earlier. */
   private long earliestDueNanos = System.nanoTime();
 
   /** Adds {@code call}, due at its deadline. */
@@ -69,6 +69,11 @@ final class CallTable {
     int index = getIndex(requestId);
     Call<?> call = index < indexCount ? calls[index] : null;
     return call != null && ((call.requestId ^ requestId) & ~ATTEMPT_MASK) == 0 ? call : null;
+  }
+
+  /** Returns a time before which no call is due. */
+  long getEarliestDueNanos() {
+    return earliestDueNanos;
   }
 
   boolean isEmpty() {

@@ -13,6 +13,7 @@ import io.lineal.protocol.wire.FrameAssembler;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
+import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
@@ -45,6 +46,10 @@ final class Connection {
   private static final int IDLE_REDIAL_CHECK_COUNT = 20;
   private static final int BUSY_REDIAL_CHECK_COUNT = 240;
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** From this age of the last ping on, the next one shares the system calls of a request. */
+  private static final long EARLY_PING_INTERVAL_NANOS = PING_INTERVAL_NANOS * 3 / 4;
+
   private static final long IDLE_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_RECONNECT_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final int INITIAL_OUTPUT_BYTES = 8192;
@@ -86,10 +91,16 @@ final class Connection {
   private @Nullable Channel channel;
   private @Nullable ServerClock clock;
   private @Nullable ServerClock lastClock;
-  private @Nullable ByteBuf output;
+  private @Nullable RequestBuffer output;
   private long connectNanos = System.nanoTime() - IDLE_RECONNECT_DELAY_NANOS;
   private int node = UNKNOWN_NODE;
   private long pingNanos;
+  private boolean earlyPingDue;
+  private boolean earlyPingPending;
+
+  /** The token of the last early ping, which only reads the clock and is not a probe. */
+  private long earlyPingNanos;
+
   private int quietCheckCount;
   private boolean siteUnreadable;
   private int unreadableCheckCount;
@@ -133,14 +144,24 @@ final class Connection {
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
   void sendAttempt(Call<?> call) {
     unansweredAttemptCount++;
-    sendFrame(call.startAttempt(call.computeServerDeadline(requireNonNull(clock))));
+    if (earlyPingDue) {
+      sendPing();
+      earlyPingNanos = pingNanos;
+      earlyPingPending = true;
+    }
+    Frame frame = call.startAttempt(call.computeServerDeadline(requireNonNull(clock)));
+    if (call instanceof ReadCall read && read.multiRead != null) {
+      getOutput().addRead((ReadFrame) frame, read.multiRead);
+    } else {
+      sendFrame(frame);
+    }
   }
 
   /**
    * Reconnects, pings and detects silence. Pings are frequent only while this connection awaits a
    * reply, or they would grow with clients times shards (journal/scale-out.md).
    */
-  void checkHealth() {
+  void checkHealth(long nowNanos) {
     boolean received = receivedSinceCheck;
     receivedSinceCheck = false;
     unreadableCheckCount = siteUnreadable ? unreadableCheckCount + 1 : 0;
@@ -157,10 +178,11 @@ final class Connection {
       } else if (quietCheckCount == DEAD_CHECK_COUNT) {
         closeWithFailure("no answer");
       }
-    } else if (unansweredAttemptCount > 0 || System.nanoTime() - pingNanos >= PING_INTERVAL_NANOS) {
-      pingNanos = System.nanoTime();
+    } else if (unansweredAttemptCount > 0 || nowNanos - pingNanos >= PING_INTERVAL_NANOS) {
       addUnansweredProbes(1);
-      sendFrame(new PingFrame(pingNanos));
+      sendPing();
+    } else {
+      earlyPingDue = !earlyPingPending && nowNanos - pingNanos >= EARLY_PING_INTERVAL_NANOS;
     }
   }
 
@@ -223,26 +245,40 @@ final class Connection {
     unansweredProbeCount += count;
   }
 
+  private void sendPing() {
+    earlyPingDue = false;
+    pingNanos = System.nanoTime();
+    sendFrame(new PingFrame(pingNanos));
+  }
+
   private void sendFrame(Frame frame) {
+    getOutput().addFrame(frame);
+  }
+
+  private RequestBuffer getOutput() {
     if (output == null) {
       Channel current = requireNonNull(channel);
-      output = current.alloc().directBuffer(INITIAL_OUTPUT_BYTES);
+      output = new RequestBuffer(current.alloc().directBuffer(INITIAL_OUTPUT_BYTES));
       current.eventLoop().execute(flushTask);
     }
-    Frames.write(output, frame);
+    return output;
   }
 
   private void flushOutput() {
-    ByteBuf frames = output;
+    RequestBuffer frames = output;
     if (frames != null && channel != null) {
       output = null;
-      channel.writeAndFlush(frames, channel.voidPromise());
+      channel.writeAndFlush(frames.finishEncoding(), channel.voidPromise());
     }
   }
 
   private void handleFrame(Frame frame) {
     if (frame instanceof PongFrame pong) {
-      addUnansweredProbes(-1);
+      if (earlyPingPending && pong.token() == earlyPingNanos) {
+        earlyPingPending = false;
+      } else {
+        addUnansweredProbes(-1);
+      }
       requireNonNull(clock)
           .addReading(new ServerClock.Reading(pong.serverNanos(), pong.token(), System.nanoTime()));
     } else if (frame instanceof WelcomeFrame welcome) {
@@ -344,10 +380,11 @@ final class Connection {
       siteUnreadable = false;
       channel = null;
       clock = null;
+      earlyPingPending = false;
       unansweredProbeCount = 0;
       unansweredAttemptCount = 0;
       if (output != null) {
-        output.release();
+        output.finishEncoding().release();
         output = null;
       }
       listener.onDisconnected(Connection.this);

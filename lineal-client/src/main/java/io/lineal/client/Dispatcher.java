@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
@@ -12,18 +13,25 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusFrame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each call from its submission to its result: admission, attempts, backoff and deadline. Only
- * {@link #submit}, {@link #refuseNewCalls} and {@link #isIdle} may be called off the I/O thread.
+ * {@link #submit}, {@link #submitAll}, {@link #refuseNewCalls} and {@link #isIdle} may be called
+ * off the I/O thread.
  */
 final class Dispatcher {
   /** The resolution of deadlines and backoff, and the first backoff. */
   private static final int TICK_MILLIS = 4;
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(TICK_MILLIS);
 
   private static final int MAX_BACKOFF_DOUBLINGS = 4;
   private static final int SUBMISSION_CHUNK_SIZE = 1024;
@@ -50,7 +58,11 @@ final class Dispatcher {
 
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
   private final Runnable drainTask = this::runDrainTask;
-  private boolean tickScheduled;
+  private @Nullable Future<?> tick;
+
+  /** The due time for which {@link #tick} was set. */
+  private long tickNanos;
+
   private volatile boolean closed;
 
   Dispatcher(EventLoop eventLoop, Router router, ClientSettings settings) {
@@ -60,17 +72,10 @@ final class Dispatcher {
   }
 
   <T> CompletableFuture<T> submit(Call<T> call) {
-    // Admission precedes the check of closed, so a closing client waits for every accepted call.
-    if (isBacklogTooLong(call)) {
-      call.completeExceptionally(new RefusedException(Status.OVERLOADED));
-    } else if (!limiter.tryAcquire(call.byteCount)) {
-      call.completeExceptionally(
-          new RefusedException(
-              Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
-    } else if (closed) {
-      limiter.release(call.byteCount);
-      call.completeExceptionally(new RefusedException(Status.UNREACHABLE, "the client is closed"));
-    } else if (eventLoop.inEventLoop()) {
+    if (!tryAdmit(call)) {
+      return call;
+    }
+    if (eventLoop.inEventLoop()) {
       // T4: a write that another thread submitted earlier must not be overtaken.
       if (call instanceof WriteCall) {
         drainSubmissions();
@@ -83,6 +88,39 @@ final class Dispatcher {
       }
     }
     return call;
+  }
+
+  /** Starts {@code reads} in one task, so that those for one connection share a frame. */
+  void submitAll(List<ReadCall> reads) {
+    List<ReadCall> admitted = new ArrayList<>(reads.size());
+    for (ReadCall read : reads) {
+      if (tryAdmit(read)) {
+        admitted.add(read);
+      }
+    }
+    if (eventLoop.inEventLoop()) {
+      admitted.forEach(this::startCall);
+    } else if (!admitted.isEmpty()) {
+      eventLoop.execute(() -> admitted.forEach(this::startCall));
+    }
+  }
+
+  /** Returns false if {@code call} is refused, and has been completed with the cause. */
+  private boolean tryAdmit(Call<?> call) {
+    // Admission precedes the check of closed, so a closing client waits for every accepted call.
+    if (isBacklogTooLong(call)) {
+      call.completeExceptionally(new RefusedException(Status.OVERLOADED));
+    } else if (!limiter.tryAcquire(call.byteCount)) {
+      call.completeExceptionally(
+          new RefusedException(
+              Status.OVERLOADED, "the client is at maxInFlightRequests or maxInFlightBytes"));
+    } else if (closed) {
+      limiter.release(call.byteCount);
+      call.completeExceptionally(new RefusedException(Status.UNREACHABLE, "the client is closed"));
+    } else {
+      return true;
+    }
+    return false;
   }
 
   void refuseNewCalls() {
@@ -167,8 +205,8 @@ final class Dispatcher {
       write.writeId = writeIds.generateId();
       writeOrder.add(write);
     }
-    sendAttempt(call);
     scheduleTick();
+    sendAttempt(call);
   }
 
   private void sendBeforeDeadline(Call<?> call, long nowNanos) {
@@ -197,21 +235,31 @@ final class Dispatcher {
   private void scheduleRetry(Call<?> call, long nowNanos) {
     long delayMillis = (long) TICK_MILLIS << Math.min(call.retryCount, MAX_BACKOFF_DOUBLINGS);
     calls.setDueTime(call, nowNanos + MILLISECONDS.toNanos(delayMillis));
+    scheduleTick();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The tick is never cancelled or awaited.
+  /** The tick outlasts the call that set it, so a client that gets replies sets one per timeout. */
   private void scheduleTick() {
-    if (!tickScheduled && !calls.isEmpty()) {
-      tickScheduled = true;
-      eventLoop.schedule(this::runTick, TICK_MILLIS, MILLISECONDS);
+    long dueNanos = calls.getEarliestDueNanos();
+    if (calls.isEmpty() || (tick != null && tickNanos - dueNanos <= 0)) {
+      return;
     }
+    if (tick != null) {
+      tick.cancel(/* mayInterruptIfRunning= */ false);
+    }
+    long delayNanos = Math.max(dueNanos - System.nanoTime(), TICK_NANOS);
+    tickNanos = dueNanos;
+    tick = eventLoop.schedule(this::runTick, delayNanos, NANOSECONDS);
   }
 
   private void runTick() {
-    tickScheduled = false;
-    scheduleTick();
+    tick = null;
     long nowNanos = System.nanoTime();
-    calls.forEachDue(nowNanos, call -> handleDueCall(call, nowNanos));
+    try {
+      calls.forEachDue(nowNanos, call -> handleDueCall(call, nowNanos));
+    } finally {
+      scheduleTick();
+    }
   }
 
   private void handleDueCall(Call<?> call, long nowNanos) {

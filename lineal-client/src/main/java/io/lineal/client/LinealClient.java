@@ -54,6 +54,12 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   CompletableFuture<VersionedRecord> getAsync(
       Key key, ReadOptions options, @Nullable Session session);
 
+  /** Reads each of {@code keys} as {@link #getAsync(Key, ReadOptions, Session)} does. */
+  default CompletableFuture<List<ReadResult>> getAllAsync(
+      List<Key> keys, ReadOptions options, @Nullable Session session) {
+    return MultiRead.start(session == null ? this : session, keys, options);
+  }
+
   /**
    * Writes, and updates the token of {@code session} if there is one. Writes to one key through one
    * session, or through this client without a session, are sent one at a time in call order (T4).
@@ -63,6 +69,11 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   @Override
   default CompletableFuture<VersionedRecord> getAsync(Key key, ReadOptions options) {
     return getAsync(key, options, null);
+  }
+
+  @Override
+  default CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
+    return getAllAsync(keys, options, null);
   }
 
   @Override

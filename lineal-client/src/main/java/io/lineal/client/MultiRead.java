@@ -9,33 +9,38 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the results of one read per key, in the order of the keys. */
 final class MultiRead extends GuardedFuture<List<ReadResult>> {
+  final long startNanos = System.nanoTime();
   private final ReadResult[] results;
   private final AtomicInteger remainingCount;
+  private int addedCount;
 
-  private MultiRead(int keyCount) {
-    results = new ReadResult[keyCount];
-    remainingCount = new AtomicInteger(keyCount);
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // Each outcome goes to setResult.
-  static CompletableFuture<List<ReadResult>> start(
-      RecordOperations operations, List<Key> keys, ReadOptions options) {
-    if (keys.size() > Limits.MAX_MULTI_READ_KEYS) {
+  MultiRead(int keyCount, ReadOptions options) {
+    if (keyCount > Limits.MAX_MULTI_READ_KEYS) {
       throw new IllegalArgumentException(
-          "key count is " + keys.size() + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
+          "key count is " + keyCount + "; the limit is " + Limits.MAX_MULTI_READ_KEYS);
     }
     if (options.borrowed()) {
       throw new IllegalArgumentException("a multi-read cannot borrow its records");
     }
-    MultiRead read = new MultiRead(keys.size());
-    int nextIndex = 0;
-    for (Key key : keys) {
-      int index = nextIndex++;
-      operations
-          .getAsync(key, options)
-          .whenComplete((record, failure) -> read.setResult(index, key, record, failure));
+    results = new ReadResult[keyCount];
+    remainingCount = new AtomicInteger(keyCount);
+    if (keyCount == 0) {
+      complete(List.of());
     }
-    return keys.isEmpty() ? CompletableFuture.completedFuture(List.of()) : read;
+  }
+
+  /** Starts each read by itself, for an implementation that has no cheaper way. */
+  static MultiRead start(RecordOperations operations, List<Key> keys, ReadOptions options) {
+    MultiRead multiRead = new MultiRead(keys.size(), options);
+    keys.forEach(key -> multiRead.addRead(key, operations.getAsync(key, options)));
+    return multiRead;
+  }
+
+  /** Makes the outcome of {@code read} the next result. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Each outcome goes to setResult.
+  void addRead(Key key, CompletableFuture<VersionedRecord> read) {
+    int index = addedCount++;
+    read.whenComplete((record, failure) -> setResult(index, key, record, failure));
   }
 
   private void setResult(

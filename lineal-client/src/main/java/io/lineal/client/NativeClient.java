@@ -12,6 +12,7 @@ import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -44,7 +45,24 @@ final class NativeClient implements LinealClient, Admin {
       Key key, ReadOptions options, @Nullable Session session) {
     long timeoutNanos = getTimeoutNanos(options.timeout());
     return transport.dispatcher.submit(
-        new ReadCall(getPartition(key), Call.ROUTED, timeoutNanos, key, options, session));
+        new ReadCall(getPartition(key), Call.ROUTED, timeoutNanos, key, options, session, null));
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> getAllAsync(
+      List<Key> keys, ReadOptions options, @Nullable Session session) {
+    long timeoutNanos = getTimeoutNanos(options.timeout());
+    MultiRead multiRead = new MultiRead(keys.size(), options);
+    List<ReadCall> calls = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      ReadCall call =
+          new ReadCall(
+              getPartition(key), Call.ROUTED, timeoutNanos, key, options, session, multiRead);
+      multiRead.addRead(key, call);
+      calls.add(call);
+    }
+    transport.dispatcher.submitAll(calls);
+    return multiRead;
   }
 
   @Override
@@ -161,6 +179,7 @@ final class NativeClient implements LinealClient, Admin {
             defaultTimeoutNanos,
             key,
             ReadOptions.ANY,
+            null,
             null));
   }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of one record. */
 final class ReadCall extends Call<VersionedRecord> {
+  /** The multi-read of which this is a part. Its parts have one deadline and the same fields. */
+  final @Nullable MultiRead multiRead;
+
   private final Key key;
 
   /** Records the version that was read. It is null for an {@code ANY} read, which adds none. */
@@ -35,8 +38,15 @@ final class ReadCall extends Call<VersionedRecord> {
       long timeoutNanos,
       Key key,
       ReadOptions options,
-      @Nullable Session session) {
-    super(partition, node, timeoutNanos, key.getBytes().length);
+      @Nullable Session session,
+      @Nullable MultiRead multiRead) {
+    super(
+        partition,
+        node,
+        multiRead == null ? System.nanoTime() : multiRead.startNanos,
+        timeoutNanos,
+        key.getBytes().length);
+    this.multiRead = multiRead;
     this.key = key;
     this.session = options.level() == ReadLevel.ANY ? null : session;
     this.initialToken = session == null ? null : session.getToken();

@@ -30,6 +30,8 @@ final class Router {
   private final Map<Endpoint, Connection> connections = new HashMap<>();
   private final Map<Connection, Topology> views = new HashMap<>();
   private Map<Integer, String> nodeAddresses = Map.of();
+  private List<Connection> connectionList = List.of();
+  private boolean anyViewServing;
   private boolean clusterKnown;
 
   // Written by the I/O thread and read by any.
@@ -48,7 +50,7 @@ final class Router {
   }
 
   boolean hasReadableReplica() {
-    return views.values().stream().anyMatch(Topology::hasReadableReplica);
+    return anyViewServing;
   }
 
   /** Returns false if serving nodes list only other nodes than {@code node} at {@code address}. */
@@ -58,8 +60,12 @@ final class Router {
         || !nodeAddresses.containsValue(address);
   }
 
+  /** Returns a copy, which later changes leave as it is. */
   Collection<Connection> getConnections() {
-    return List.copyOf(connections.values());
+    if (connectionList.size() != connections.size()) {
+      connectionList = List.copyOf(connections.values());
+    }
+    return connectionList;
   }
 
   Topology getTopology() {
@@ -82,6 +88,7 @@ final class Router {
    */
   void updateView(Connection source, Topology view) {
     Topology previous = views.put(source, view);
+    updateServingState();
     boolean isServing = view.hasReadableReplica();
     boolean wasServing = previous != null && previous.hasReadableReplica();
     if (isServing || !hasReadableReplica()) {
@@ -112,6 +119,7 @@ final class Router {
   /** The last view may be that of a removed node, in which no replica is readable. */
   void removeView(Connection source) {
     if (views.remove(source) != null) {
+      updateServingState();
       if (!views.isEmpty() && !views.containsValue(topology)) {
         topology = views.values().iterator().next();
       }
@@ -167,6 +175,10 @@ final class Router {
     return connection.prepareToSend() && connection.getNode() == node ? connection : null;
   }
 
+  private void updateServingState() {
+    anyViewServing = views.values().stream().anyMatch(Topology::hasReadableReplica);
+  }
+
   private void updateRoutes() {
     if (!views.isEmpty()) {
       updateNodes();
@@ -206,6 +218,7 @@ final class Router {
               .filter(connection -> !addresses.contains(connection.address))
               .toList();
       connections.values().removeAll(obsolete);
+      connectionList = List.of();
       obsolete.forEach(Connection::close);
     }
   }

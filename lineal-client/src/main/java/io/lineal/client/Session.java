@@ -51,7 +51,7 @@ public final class Session implements RecordOperations {
 
   @Override
   public CompletableFuture<List<ReadResult>> getAllAsync(List<Key> keys, ReadOptions options) {
-    return MultiRead.start(pinToken(), keys, options);
+    return client.getAllAsync(keys, options, pinToken());
   }
 
   /**

@@ -1,9 +1,11 @@
 package io.lineal.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
+import io.lineal.net.TimerAlignment;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.wire.Frame;
@@ -50,6 +52,7 @@ final class SiteTransport implements Connection.Listener {
   final Dispatcher dispatcher;
 
   private final ClientSettings settings;
+  private final Runnable checkTask = this::checkConnections;
   private final Promise<Boolean> terminated;
   private final CompletableFuture<Topology> connected = new GuardedFuture<>();
   private final CompletableFuture<Long> clusterId = new GuardedFuture<>();
@@ -87,7 +90,7 @@ final class SiteTransport implements Connection.Listener {
   CompletableFuture<Topology> start() {
     eventLoop.execute(IoThread::markCurrentThread);
 
-    eventLoop.execute(this::checkConnections);
+    eventLoop.execute(checkTask);
     eventLoop.schedule(this::checkConnected, settings.connectTimeout().toMillis(), MILLISECONDS);
     return connected;
   }
@@ -181,12 +184,17 @@ final class SiteTransport implements Connection.Listener {
 
   private void checkConnections() {
     if (!terminated.isDone()) {
-      eventLoop.schedule(this::checkConnections, Connection.CHECK_INTERVAL_MILLIS, MILLISECONDS);
+      long nowNanos = System.nanoTime();
+      long periodNanos = MILLISECONDS.toNanos(Connection.CHECK_INTERVAL_MILLIS);
+      eventLoop.schedule(
+          checkTask, TimerAlignment.computeDelayNanos(nowNanos, periodNanos), NANOSECONDS);
       if (!router.hasReadableReplica()) {
         // Every listed node may have moved or retired, and only the seeds' names would follow.
         settings.seeds().forEach(router::subscribe);
       }
-      router.getConnections().forEach(Connection::checkHealth);
+      for (Connection connection : router.getConnections()) {
+        connection.checkHealth(nowNanos);
+      }
     }
   }
 

@@ -3,10 +3,12 @@ package io.lineal.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.ScriptedNode.Attempt;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
@@ -18,6 +20,8 @@ import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +89,50 @@ final class ClientOperationsTest extends ScriptedSite {
     List<ReadResult> results = client.getAll(List.of(Key.of("other"), KEY), ReadOptions.LATEST);
     assertThat(results.get(0).failure()).isInstanceOf(RefusedException.class);
     assertThat(results.get(1).getOrThrow().getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void multiReadIsOneFrameAndRetriesOnlyTheRefusedKey() throws Exception {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("key" + index)).toList();
+    CompletableFuture<List<ReadResult>> read =
+        client.createSession().getAllAsync(keys, ReadOptions.MONOTONIC);
+    for (int index = 0; index < keys.size(); index++) {
+      leader.takeAttempt().reply(index == 7 ? Status.NOT_LEADER : Status.OK, index);
+    }
+    Attempt retry = leader.takeAttempt();
+    retry.reply(Status.OK, 7);
+
+    assertThat(retry.getRead().key()).isEqualTo(keys.get(7));
+    assertThat(read.join().stream().map(result -> (int) result.getOrThrow().getVersion()))
+        .containsExactlyElementsOf(IntStream.range(0, 20).boxed().toList());
+    assertThat(leader.getMultiReadSizes()).containsExactly(20, 1);
+  }
+
+  @Test
+  void largestMultiReadFitsItsFrames() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 4));
+    List<Key> keys =
+        Collections.nCopies(Limits.MAX_MULTI_READ_KEYS, Key.of("k".repeat(Limits.MAX_KEY_BYTES)));
+    String[] names = new String[Limits.MAX_FIELD_COUNT];
+    Arrays.fill(names, "n".repeat(Limits.MAX_FIELD_NAME_BYTES));
+
+    assertThat(client.getAll(keys, ReadOptions.MONOTONIC.withFields(names)))
+        .hasSameSizeAs(keys)
+        .allMatch(result -> result.failure() == null);
+  }
+
+  @Test
+  void shortTimeoutExpiresBeforeTheLongOneOfAnEarlierCall() throws Exception {
+    CompletableFuture<VersionedRecord> longRead = client.getAsync(KEY, ReadOptions.MONOTONIC);
+    Attempt attempt = leader.takeAttempt();
+    await().until(() -> leader.getPingCount() >= 2);
+
+    assertRefused(
+        client.getAsync(KEY, ReadOptions.MONOTONIC.withTimeout(Duration.ofMillis(20))),
+        Status.DEADLINE_EXCEEDED);
+
+    attempt.reply(Status.OK, 1);
+    assertThat(longRead.join().getVersion()).isEqualTo(1);
   }
 
   @Test

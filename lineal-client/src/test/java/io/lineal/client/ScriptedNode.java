@@ -11,6 +11,7 @@ import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.MultiReadFrame;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
 import io.lineal.protocol.wire.ReadFrame;
@@ -86,6 +87,7 @@ final class ScriptedNode implements AutoCloseable {
   private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
   private final List<Channel> subscribers = new CopyOnWriteArrayList<>();
   private final List<Runnable> heldPongs = new CopyOnWriteArrayList<>();
+  private final List<Integer> multiReadSizes = new CopyOnWriteArrayList<>();
   private final AtomicInteger pingCount = new AtomicInteger();
   private volatile Consumer<Attempt> handler = attempts::add;
   private volatile Topology topology = new Topology(0, List.of(), 0, List.of(), List.of());
@@ -171,6 +173,11 @@ final class ScriptedNode implements AutoCloseable {
     return subscribers.size();
   }
 
+  /** Returns the number of reads in each multi-read frame. */
+  List<Integer> getMultiReadSizes() {
+    return multiReadSizes;
+  }
+
   int getPingCount() {
     return pingCount.get();
   }
@@ -216,6 +223,9 @@ final class ScriptedNode implements AutoCloseable {
       } else if (frame instanceof TopologyRequestFrame) {
         subscribers.add(channel);
         sendFrame(channel, topology);
+      } else if (frame instanceof MultiReadFrame multiRead) {
+        multiReadSizes.add(multiRead.reads().size());
+        multiRead.reads().forEach(read -> handler.accept(new Attempt(channel, read)));
       } else {
         handler.accept(new Attempt(channel, frame));
       }

@@ -23,6 +23,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.MultiReadFrame;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.PingFrame;
 import io.lineal.protocol.wire.PongFrame;
@@ -47,6 +48,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One storage node's answers to valid, invalid and malformed input. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -200,7 +203,27 @@ class NativePortTest {
   }
 
   @Test
-  void slowReaderIsPausedAndLosesNoReply() throws IOException {
+  void multiReadAnswersEachReadByItself() throws IOException {
+    Key key = Key.of("multi-read");
+    cluster.getClient(0).write(key, Write.replace(Map.of("a", "1", "b", "2")));
+    try (WireClient client = WireClient.connect(node, 0)) {
+      client.send(
+          new MultiReadFrame(
+              List.of(
+                  new ReadFrame(
+                      new ReadRequest(1, key, client.getDeadlineNanos(), ReadLevel.ANY, -1),
+                      List.of(encodeText("b"))),
+                  createRead(client, 2, key, null))));
+      assertThat(client.receive(ReplyFrame.class).status()).isEqualTo(Status.INVALID);
+      assertThat(new VersionedRecord(key, client.receive(ReplyFrame.class).record()).toMap())
+          .isEqualTo(Map.of("b", "2"));
+      assertThat(client.call(createRead(client, 3, KEY, null)).requestId()).isEqualTo(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowReaderIsPausedAndLosesNoReply(boolean isMultiRead) throws IOException {
     Key key = Key.of("large");
     int readCount = 1000;
     cluster.getClient(0).write(key, Write.replace(Map.of("value", "x".repeat(500_000))));
@@ -209,14 +232,15 @@ class NativePortTest {
             .getShard(node, Slots.getPartition(key.getSlot(), 2), 2);
     try (WireClient client = WireClient.connect(node, shard)) {
       long requestsBefore = cluster.getCounter(0, "requests");
-      client.send(
+      ReadFrame[] reads =
           IntStream.range(0, readCount)
               .mapToObj(
                   id ->
                       new ReadFrame(
                           new ReadRequest(id, key, client.getDeadlineNanos(), ReadLevel.ANY, 0),
                           null))
-              .toArray(Frame[]::new));
+              .toArray(ReadFrame[]::new);
+      client.send(isMultiRead ? new Frame[] {new MultiReadFrame(List.of(reads))} : reads);
       await()
           .during(Duration.ofMillis(500))
           .until(() -> cluster.getCounter(0, "requests") - requestsBefore < readCount / 10);

@@ -3,6 +3,7 @@ package io.lineal.check.load;
 import io.lineal.config.Address;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
+import io.lineal.protocol.wire.MultiReadFrame;
 import io.lineal.protocol.wire.ReadFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.Topology;
@@ -115,6 +116,7 @@ final class FaultyRelay implements AutoCloseable {
       while (true) {
         Frame frame = readFrame(input);
         if (frame instanceof ReadFrame
+            || frame instanceof MultiReadFrame
             || frame instanceof WriteFrame
             || frame instanceof ReplyFrame) {
           relayWithFaults(frame, destination, client);

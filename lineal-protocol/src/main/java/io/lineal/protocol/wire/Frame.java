@@ -11,6 +11,7 @@ public sealed interface Frame
         TopologyRequestFrame,
         Topology,
         ReadFrame,
+        MultiReadFrame,
         WriteFrame,
         ReplyFrame,
         ScanFrame,

@@ -19,5 +19,6 @@ public enum FrameType {
   PEER,
   ADMIN,
   PULL,
-  CHANGE_PAGE
+  CHANGE_PAGE,
+  MULTI_READ
 }

@@ -90,6 +90,7 @@ public final class Frames {
       case TOPOLOGY_REQUEST -> new TopologyRequestFrame();
       case TOPOLOGY -> Topology.read(in);
       case READ -> ReadFrame.read(in);
+      case MULTI_READ -> MultiReadFrame.read(in);
       case WRITE -> WriteFrame.read(in);
       case REPLY -> ReplyFrame.read(in);
       case SCAN -> ScanFrame.read(in);

@@ -42,14 +42,8 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
 
   @Override
   public void writeBody(ByteBuf out) {
-    out.writeLongLE(request.requestId())
-        .writeLongLE(request.deadlineNanos())
-        .writeLongLE(request.minVersion())
-        .writeByte(Encoding.getCode(mode) << MODE_SHIFT | Encoding.getCode(request.level()));
-    Encoding.writeShortBytes(out, request.key().getBytes());
-    if (fieldNames != null) {
-      Encoding.writeList(out, fieldNames, Encoding::writeShortBytes);
-    }
+    writeTarget(out.writeLongLE(request.requestId()).writeLongLE(request.deadlineNanos()));
+    writeFieldNames(out);
   }
 
   /** Returns true if {@code in} starts with a whole frame of this type. */
@@ -61,17 +55,43 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
   }
 
   static ReadFrame read(ByteBuf in) {
-    long requestId = in.readLongLE();
-    long deadlineNanos = in.readLongLE();
+    ReadFrame read = readTarget(in, in.readLongLE(), in.readLongLE());
+    List<byte[]> fieldNames = readFieldNames(in);
+    return fieldNames == null ? read : read.withFieldNames(fieldNames);
+  }
+
+  ReadFrame withFieldNames(List<byte[]> names) {
+    return new ReadFrame(request, names, mode);
+  }
+
+  /** Writes the minimum version, the mode, the level and the key. */
+  void writeTarget(ByteBuf out) {
+    out.writeLongLE(request.minVersion())
+        .writeByte(Encoding.getCode(mode) << MODE_SHIFT | Encoding.getCode(request.level()));
+    Encoding.writeShortBytes(out, request.key().getBytes());
+  }
+
+  /** Reads the result of {@link #writeTarget}, as a read of all fields. */
+  static ReadFrame readTarget(ByteBuf in, long requestId, long deadlineNanos) {
     long minVersion = in.readLongLE();
     int codes = in.readUnsignedByte();
     ReadLevel level = Encoding.decodeEnum(codes & ((1 << MODE_SHIFT) - 1), LEVELS, "read level");
     Key key = Key.wrap(Encoding.readShortBytes(in));
     return new ReadFrame(
         new ReadRequest(requestId, key, deadlineNanos, level, minVersion),
-        in.isReadable()
-            ? Encoding.readList(in, Limits.MAX_FIELD_COUNT, Encoding::readShortBytes)
-            : null,
+        null,
         Encoding.decodeEnum(codes >> MODE_SHIFT, MODES, "read mode"));
+  }
+
+  void writeFieldNames(ByteBuf out) {
+    if (fieldNames != null) {
+      Encoding.writeList(out, fieldNames, Encoding::writeShortBytes);
+    }
+  }
+
+  static @Nullable List<byte[]> readFieldNames(ByteBuf in) {
+    return in.isReadable()
+        ? Encoding.readList(in, Limits.MAX_FIELD_COUNT, Encoding::readShortBytes)
+        : null;
   }
 }

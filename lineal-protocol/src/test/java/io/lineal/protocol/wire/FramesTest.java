@@ -20,6 +20,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -56,6 +57,18 @@ class FramesTest {
           new ReadFrame(
               new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3),
               List.of(new byte[] {'a'}, Bytes.EMPTY)),
+          new MultiReadFrame(
+              List.of(
+                  new ReadFrame(new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3), null),
+                  new ReadFrame(
+                      new ReadRequest(4, Key.of("b"), -2, ReadLevel.LATEST, 0),
+                      null,
+                      ReadFrame.Mode.DEFAULT))),
+          new MultiReadFrame(
+              Collections.nCopies(
+                  2,
+                  new ReadFrame(
+                      new ReadRequest(1, KEY, -2, ReadLevel.ANY, 3), List.of(new byte[] {'a'})))),
           new WriteFrame(
               new WriteRequest(
                   1,

@@ -3,6 +3,7 @@ package io.lineal.server.net;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import io.lineal.net.TimerAlignment;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.netty.buffer.ByteBuf;
@@ -152,7 +153,7 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
-    shard.runAfter(TICK.toNanos(), this::runTick);
+    scheduleTick();
   }
 
   @Override
@@ -263,6 +264,11 @@ public abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
     handleTick(silentTicks == 0);
     silentTicks++;
-    shard.runAfter(TICK.toNanos(), this::runTick);
+    scheduleTick();
+  }
+
+  private void scheduleTick() {
+    shard.runAfter(
+        TimerAlignment.computeDelayNanos(System.nanoTime(), TICK.toNanos()), this::runTick);
   }
 }
