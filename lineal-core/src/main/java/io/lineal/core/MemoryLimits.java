@@ -5,6 +5,12 @@ package io.lineal.core;
  * may be exceeded by one request or message, so that the largest record passes any limit.
  */
 public record MemoryLimits(long totalBytes) {
+  /**
+   * A stream carries this per round trip and status, which limits an import
+   * (journal/import-speed.md).
+   */
+  public static final int MAX_STREAM_BYTES = 12 << 20;
+
   /** Returns the limit on the requests of unanswered writes, local or forwarded. */
   public long getWriteCallBytes() {
     return Math.min(totalBytes / 4, 64 << 20);
@@ -22,7 +28,7 @@ public record MemoryLimits(long totalBytes) {
 
   /** Returns the limit on one stream's mutations that its subscriber has not appended. */
   public long getStreamBytes(int siteCount) {
-    return Math.min(totalBytes / 4 / Math.max(siteCount - 1, 1), 8 << 20);
+    return Math.min(totalBytes / 4 / Math.max(siteCount - 1, 1), MAX_STREAM_BYTES);
   }
 
   /** Returns the limit on the pages of a copy that are requested or not consumed. */

@@ -1,5 +1,6 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.MemoryLimits;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -27,8 +28,6 @@ final class CongestionWindow {
   // These two are for all partitions together, which usually share the link.
   private static final int INITIAL_LINK_BYTES = 512 << 10;
   private static final int MIN_LINK_BYTES = 32 << 10;
-
-  private static final int MAX_BYTES = 8 << 20;
 
   private static final double FAST_GROWTH = 1.4;
   private static final double SLOW_GROWTH = 1.1;
@@ -128,7 +127,7 @@ final class CongestionWindow {
     if (used) {
       // The constant term makes the windows of the partitions converge.
       long grownBytes = (long) (windowBytes * (isFast ? FAST_GROWTH : SLOW_GROWTH)) + minBytes / 2;
-      windowBytes = Math.min(grownBytes, MAX_BYTES);
+      windowBytes = Math.min(grownBytes, MemoryLimits.MAX_STREAM_BYTES);
     }
   }
 
