@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One operation across all its attempts. It is its own future, which saves an allocation. After it
- * has been submitted, only the I/O thread accesses its mutable fields.
+ * has been submitted, only the I/O thread accesses its mutable fields, except during a local
+ * attempt.
  */
 abstract class Call<T> extends GuardedFuture<T> {
   /** The value of {@code node} for a call that follows its partition's leader. */

@@ -22,6 +22,7 @@ public final class ClientBuilder {
   private int maxInFlightRequests = 65_536;
   private int maxInFlightBytes = 64 << 20;
   private @Nullable IoEventLoop eventLoop;
+  private @Nullable LocalNode localNode;
   private @Nullable Supplier<SSLContext> tls;
   private String token = "";
 
@@ -98,6 +99,16 @@ public final class ClientBuilder {
   }
 
   /**
+   * Only for a storage node's front ends: passes requests for the partitions that {@code node}
+   * leads to it directly. Futures then also complete on its threads, and writes to one key are not
+   * sent one at a time (T4).
+   */
+  public ClientBuilder localNode(LocalNode node) {
+    localNode = node;
+    return this;
+  }
+
+  /**
    * Connects, and waits for the site's topology.
    *
    * @throws RefusedException if no seed answers within the connect timeout
@@ -118,6 +129,7 @@ public final class ClientBuilder {
             maxInFlightRequests,
             maxInFlightBytes,
             eventLoop,
+            localNode,
             new ClientSecurity(tls, token));
     return NativeClient.connect(settings);
   }

@@ -13,4 +13,5 @@ record ClientSettings(
     int maxInFlightRequests,
     int maxInFlightBytes,
     @Nullable IoEventLoop eventLoop,
+    @Nullable LocalNode localNode,
     ClientSecurity security) {}

@@ -19,13 +19,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs each call from its submission to its result: admission, attempts, backoff and deadline. Only
- * {@link #submit}, {@link #submitAll}, {@link #refuseNewCalls} and {@link #isIdle} may be called
- * off the I/O thread.
+ * {@link #submit}, {@link #submitAll}, {@link #assignWriteId}, {@link #handleLocalReply}, {@link
+ * #refuseNewCalls} and {@link #isIdle} may be called off the I/O thread.
  */
 final class Dispatcher {
   /** The resolution of deadlines and backoff, and the first backoff. */
@@ -47,6 +48,7 @@ final class Dispatcher {
   private final EventLoop eventLoop;
   private final Router router;
   private final InFlightLimiter limiter;
+  private final @Nullable LocalAttempts localAttempts;
   private final CallTable calls = new CallTable();
   private final byte[] lentBuffer = new byte[LENT_BUFFER_BYTES];
   private final WriteOrder writeOrder = new WriteOrder();
@@ -57,6 +59,8 @@ final class Dispatcher {
       new MpscUnboundedAtomicArrayQueue<>(SUBMISSION_CHUNK_SIZE);
 
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Consumer<Call<?>> callRemover = this::removeCall;
+  private final Consumer<Call<?>> localCallRemover = this::releaseAdmission;
   private final Runnable drainTask = this::runDrainTask;
   private @Nullable Future<?> tick;
 
@@ -69,10 +73,13 @@ final class Dispatcher {
     this.eventLoop = eventLoop;
     this.router = router;
     this.limiter = new InFlightLimiter(settings.maxInFlightRequests(), settings.maxInFlightBytes());
+    LocalNode localNode = settings.localNode();
+    this.localAttempts =
+        localNode == null ? null : new LocalAttempts(localNode, eventLoop, router, this);
   }
 
   <T> CompletableFuture<T> submit(Call<T> call) {
-    if (!tryAdmit(call)) {
+    if (!tryAdmit(call) || (localAttempts != null && localAttempts.tryStart(call))) {
       return call;
     }
     if (eventLoop.inEventLoop()) {
@@ -155,16 +162,56 @@ final class Dispatcher {
       return;
     }
     if (call.acceptReply(reply)) {
-      completeCall(call, reply);
+      completeCall(call, reply, callRemover);
     } else if (requestId == call.requestId) {
-      call.connection = null;
-      scheduleRetry(call, System.nanoTime());
-      call.retryCount++;
+      retryAfterReply(call);
+    }
+  }
+
+  /** Handles the reply to the local attempt of {@code call}, which was not adopted. */
+  void handleLocalReply(Call<?> call, ReplyFrame reply) {
+    if (call.acceptReply(reply)) {
+      completeCall(call, reply, localCallRemover);
+    } else {
+      eventLoop.execute(
+          () -> {
+            registerCall(call);
+            retryAfterReply(call);
+          });
+    }
+  }
+
+  void adoptLocalCalls() {
+    if (localAttempts != null) {
+      localAttempts.adoptCalls();
+    }
+  }
+
+  /**
+   * Takes over {@code call} as if its local attempt had been sent on the connection to {@code
+   * node}. Returns the request ID of that attempt.
+   */
+  long adoptCall(Call<?> call, int node) {
+    registerCall(call);
+    long requestId = call.requestId;
+    Connection connection = router.selectConnection(call);
+    if (connection != null && connection.getNode() == node) {
+      call.connection = connection;
+    } else {
+      sendBeforeDeadline(call, System.nanoTime());
+    }
+    return requestId;
+  }
+
+  void assignWriteId(Call<?> call) {
+    if (call instanceof WriteCall write) {
+      write.writeId = writeIds.generateId();
     }
   }
 
   /** Sends, without backoff, each call that is waiting or whose route has changed. */
   void rerouteCalls() {
+    adoptLocalCalls();
     long nowNanos = System.nanoTime();
     calls.forEach(call -> sendBeforeDeadline(call, nowNanos));
   }
@@ -200,13 +247,17 @@ final class Dispatcher {
   }
 
   private void startCall(Call<?> call) {
+    assignWriteId(call);
+    registerCall(call);
+    sendAttempt(call);
+  }
+
+  private void registerCall(Call<?> call) {
     calls.add(call);
     if (call instanceof WriteCall write) {
-      write.writeId = writeIds.generateId();
       writeOrder.add(write);
     }
     scheduleTick();
-    sendAttempt(call);
   }
 
   private void sendBeforeDeadline(Call<?> call, long nowNanos) {
@@ -230,6 +281,12 @@ final class Dispatcher {
       call.connection = connection;
       connection.sendAttempt(call);
     }
+  }
+
+  private void retryAfterReply(Call<?> call) {
+    call.connection = null;
+    scheduleRetry(call, System.nanoTime());
+    call.retryCount++;
   }
 
   private void scheduleRetry(Call<?> call, long nowNanos) {
@@ -271,22 +328,26 @@ final class Dispatcher {
     }
   }
 
-  private <T> void completeCall(Call<T> call, Frame reply) {
+  private static <T> void completeCall(Call<T> call, Frame reply, Consumer<Call<?>> remover) {
     T result;
     try {
       result = call.createResult(reply);
     } catch (LinealException failure) {
-      removeCall(call);
+      remover.accept(call);
       call.completeExceptionally(failure);
       return;
     }
-    removeCall(call);
+    remover.accept(call);
     call.complete(result);
+  }
+
+  private void releaseAdmission(Call<?> call) {
+    limiter.release(call.byteCount);
   }
 
   private void removeCall(Call<?> call) {
     calls.remove(call);
-    limiter.release(call.byteCount);
+    releaseAdmission(call);
     if (call instanceof WriteCall write) {
       WriteCall unblocked = writeOrder.remove(write);
       if (unblocked != null) {

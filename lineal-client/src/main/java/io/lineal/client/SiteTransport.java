@@ -195,6 +195,7 @@ final class SiteTransport implements Connection.Listener {
       for (Connection connection : router.getConnections()) {
         connection.checkHealth(nowNanos);
       }
+      dispatcher.adoptLocalCalls();
     }
   }
 

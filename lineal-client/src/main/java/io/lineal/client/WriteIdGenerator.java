@@ -9,7 +9,7 @@ final class WriteIdGenerator {
   private final byte[] batch = new byte[64 * Long.BYTES];
   private int offset;
 
-  long generateId() {
+  synchronized long generateId() {
     if (offset == 0) {
       random.nextBytes(batch);
       offset = batch.length;

@@ -46,7 +46,8 @@ public final class Frontend implements AutoCloseable {
             new ClusterMonitor(
                 config,
                 node.view()::getPlacement,
-                new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())));
+                new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())),
+            loops.shards());
     RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
     Frontend frontend = new Frontend(http, redis, httpProtocol);
     try {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
@@ -43,6 +44,8 @@ public final class TestNode implements NodeView, AutoCloseable {
   private final AtomicIntegerArray leaders = new AtomicIntegerArray(2);
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final EventLoopGroup shard =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final ClusterConfig config;
   private final Frontend frontend;
   private volatile boolean ready = true;
@@ -73,7 +76,7 @@ public final class TestNode implements NodeView, AutoCloseable {
       return Frontend.start(
           node,
           new EventLoops(
-              group, List.of(group), NioSocketChannel.class, NioServerSocketChannel.class),
+              group, shard, List.of(group), NioSocketChannel.class, NioServerSocketChannel.class),
           limits);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -119,6 +122,11 @@ public final class TestNode implements NodeView, AutoCloseable {
 
   public Frontend getFrontend() {
     return frontend;
+  }
+
+  /** Returns the thread to which an HTTP connection with many record requests moves. */
+  public Executor getShard() {
+    return shard;
   }
 
   public InMemorySite getSite() {
@@ -207,6 +215,7 @@ public final class TestNode implements NodeView, AutoCloseable {
   @Override
   public void close() {
     frontend.close();
+    shard.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
     group.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
   }
 }

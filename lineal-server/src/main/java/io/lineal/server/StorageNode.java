@@ -18,6 +18,7 @@ import io.lineal.queue.QueueMismatchException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityLoader;
+import io.lineal.server.client.LocalRequests;
 import io.lineal.server.net.Shard;
 import io.lineal.server.net.ShardGroup;
 import io.lineal.server.net.Sockets;
@@ -130,7 +131,7 @@ public final class StorageNode implements AutoCloseable {
     NodeServices services = new NodeServices(router, queue, queueMonitor, tls);
     resources.add(router.startListening(services));
     warmUp.start(router.getEnvironment().monitor());
-    startFrontend(services, threads.shards(), security);
+    startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);
     resources.add(() -> router.getReplicas().stop(STOP_TIMEOUT));
     Thread starter =
         Thread.ofPlatform()
@@ -145,7 +146,11 @@ public final class StorageNode implements AutoCloseable {
     LOG.info("Storage node {} listens on {}", self.name(), self.getAddresses());
   }
 
-  private void startFrontend(NodeView view, List<Shard> shards, @Nullable NodeSecurity security)
+  private void startFrontend(
+      NodeView view,
+      LocalRequests localRequests,
+      List<Shard> shards,
+      @Nullable NodeSecurity security)
       throws IOException {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
@@ -156,7 +161,8 @@ public final class StorageNode implements AutoCloseable {
     ClientBuilder builder =
         LinealClient.builder()
             .seeds(List.of(self.getNativeAddress().toString()))
-            .connectTimeout(SELF_CONNECT_TIMEOUT);
+            .connectTimeout(SELF_CONNECT_TIMEOUT)
+            .localNode(localRequests);
     if (security != null) {
       // This client has a node's rights. The front ends apply each caller's policy before they use
       // it.
@@ -166,6 +172,7 @@ public final class StorageNode implements AutoCloseable {
     EventLoops loops =
         new EventLoops(
             group,
+            new ShardGroup(shards),
             ShardGroup.createForRespPorts(self, shards),
             Sockets.getChannelClass(),
             Sockets.getServerChannelClass());

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * A routed request.
  *
  * @param keyText the percent-decoded key of the path, one character for each byte
- * @param eventLoop the thread of the connection, on which records are formatted
+ * @param worker the thread on which all but small records are formatted
  */
 record ApiRequest(
     Message message,
@@ -19,7 +19,7 @@ record ApiRequest(
     Parameters parameters,
     Session session,
     Caller caller,
-    Executor eventLoop) {
+    Executor worker) {
   /** Returns false if {@link #session} is a new one, because the request has no token. */
   boolean hasToken() {
     return !message.head().headers().get(Router.SESSION_HEADER, "").isEmpty();

@@ -59,7 +59,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
               .read(request.caller(), key, options, session)
               .thenApply(record -> admitRecord(record, resultBytes))
               .thenApplyAsync(
-                  record -> formatRecord(record, json, request.caller()), request.eventLoop())
+                  record -> formatRecord(record, json, request.caller()), request.worker())
               .exceptionally(failure -> formatFailure(key, failure)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
@@ -73,7 +73,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
                       }
                       generator.writeEndArray();
                     }),
-            request.eventLoop());
+            request.worker());
   }
 
   private static List<Key> readKeys(byte[] body, TextEncoding encoding) {
@@ -138,7 +138,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
             (int) limit)
         .thenApplyAsync(
             page -> Response.ofJson(generator -> writePage(generator, page, json)),
-            request.eventLoop());
+            request.worker());
   }
 
   private static void writePage(JsonGenerator generator, RecordPage page, RecordJson json)

@@ -16,17 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Authenticates the requests of one connection.
  *
+ * @param worker the connection's first thread, for work that is too long for a replica's
  * @param security null if the cluster has none
  */
-record HttpConnection(Channel channel, @Nullable NodeSecurity security) {
+record HttpConnection(Channel channel, Executor worker, @Nullable NodeSecurity security) {
   /**
    * The value of {@code WWW-Authenticate}. Basic makes a browser ask for the status page's token.
    */
   static final String CHALLENGE = "Basic realm=\"Lineal\", Bearer realm=\"Lineal\"";
-
-  Executor getEventLoop() {
-    return channel.eventLoop();
-  }
 
   /**
    * Returns the policy of the token in {@code headers}, or else that of a node certificate.

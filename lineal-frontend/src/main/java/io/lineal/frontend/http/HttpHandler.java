@@ -7,6 +7,7 @@ import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.protocol.Bytes;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -24,32 +25,53 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   /** Without the headers, for which {@link RequestDecoder} accounts. */
   private static final int REQUEST_BYTES = 512;
 
+  /** After this many consecutive record requests, a move to a replica's thread pays for itself. */
+  static final int MOVE_REQUEST_COUNT = 16;
+
   private static final Pattern PROBE_TARGET =
       Pattern.compile("(https?://[^/]+)?/(health/\\w+|metrics|v1/status)(\\?.*)?");
 
   private final ConnectionGuard guard;
   private final Router router;
   private final HttpConnection connection;
+  private final EventLoopGroup shards;
   private final BooleanSupplier draining;
+  private int recordRequestCount;
 
   HttpHandler(
-      ConnectionGuard guard, Router router, HttpConnection connection, BooleanSupplier draining) {
+      ConnectionGuard guard,
+      Router router,
+      HttpConnection connection,
+      EventLoopGroup shards,
+      BooleanSupplier draining) {
     super(guard, /* windowSize= */ 1);
     this.guard = guard;
     this.router = router;
     this.connection = connection;
+    this.shards = shards;
     this.draining = draining;
   }
 
   @Override
   protected CompletableFuture<Response> execute(
       Message message, long sequence, ResultBudget results) {
+    countRecordRequests(message);
     boolean isServed =
         guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
     return router.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
         results);
+  }
+
+  private void countRecordRequests(Message message) {
+    if (recordRequestCount < MOVE_REQUEST_COUNT) {
+      recordRequestCount =
+          message.head().uri().startsWith(RecordEndpoints.PATH_PREFIX) ? recordRequestCount + 1 : 0;
+      if (recordRequestCount == MOVE_REQUEST_COUNT) {
+        moveWhenIdle(shards.next());
+      }
+    }
   }
 
   @Override

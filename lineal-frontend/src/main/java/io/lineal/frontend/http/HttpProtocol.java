@@ -8,17 +8,24 @@ import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.security.NodeSecurity;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. docs/http-api.md describes it. */
 public final class HttpProtocol implements Listener.Protocol {
   private final Router router;
+  private final EventLoopGroup shards;
   private final @Nullable NodeSecurity security;
   private volatile boolean draining;
 
   public HttpProtocol(
-      NodeContext node, RecordService records, NodeMetrics metrics, ClusterMonitor monitor) {
+      NodeContext node,
+      RecordService records,
+      NodeMetrics metrics,
+      ClusterMonitor monitor,
+      EventLoopGroup shards) {
+    this.shards = shards;
     security = node.security();
     router = new Router(node);
     new RecordEndpoints(node, records).addRoutes(router);
@@ -33,7 +40,11 @@ public final class HttpProtocol implements Listener.Protocol {
         new HttpResponseEncoder(),
         new RequestAssembler(),
         new HttpHandler(
-            guard, router, new HttpConnection(pipeline.channel(), security), () -> draining));
+            guard,
+            router,
+            new HttpConnection(pipeline.channel(), pipeline.channel().eventLoop(), security),
+            shards,
+            () -> draining));
   }
 
   @Override

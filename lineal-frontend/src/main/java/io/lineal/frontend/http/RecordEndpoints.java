@@ -29,7 +29,8 @@ import java.util.function.Function;
 
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
-  private static final String PATH = "/v1/records/" + Router.KEY;
+  static final String PATH_PREFIX = "/v1/records/";
+  private static final String PATH = PATH_PREFIX + Router.KEY;
   private static final List<String> WRITE_NAMES =
       List.of("sites", "timeout_ms", "encoding", "name_encoding");
 
@@ -92,9 +93,13 @@ record RecordEndpoints(NodeContext node, RecordService records) {
             request.getKey(),
             request.parameters().getReadOptions(),
             request.session())
-        .thenApplyAsync(
-            record -> describeRead(record, conditions, json).setVersion(record.getVersion()),
-            request.eventLoop());
+        .thenCompose(
+            record ->
+                CompletableFuture.supplyAsync(
+                    () -> describeRead(record, conditions, json).setVersion(record.getVersion()),
+                    record.getEncoding().length <= Router.MAX_INLINE_BYTES
+                        ? Runnable::run
+                        : request.worker()));
   }
 
   private static Response describeRead(

@@ -65,6 +65,12 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
     if (name == null) {
       throw createNotUtf8Problem("a field name", key, "name_encoding");
     }
+    if (valueEncoding == TextEncoding.UTF8
+        && PlainText.isPlain(bytes, field.getValueOffset(), field.getValueLength())) {
+      generator.writeFieldName(name);
+      generator.writeRawUTF8String(bytes, field.getValueOffset(), field.getValueLength());
+      return;
+    }
     String value = valueEncoding.encode(bytes, field.getValueOffset(), field.getValueLength());
     if (value == null) {
       throw createNotUtf8Problem("field '" + name + "'", key, "encoding");

@@ -28,6 +28,10 @@ final class Router {
   static final String KEY = "{key}";
 
   static final String SESSION_HEADER = "Lineal-Session";
+
+  /** The largest body or record that is parsed or rendered on a replica's thread. */
+  static final int MAX_INLINE_BYTES = 16 << 10;
+
   private static final String API_PREFIX = "/v1/";
 
   /** The paths that need no credential, because a load balancer's probes have none. */
@@ -110,15 +114,16 @@ final class Router {
     }
     Parameters parameters = new Parameters(uri.parameters());
     parameters.checkNames(route.parameterNames());
-    return route
-        .endpoint()
-        .handle(
-            new ApiRequest(
-                message,
-                path.substring(keyIndex),
-                parameters,
-                session,
-                new Caller(policy, results),
-                connection.getEventLoop()));
+    ApiRequest request =
+        new ApiRequest(
+            message,
+            path.substring(keyIndex),
+            parameters,
+            session,
+            new Caller(policy, results),
+            connection.worker());
+    return keyIndex != 0 && message.body().length <= MAX_INLINE_BYTES
+        ? route.endpoint().handle(request)
+        : completedFuture(request).thenComposeAsync(route.endpoint()::handle, request.worker());
   }
 }

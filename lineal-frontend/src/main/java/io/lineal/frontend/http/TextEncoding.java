@@ -1,5 +1,6 @@
 package io.lineal.frontend.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -18,6 +19,9 @@ enum TextEncoding {
   @Nullable String encode(byte[] bytes, int offset, int length) {
     if (this == BASE64) {
       return Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+    if (PlainText.isPlain(bytes, offset, length)) {
+      return new String(bytes, offset, length, ISO_8859_1);
     }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();

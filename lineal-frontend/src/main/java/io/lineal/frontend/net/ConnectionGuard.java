@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Enforces {@link ConnectionLimits} on one connection. It precedes the decoder, so it also accounts
  * for requests that are still incomplete. Confined to the connection's event loop, except for
- * {@link #charge} and {@link #release}.
+ * {@link #charge}, {@link #release} and the timer, which stays on its first thread.
  */
 public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** Small requests never need the shared budget, so large ones cannot starve them. */
@@ -31,8 +31,8 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   private final @Nullable BooleanSupplier overflowAdmission;
   private final AtomicLong heldBytes = new AtomicLong();
   private long unclaimedBytes;
-  private long progressNanos = System.nanoTime();
-  private boolean discarding;
+  private volatile long progressNanos = System.nanoTime();
+  private volatile boolean discarding;
   private @Nullable Future<?> timer;
 
   /** {@code overflowAdmission} is null for a connection within the port's limit. */

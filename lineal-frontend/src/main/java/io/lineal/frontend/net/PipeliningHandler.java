@@ -1,8 +1,10 @@
 package io.lineal.frontend.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -49,6 +51,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private long receivedCount;
   private boolean finishing;
   private boolean advanceScheduled;
+  private @Nullable EventLoop nextEventLoop;
+  private boolean moving;
 
   protected PipeliningHandler(ConnectionGuard guard, int windowSize) {
     this.guard = guard;
@@ -78,6 +82,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     guard.discardInput();
     waiting.forEach(exchange -> guard.release(exchange.chargedBytes));
     waiting.clear();
+  }
+
+  /** Moves the connection to {@code eventLoop} once it has no request in progress. */
+  protected final void moveWhenIdle(EventLoop eventLoop) {
+    nextEventLoop = eventLoop;
   }
 
   @Override
@@ -148,6 +157,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void advancePipeline(ChannelHandlerContext context) {
+    if (moving) {
+      return;
+    }
     advanceScheduled = true;
     boolean sent = false;
     do {
@@ -167,7 +179,28 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
       finishConnection(context);
+    } else if (nextEventLoop != null && running.isEmpty() && guard.isIdle()) {
+      moveConnection(context, nextEventLoop);
     }
+  }
+
+  /** Requests that arrive meanwhile wait, so no callback is bound to the previous thread. */
+  private void moveConnection(ChannelHandlerContext context, EventLoop eventLoop) {
+    nextEventLoop = null;
+    moving = true;
+    Channel channel = context.channel();
+    EventLoop previous = channel.eventLoop();
+    ChannelFutureListener resume =
+        registration -> {
+          if (registration.isSuccess()) {
+            moving = false;
+            advancePipeline(context);
+          }
+        };
+    // The registration follows every task that the last events have left on the previous thread.
+    channel
+        .deregister()
+        .addListener(_ -> previous.execute(() -> eventLoop.register(channel).addListener(resume)));
   }
 
   private boolean startRequests(ChannelHandlerContext context) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,57 @@ final class HttpConnectionTest {
                     + get
                     + oversized))
         .containsSubsequence("404 Not Found", "\"a\":\"1\"", "\"a\":\"2\"", "HTTP/1.1 413");
+  }
+
+  @Test
+  void losesNoRequestAroundTheMoveToAShard() throws IOException {
+    for (int round = 0; round < 100; round++) {
+      try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+        for (int index = 0; index < HttpHandler.MOVE_REQUEST_COUNT - 1 + round % 3; index++) {
+          exchangePut(socket);
+        }
+        String value = "\"a\":\"" + round + "\"";
+        socket.send(formatPut("{" + value + "}"));
+        socket.send("GET /v1/records/k HTTP/1.1\r\n\r\n");
+        socket.shutdownOutput();
+        assertThat(socket.readToEnd()).containsSubsequence("200 OK", "200 OK", value);
+      }
+    }
+  }
+
+  @Test
+  void stalledShardDelaysItsConnectionsButNoProbe() throws IOException {
+    CompletableFuture<?> stall = new CompletableFuture<>();
+    try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
+      for (int index = 0; index < 2 * HttpHandler.MOVE_REQUEST_COUNT; index++) {
+        exchangePut(socket);
+      }
+      CompletableFuture<?> stalled = new CompletableFuture<>();
+      node.getShard()
+          .execute(
+              () -> {
+                stalled.complete(null);
+                stall.join();
+              });
+      stalled.join();
+      socket.send(formatPut("{\"a\":\"late\"}"));
+
+      assertThat(exchangeText("GET /health/live HTTP/1.1\r\n\r\n".repeat(50))).contains("200 OK");
+      assertThat(node.getSite().get("k").getString("a")).isEqualTo("1");
+      stall.complete(null);
+      assertThat(socket.readLine()).isEqualTo("HTTP/1.1 200 OK");
+    } finally {
+      stall.complete(null);
+    }
+  }
+
+  private static void exchangePut(TestSocket socket) throws IOException {
+    socket.send(formatPut("{\"a\":\"1\"}"));
+    String line = socket.readLine();
+    assertThat(line).isEqualTo("HTTP/1.1 200 OK");
+    while (!line.startsWith("{")) {
+      line = socket.readLine();
+    }
   }
 
   @Test

@@ -1,14 +1,10 @@
 package io.lineal.server.client;
 
-import io.lineal.config.ConsistencyRules;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.RecordTooLargeException;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
-import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
@@ -22,8 +18,6 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
-import io.lineal.security.AccessException;
-import io.lineal.security.AccessPolicy;
 import io.lineal.security.Principal;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
@@ -34,7 +28,6 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** One client's connection: decodes requests, passes them to replicas and encodes the replies. */
 final class ClientConnection extends AcceptedConnection implements Responder {
@@ -45,14 +38,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private final ClientService service;
   private final ClientConnections connections;
-  private final int siteCount;
-  private final ConsistencyRules clusterRules;
+  private final RecordRequests recordRequests;
   private final PageRequests pageRequests;
   private final ControlRequests controlRequests;
   private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
-
-  /** Null if nothing is restricted, so that requests then pay for no check. */
-  private final @Nullable RequestAuthorizer authorizer;
 
   private long bytesToSkip;
   private long handOffBytes;
@@ -66,11 +55,8 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       ClientConnections connections) {
     super(shard, SILENCE_TIMEOUT, identity);
     this.service = service;
-    this.authorizer =
-        principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
     this.connections = connections;
-    this.clusterRules = service.getConsistency();
-    this.siteCount = service.getTopology().siteNames().size();
+    this.recordRequests = new RecordRequests(service, principal, this::submitRequest);
     this.pageRequests =
         new PageRequests(
             service,
@@ -136,11 +122,12 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private void handleFrame(Frame frame) {
     if (frame instanceof ReadFrame read) {
-      handleRead(read);
+      recordRequests.handleRead(read, shard.getInputNanos(), this);
       return;
     }
     switch (frame) {
-      case WriteFrame write -> handleWrite(write.request());
+      case WriteFrame write ->
+          recordRequests.handleWrite(write.request(), shard.getInputNanos(), this);
       case ScanFrame scan -> pageRequests.handleScan(scan);
       case PullFrame pull -> pageRequests.handlePull(pull);
       case PingFrame ping -> sendPong(ping.token());
@@ -152,51 +139,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       }
       default -> throw new MalformedFrameException("a client may not send " + frame.getType());
     }
-  }
-
-  private void handleRead(ReadFrame read) {
-    ReadRequest request;
-    Responder responder = this;
-    ConsistencyRules rules = clusterRules;
-    try {
-      request = RequestValidator.validateRead(read.request(), shard.getInputNanos());
-      if (authorizer != null) {
-        AccessPolicy policy = authorizer.getReadPolicy();
-        responder = RequestAuthorizer.filterReply(policy, this);
-        rules = policy.getConsistency(clusterRules);
-      }
-    } catch (IllegalArgumentException | AccessException e) {
-      refuseWithCause(read.request().requestId(), e);
-      return;
-    }
-    if (read.mode() != ReadFrame.Mode.REPLICA) {
-      request =
-          request.withLevel(
-              rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
-    }
-    List<byte[]> fieldNames = read.fieldNames();
-    submitRequest(
-        request, fieldNames == null ? responder : new FieldSelector(fieldNames, responder));
-  }
-
-  private void handleWrite(WriteRequest write) {
-    WriteRequest request;
-    try {
-      AccessPolicy policy =
-          authorizer == null ? AccessPolicy.UNRESTRICTED : authorizer.principal().getPolicy();
-      int selectedCount = policy.getConsistency(clusterRules).selectSiteCount(write.siteCount());
-      request =
-          RequestValidator.validateWrite(
-              write.withSiteCount(selectedCount), siteCount, shard.getInputNanos());
-      policy.checkWrite(request);
-    } catch (RecordTooLargeException e) {
-      refuseRequest(write.requestId(), Status.TOO_LARGE);
-      return;
-    } catch (IllegalArgumentException | AccessException e) {
-      refuseWithCause(write.requestId(), e);
-      return;
-    }
-    submitRequest(request, this);
   }
 
   private void submitRequest(Request request, Responder responder) {
@@ -289,10 +231,6 @@ final class ClientConnection extends AcceptedConnection implements Responder {
 
   private void refuseRequest(long requestId, Status status) {
     sendFrame(ReplyFrame.createRefusal(requestId, status));
-  }
-
-  private void refuseWithCause(long requestId, RuntimeException cause) {
-    sendFrame(Refusals.createForException(requestId, cause));
   }
 
   private void sendFrame(Frame frame) {

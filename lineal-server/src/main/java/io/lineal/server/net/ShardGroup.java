@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Existing shards as a group, over which Netty spreads the connections that it accepts. */
 public final class ShardGroup extends MultithreadEventLoopGroup {
-  private ShardGroup(List<Shard> shards) {
+  public ShardGroup(List<Shard> shards) {
     super(shards.size(), (Executor) null, shards.iterator());
   }
 

@@ -1,0 +1,86 @@
+package io.lineal.server.client;
+
+import io.lineal.config.ConsistencyRules;
+import io.lineal.core.spi.Responder;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordTooLargeException;
+import io.lineal.protocol.Request;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import io.lineal.protocol.wire.ReadFrame;
+import io.lineal.protocol.wire.ReplyFrame;
+import io.lineal.security.AccessException;
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.Principal;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and authorizes the reads and writes of one identity, and applies its rules to them. */
+final class RecordRequests {
+  private final int siteCount;
+  private final ConsistencyRules clusterRules;
+  private final BiConsumer<Request, Responder> submitter;
+
+  /** Null if nothing is restricted, so that requests then pay for no check. */
+  private final @Nullable RequestAuthorizer authorizer;
+
+  /** {@code submitter} passes an accepted request to its replica. */
+  RecordRequests(
+      ClientService service, Principal principal, BiConsumer<Request, Responder> submitter) {
+    this.siteCount = service.getTopology().siteNames().size();
+    this.clusterRules = service.getConsistency();
+    this.submitter = submitter;
+    this.authorizer =
+        principal.equals(Principal.UNRESTRICTED) ? null : new RequestAuthorizer(principal);
+  }
+
+  void handleRead(ReadFrame read, long nowNanos, Responder target) {
+    ReadRequest request;
+    Responder responder = target;
+    ConsistencyRules rules = clusterRules;
+    try {
+      request = RequestValidator.validateRead(read.request(), nowNanos);
+      if (authorizer != null) {
+        AccessPolicy policy = authorizer.getReadPolicy();
+        responder = RequestAuthorizer.filterReply(policy, target);
+        rules = policy.getConsistency(clusterRules);
+      }
+    } catch (IllegalArgumentException | AccessException e) {
+      sendRefusal(Refusals.createForException(read.request().requestId(), e), target);
+      return;
+    }
+    if (read.mode() != ReadFrame.Mode.REPLICA) {
+      request =
+          request.withLevel(
+              rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
+    }
+    List<byte[]> fieldNames = read.fieldNames();
+    submitter.accept(
+        request, fieldNames == null ? responder : new FieldSelector(fieldNames, responder));
+  }
+
+  void handleWrite(WriteRequest write, long nowNanos, Responder target) {
+    WriteRequest request;
+    try {
+      AccessPolicy policy =
+          authorizer == null ? AccessPolicy.UNRESTRICTED : authorizer.principal().getPolicy();
+      int selectedCount = policy.getConsistency(clusterRules).selectSiteCount(write.siteCount());
+      request =
+          RequestValidator.validateWrite(write.withSiteCount(selectedCount), siteCount, nowNanos);
+      policy.checkWrite(request);
+    } catch (RecordTooLargeException e) {
+      sendRefusal(ReplyFrame.createRefusal(write.requestId(), Status.TOO_LARGE), target);
+      return;
+    } catch (IllegalArgumentException | AccessException e) {
+      sendRefusal(Refusals.createForException(write.requestId(), e), target);
+      return;
+    }
+    submitter.accept(request, target);
+  }
+
+  private static void sendRefusal(ReplyFrame refusal, Responder target) {
+    target.respond(
+        refusal.requestId(), refusal.status(), 0, refusal.record(), refusal.record().length);
+  }
+}
