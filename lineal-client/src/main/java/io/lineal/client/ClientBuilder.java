@@ -10,8 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** Configures and connects a {@link LinealClient}. Only the seeds are required. */
@@ -23,7 +24,7 @@ public final class ClientBuilder {
   private int maxInFlightBytes = 64 << 20;
   private @Nullable IoEventLoop eventLoop;
   private @Nullable LocalNode localNode;
-  private @Nullable Supplier<SSLContext> tls;
+  private @Nullable Function<HostPort, SSLEngine> tls;
   private String token = "";
 
   ClientBuilder() {}
@@ -43,7 +44,7 @@ public final class ClientBuilder {
    */
   public ClientBuilder tls(Path caFile) {
     try {
-      tls = new TrustFile(caFile)::getContext;
+      tls = new TrustFile(caFile)::createEngine;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -52,7 +53,7 @@ public final class ClientBuilder {
 
   /** Connects with TLS as {@code context} configures it. Host names are always verified. */
   public ClientBuilder tls(SSLContext context) {
-    tls = () -> context;
+    tls = address -> context.createSSLEngine(address.host(), address.port());
     return this;
   }
 

@@ -6,18 +6,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
+import java.util.function.Function;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** How a client verifies nodes, and the token that it presents to them, which may be empty. */
 final class ClientSecurity {
-  private final @Nullable Supplier<SSLContext> tls;
+  private final @Nullable Function<HostPort, SSLEngine> tls;
   private final String token;
 
-  ClientSecurity(@Nullable Supplier<SSLContext> tls, String token) {
+  ClientSecurity(@Nullable Function<HostPort, SSLEngine> tls, String token) {
     if (tls == null && !token.isEmpty()) {
       throw new IllegalArgumentException("a token is sent only over TLS, but no CA file is set");
     }
@@ -31,14 +30,14 @@ final class ClientSecurity {
 
   /** Returns the handler of a new channel to {@code address}: {@code frames}, behind TLS if set. */
   ChannelHandler createHandler(HostPort address, ChannelHandler frames) {
-    Supplier<SSLContext> contexts = tls;
-    if (contexts == null) {
+    Function<HostPort, SSLEngine> engines = tls;
+    if (engines == null) {
       return frames;
     }
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        SSLEngine engine = contexts.get().createSSLEngine(address.host(), address.port());
+        SSLEngine engine = engines.apply(address);
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");

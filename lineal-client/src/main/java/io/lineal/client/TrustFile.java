@@ -1,13 +1,14 @@
 package io.lineal.client;
 
-import io.netty.handler.ssl.JdkSslContext;
+import io.lineal.net.HostPort;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +22,7 @@ final class TrustFile {
 
   private final Path file;
   private FileTime modifiedTime;
-  private SSLContext context;
+  private SslContext context;
 
   TrustFile(Path file) throws IOException {
     this.file = file;
@@ -29,7 +30,11 @@ final class TrustFile {
     this.context = createContext(file);
   }
 
-  synchronized SSLContext getContext() {
+  SSLEngine createEngine(HostPort address) {
+    return getContext().newEngine(PooledByteBufAllocator.DEFAULT, address.host(), address.port());
+  }
+
+  private synchronized SslContext getContext() {
     try {
       FileTime currentTime = Files.getLastModifiedTime(file);
       if (!currentTime.equals(modifiedTime)) {
@@ -42,9 +47,8 @@ final class TrustFile {
     return context;
   }
 
-  private static SSLContext createContext(Path file) throws SSLException {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(file.toFile());
-    return ((JdkSslContext) builder.build()).context();
+  /** Netty selects BoringSSL if the application has it on its class path. */
+  private static SslContext createContext(Path file) throws SSLException {
+    return SslContextBuilder.forClient().trustManager(file.toFile()).build();
   }
 }

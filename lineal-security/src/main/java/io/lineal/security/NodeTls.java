@@ -1,6 +1,7 @@
 package io.lineal.security;
 
 import io.lineal.config.Address;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
@@ -67,19 +67,17 @@ public final class NodeTls {
 
   /** Creates the handler for a port that clients share with nodes; see {@link #isNode}. */
   public SslHandler createServerHandler() {
-    SSLEngine engine = material.context().createSSLEngine();
-    engine.setUseClientMode(false);
-    engine.setWantClientAuth(true);
     // The signatures of many handshakes must not delay the requests of an event loop.
-    return new SslHandler(engine, ForkJoinPool.commonPool());
+    return material
+        .channelServerContext()
+        .newHandler(PooledByteBufAllocator.DEFAULT, ForkJoinPool.commonPool());
   }
 
   /** Creates the handler for a connection to the node at {@code address}. */
   public SslHandler createClientHandler(Address address) {
-    SSLEngine engine = material.context().createSSLEngine(address.host(), address.port());
-    engine.setUseClientMode(true);
-    engine.setSSLParameters(addHostVerification(engine.getSSLParameters()));
-    return new SslHandler(engine);
+    return material
+        .channelClientContext()
+        .newHandler(PooledByteBufAllocator.DEFAULT, address.host(), address.port());
   }
 
   /** Secures a socket that is connected to the node at {@code host}. */

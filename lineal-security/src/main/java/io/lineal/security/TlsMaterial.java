@@ -1,5 +1,8 @@
 package io.lineal.security;
 
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -14,15 +17,24 @@ import javax.net.ssl.X509TrustManager;
 
 /**
  * One generation of a node's key and trusted CAs. Its TLS sessions cannot be resumed in the next.
+ *
+ * @param context for blocking sockets and ZooKeeper
+ * @param channelServerContext uses BoringSSL where Netty has it, as does {@code
+ *     channelClientContext}, because the JDK's engine costs several times as much per byte
+ *     (journal/security.md)
  */
 record TlsMaterial(
     Credential credential,
     List<X509Certificate> authorities,
     X509KeyManager keyManager,
     X509TrustManager trustManager,
-    SSLContext context) {
+    SSLContext context,
+    SslContext channelServerContext,
+    SslContext channelClientContext) {
   /** A resumed session skips the validation of certificates. */
   private static final int SESSION_TIMEOUT_SECONDS = 600;
+
+  private static final List<String> PROTOCOLS = List.of("TLSv1.3", "TLSv1.2");
 
   /** Fails if the node's peers would refuse {@code credential}. */
   static TlsMaterial create(Credential credential, List<X509Certificate> authorities)
@@ -33,7 +45,24 @@ record TlsMaterial(
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(new KeyManager[] {keyManager}, new TrustManager[] {trustManager}, null);
     context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_SECONDS);
-    return new TlsMaterial(credential, authorities, keyManager, trustManager, context);
+    return new TlsMaterial(
+        credential,
+        authorities,
+        keyManager,
+        trustManager,
+        context,
+        SslContextBuilder.forServer(keyManager)
+            .trustManager(trustManager)
+            .protocols(PROTOCOLS)
+            .clientAuth(ClientAuth.OPTIONAL)
+            .sessionTimeout(SESSION_TIMEOUT_SECONDS)
+            .build(),
+        SslContextBuilder.forClient()
+            .keyManager(keyManager)
+            .trustManager(trustManager)
+            .protocols(PROTOCOLS)
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build());
   }
 
   private static X509TrustManager createTrustManager(List<X509Certificate> authorities)
