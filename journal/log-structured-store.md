@@ -29,7 +29,7 @@ The disk's reads are the first limit, at 70 to 90%. The hot set is redrawn every
 
 **Whole keys in a sorted index, not hashes.** Aerospike keeps 20-byte digests. But scans, copies and feed snapshots resume after a key in
 (slot, key) order, and that position is part of stored and wire formats. With hashes, a page of a slot needs the keys of all its 24,000
-records from disk, and a hash tag can put millions in one slot. Front-coded keys in 4 KiB leaves cost about as much for keys like
+records from disk, and a hash tag can put millions in one slot. Front-coded keys in small leaves cost about as much for keys like
 `user:123456789`, answer absent keys exactly, and let a catch-up filter by sequence with no disk read. The price: memory grows with the key's length.
 
 **RocksDB as the durable index** was not built. Each write-back and each cleaned record would be a RocksDB write (measured at 14 us in
@@ -100,7 +100,7 @@ below 5% mean little. The first three rows are from 8-core machines, which the g
 
 - More cache for leaders looked like the main gain. Doubling it saved 11% of the reads and no measurable CPU, since the miss ratio of a Zipf
   distribution falls with the logarithm of the cache. The same memory in deltas saved 23% of the disk's writes.
-- A fourth of the profile was once `KeyIndex.find`. Most of that was repeated lookups of one key; the leaf prefixes that followed (`a3e9083`) gained nothing measurable, and were removed after the runs below. What remains is the copy of a 4 KiB leaf.
+- A fourth of the profile was once `KeyIndex.find`. Most of that was repeated lookups of one key; the leaf prefixes that followed (`a3e9083`) gained nothing at this size, [but do at the full one](index-directory.md).
 - 64 reads in flight per shard overflowed the device's queue of 256, and the refused reads went to threads. It is 24.
 - A small heap does not pay. Its live data is about 480 MB, and at 640 MiB the collector took a fifth of the CPU.
 

@@ -5,8 +5,8 @@ import io.lineal.protocol.Limits;
 import java.util.Arrays;
 
 /**
- * A heap copy of one leaf of the {@link KeyIndex}, with a cursor. A leaf is its u16 length, then
- * its entries in key order:
+ * A heap copy of one leaf of a {@link LeafList}, with a cursor. A leaf is its u16 length, then its
+ * entries in key order:
  *
  * <pre>
  * u8   bytes that the key shares with the previous one, at most 255
@@ -17,7 +17,6 @@ import java.util.Arrays;
  * </pre>
  */
 final class IndexLeaf {
-  static final int BYTES = 4096;
   static final int FIRST_ENTRY = Short.BYTES;
   static final int ENTRY_HEADER_BYTES = 3;
   static final int MAX_KEY_BYTES = Short.BYTES + Limits.MAX_KEY_BYTES;
@@ -30,8 +29,10 @@ final class IndexLeaf {
   private static final int MAX_EDIT_BYTES =
       2 * ENTRY_HEADER_BYTES + MAX_KEY_BYTES + MIN_VALUE_BYTES + VARINT_LENGTH_MASK;
 
+  private final int maxLength;
+
   /** Has room for one entry more than a leaf, which is then split. */
-  private final byte[] bytes = new byte[BYTES + MAX_EDIT_BYTES];
+  private final byte[] bytes;
 
   private final byte[] edit = new byte[MAX_EDIT_BYTES];
   private final byte[] currentKey = new byte[MAX_KEY_BYTES];
@@ -42,6 +43,11 @@ final class IndexLeaf {
   private int sharedWithPrevious;
 
   private int sharedWithNext;
+
+  IndexLeaf(int maxLength) {
+    this.maxLength = maxLength;
+    bytes = new byte[maxLength + MAX_EDIT_BYTES];
+  }
 
   byte[] getBytes() {
     return bytes;
@@ -159,10 +165,16 @@ final class IndexLeaf {
     if (next == getLength()) {
       return cursor;
     }
-    if (cursor > BYTES / 2 && next <= BYTES && getSharedLength(next) < Short.BYTES) {
+    if (cursor > maxLength / 2 && next <= maxLength && isCursorAtRunEnd()) {
       return next;
     }
     return findEntryBefore(getLength() / 2);
+  }
+
+  /** Returns true if no key of the same slot follows the cursor's in this leaf. */
+  boolean isCursorAtRunEnd() {
+    int next = getNextEntry(cursor);
+    return next == getLength() || getSharedLength(next) < Short.BYTES;
   }
 
   /** Returns the last entry that starts by {@code offset}, which is beyond the first entry. */
@@ -257,7 +269,7 @@ final class IndexLeaf {
     return editEnd == end ? end : getLength();
   }
 
-  private int getSharedLength(int entry) {
+  int getSharedLength(int entry) {
     return Byte.toUnsignedInt(bytes[entry]);
   }
 

@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
- * The order of a {@link KeyIndex}'s leaves. Each slot has one array for the leaves that start in
+ * The order of a {@link LeafList}'s leaves. Each slot has one array for the leaves that start in
  * it, with the start of each one's first key, so a search touches a few adjacent CPU cache lines
  * and no leaf (journal/index-directory.md).
  *
@@ -23,6 +23,7 @@ final class LeafDirectory {
   private static final int PREFIX_BYTES = ELEMENT_BYTES - Integer.BYTES;
 
   private final byte[][] elementsBySlot = new byte[Slots.COUNT][];
+  private final int[] elementCounts = new int[Slots.COUNT];
   private final BitSet usedSlots = new BitSet(Slots.COUNT);
   private final byte[] targetPrefix = new byte[PREFIX_BYTES];
 
@@ -40,7 +41,7 @@ final class LeafDirectory {
     byte[] elements = elementsBySlot[slot];
     int low = 0;
     writePrefix(key, 0, keyLength, targetPrefix, 0);
-    for (int high = elements.length / ELEMENT_BYTES; low < high; ) {
+    for (int high = elementCounts[slot]; low < high; ) {
       int middle = (low + high) >>> 1;
       int offset = middle * ELEMENT_BYTES;
       int order =
@@ -59,11 +60,16 @@ final class LeafDirectory {
 
   /** Returns {@link #NONE} for the last leaf. */
   long getNext(long position) {
-    if (getOffset(position + 1) < getElements(position).length) {
+    if (getOffset(position + 1) < getEndOffset(getSlot(position))) {
       return position + 1;
     }
     int slot = usedSlots.nextSetBit(getSlot(position) + 1);
     return slot < 0 ? NONE : createPosition(slot, 0);
+  }
+
+  /** Returns the number of leaves that start in the slot of {@code key}. */
+  int countLeaves(byte[] key) {
+    return elementCounts[getSlot(key, 0)];
   }
 
   int getNumber(long position) {
@@ -79,12 +85,11 @@ final class LeafDirectory {
     int slot = getSlot(firstKey, keyOffset);
     long position = getSlot(previous) == slot ? previous + 1 : createPosition(slot, 0);
     int offset = getOffset(position);
+    int movedLength = getEndOffset(slot) - offset;
+    setElementCount(slot, elementCounts[slot] + 1);
     byte[] elements = elementsBySlot[slot];
-    byte[] grown = Arrays.copyOf(elements, elements.length + ELEMENT_BYTES);
-    System.arraycopy(elements, offset, grown, offset + ELEMENT_BYTES, elements.length - offset);
-    writePrefix(firstKey, keyOffset, keyLength, grown, offset);
-    elementsBySlot[slot] = grown;
-    usedSlots.set(slot);
+    System.arraycopy(elements, offset, elements, offset + ELEMENT_BYTES, movedLength);
+    writePrefix(firstKey, keyOffset, keyLength, elements, offset);
     setNumber(position, number);
     return position;
   }
@@ -102,12 +107,11 @@ final class LeafDirectory {
   }
 
   void removeLeaf(long position) {
-    int offset = getOffset(position);
-    byte[] elements = getElements(position);
-    byte[] shrunk = Arrays.copyOf(elements, elements.length - ELEMENT_BYTES);
-    System.arraycopy(elements, offset + ELEMENT_BYTES, shrunk, offset, shrunk.length - offset);
-    elementsBySlot[getSlot(position)] = shrunk;
-    usedSlots.set(getSlot(position), shrunk.length > 0);
+    int slot = getSlot(position);
+    int next = getOffset(position + 1);
+    byte[] elements = elementsBySlot[slot];
+    System.arraycopy(elements, next, elements, getOffset(position), getEndOffset(slot) - next);
+    setElementCount(slot, elementCounts[slot] - 1);
   }
 
   static long computeUsedBytes(int leafCount) {
@@ -119,7 +123,22 @@ final class LeafDirectory {
       return position - 1;
     }
     int slot = usedSlots.previousSetBit(getSlot(position) - 1);
-    return slot < 0 ? NONE : createPosition(slot, elementsBySlot[slot].length / ELEMENT_BYTES - 1);
+    return slot < 0 ? NONE : createPosition(slot, elementCounts[slot] - 1);
+  }
+
+  /** Keeps an eighth spare, so that most additions allocate nothing. */
+  private void setElementCount(int slot, int count) {
+    elementCounts[slot] = count;
+    usedSlots.set(slot, count > 0);
+    int capacity = elementsBySlot[slot].length / ELEMENT_BYTES;
+    if (count > capacity || count <= capacity / 2) {
+      elementsBySlot[slot] =
+          Arrays.copyOf(elementsBySlot[slot], (count + count / 8) * ELEMENT_BYTES);
+    }
+  }
+
+  private int getEndOffset(int slot) {
+    return elementCounts[slot] * ELEMENT_BYTES;
   }
 
   private byte[] getElements(long position) {

@@ -32,7 +32,17 @@ final class KeyIndexTest {
 
   /** The keys have few distinct bytes, so that they are prefixes of each other and share much. */
   @ParameterizedTest(name = "seed {0}, prefix of {1} bytes, suffix of up to {2}")
-  @CsvSource({"1, 0, 8", "2, 5, 12", "3, 250, 12", "4, 300, 700", "5, 5, 1019", "6, 1015, 9"})
+  @CsvSource({
+    "1, 0, 8",
+    "2, 5, 12",
+    "3, 250, 12",
+    "4, 300, 700",
+    "5, 5, 1019",
+    "6, 1015, 9",
+    "7, 116, 12",
+    "8, 120, 16",
+    "9, 3, 125"
+  })
   void indexAgreesWithSortedMap(long seed, int prefixLength, int maxSuffixLength) {
     Random random = new Random(seed);
     List<Key> keys =
