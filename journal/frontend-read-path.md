@@ -172,3 +172,45 @@ The old and the final code, alternately, three runs of three rounds each. Median
 
 So the target is met without pipelining, and missed by about 5% with it. What remains is two more copies of the record than a
 native read makes, 40 string headers, and a Netty write for each reply.
+
+## HTTP on the replicas' threads, and writes without a socket
+
+The targets: with one request in flight, an HTTP read costs at most 1.5 times `HGETALL`, and writes skip the loopback client. One node
+with two threads on an 8-core virtual machine (AMD EPYC), and eight blocking sockets, as in `ReadCostBenchmark`. Figures are µs of
+the node's CPU per request.
+
+The roofline is `HGETALL`, of which 79% is system calls. Half of that is waking the client's CPU, so I left the Redis code alone.
+An HTTP read added two wake-ups, about 23 µs, and 13 µs of JSON. One run each, on a quiet host:
+
+| Variant | `HGETALL` | HTTP |
+| --- | --- | --- |
+| Before | 28, 25 | 69, 70 |
+| Plain ASCII is copied into JSON without decoding it | 29 | 63 |
+| And all HTTP connections on the replicas' threads | 28, 28 | 42, 43 |
+
+With the last row, a stalled shard would block health probes and `/metrics`. So a connection starts on an HTTP thread, and moves after 16
+consecutive record requests. Bodies and records over 16 KiB, multi-gets and scans still run on its first thread. Their responses are
+copied and encrypted on the shard, as large Redis replies are; that delay was not measured. With more threads, fewer reads find their
+replica on the connection's thread, so the ratio will be higher.
+
+| Option for writes and `LATEST` reads | Verdict |
+| --- | --- |
+| Retries in the front end | A second copy of T1 to T3 |
+| A queue in place of the client's socket | Saves the system calls, but none of the four hand-offs |
+| A client on each shard | Connections grow with the square of the threads |
+| The first attempt goes to the local leader, and the client adopts the call if that does not end it | Chosen. The adoption is part of the client's health check and of each change of leader, so a request sets no timer |
+
+Alternately, three runs each, on a busy host. The first "before" run was the most disturbed.
+
+| | Before | After |
+| --- | --- | --- |
+| `HGETALL` | 37, 32, 31 | 28, 31, 30 |
+| HTTP `GET` | 127, 90, 84 | 45, 52, 52 |
+| Their ratio | 3.4, 2.8, 2.7 | 1.6, 1.7, 1.7 |
+| `HGETALL` at `LATEST` | 475, 298, 236 | 162, 162, 192 |
+| `HSET` | 309, 188, 183 | 133, 115, 114 |
+| `HSET`, one connection | 695, 482, 394 | 191, 178, 190 |
+| HTTP `PATCH` | 380, 269, 255 | 227, 207, 214 |
+
+So the ratio is 1.5 on a quiet host, and misses the target on a busy one. The `PATCH` runs also had
+[longer append pauses](many-connections.md#options), and about half the rate.

@@ -95,3 +95,38 @@ figure is an inference from these runs; [the performance page](../docs/performan
 At `dd1199a`, 1.5 million records into five new sites on the 32-core machine took 80 s, and the last 10 s ran at 28,000 records/s.
 The host took 6 to 11% of the CPUs and 30% were idle, with the default pinning. The earlier run at five sites reached 35,000/s, so
 the larger window has shown no gain there.
+
+## Towards 80,000 records/s
+
+900,000 JSON rows of 2 KB on an 8-core virtual machine (AMD EPYC), with four partitions and the log-structured store.
+
+Three sites with two nodes each loaded 32,000 rows/s and filled the machine. The CPU per row, in one profiled run:
+
+| Threads | µs | Of which |
+| --- | --- | --- |
+| Shards, for six copies | 90 | Applying 25 to 32%, LZ4 10 to 12%, `Router.tick` over the waiting writes 7% at the importing site |
+| `store-prefault` | 46 | The first touch of the cache's memory, which is slow in a virtual machine |
+| JIT compilers | 35 | |
+| The importer | 21 | 13 on the thread that parses |
+| Queue nodes, one per site | 12 | |
+
+At that cost, five sites need 12 cores of shards and 6 of first touches for 80,000 rows/s, which 32 cores have. Two single
+resources were below the goal:
+
+| Limit | Rows/s | Change |
+| --- | --- | --- |
+| The thread that parses | 65,000 | JSON Lines are parsed on the common pool, up to 768 KiB ahead. CSV is not |
+| A stream's 8 MiB per round trip and status | 70,000, by the earlier measurement | 12 MiB. A 2 GiB heap allows 10.6 at five sites |
+
+The profile of the parser is flat: 51% in `JsonRows`, 22% encoding fields and 16% splitting lines. A profiler that was attached late
+had blamed `TreeMap.put` and the check for surrogates, which are 9% and 2%.
+
+Two sites 150 ms apart, one node each, imports by reference. Rows/s in the last 6 s, and the CPU time of the parsing thread:
+
+| | Before | 12 MiB only | Both |
+| --- | --- | --- | --- |
+| Quiet host, one run each | 65,900; 14.5 s | 65,400; 14.5 s | 85,300; 6.9 s |
+| Busy host, alternately | 50,900, 61,100, 55,200; 15 to 16 s | | 62,500, 55,800, 56,600; 12.5 s |
+
+So the gain shows only in the quiet run, and five sites were not run. By value, their 15 queue nodes would write about 1.3 GB/s,
+which is more than one shared disk syncs.

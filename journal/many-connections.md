@@ -54,3 +54,70 @@ Two sites at 40,000/s over 1,000 connections, on an 8-core virtual machine, alte
 
 That machine is then full too: 4 cores for the servers and 2 for the generator. At 20,000/s it had a read p99 of 5.7 ms,
 in one run. The highest rate on a larger machine is not known.
+
+## The CPU of an operation
+
+0.1.0 served 11,000 operations/s per server core over 1,000 connections. The goal was half its CPU, on both sides. **It is missed.**
+
+All runs are `peak.toml` with 50,000 records on an 8-core virtual machine (AMD EPYC), not pinned, with four partitions and two
+threads per node. Each site gets 20,000 operations/s over 200 clients, as in a five-site run at 100,000/s. Figures are µs of CPU per
+operation; the client's include the generator.
+
+### Where it went
+
+I expected system calls and wake-ups for the connections. But pipelining clients cost the servers the same. Two sites, one run
+each, with a profiler attached except in the first row:
+
+| Clients | Storage | Queue | Client | Wake-ups per operation: shards, queue, client |
+| --- | --- | --- | --- | --- |
+| One request in flight, 0.1.0 | 67 | 44 | 36 | |
+| One request in flight | 65 | 40 | 45 | 0.65, 0.61, 0.42 |
+| Pipelining | 55 | 47 | 19 | 0.55, 0.65, 0.18 |
+
+A partition had about 600 writes and `LATEST` reads a second. That is below the 1,500 at which the append pause grew, so nearly each
+was a log entry, with three sends, three syncs and a push. A read changes threads on neither side. It costs each side one send, one
+receive and a share of an `epoll_wait`.
+
+The roofline is those system calls. In the profiles, a send and a receive took 21 µs per operation in the client, and
+about 22 µs in a shard, peers and queue included. A send on loopback also runs the receiver's TCP code and wakes it. So half of the
+client's 36 µs is below the kernel's share, unless clients share connections. The rest of the client's profile is flat: 9% to
+submit, 6% to allocate buffers, 3% to schedule the flush, and 4% for timers.
+
+### Options
+
+| Option | Result | Kept |
+| --- | --- | --- |
+| The pause follows the time over which an entry's requests arrived | With the next row, on a quiet host: storage 51 and queue 17, in one run. The queue's wake-ups fell from 0.61 to 0.22 per operation. The median at the master rose from 2.6 to 4.9 ms | Yes |
+| One timer per timeout instead of one per request; periodic timers that expire together; clock pings that travel with a request; one frame per multi-read | The client's wake-ups fell from 0.42 to 0.32 per operation. No gain in CPU shows in the noise | Yes |
+| `storage.batch_interval=500us`, before those | Shard wake-ups 0.38, but storage 64 and client 47 | No |
+| `700us`, after those | Storage 55 against 51, and client 44 against 41. I had planned an adaptive interval, and did not build it | No |
+| io_uring | Not built: entering the kernel is under a fifth of a send, and the rest would remain | |
+| Reusing the last buffer instead of Netty's pool | Not built: at most 6% of each side | |
+| One reply for a whole multi-read | Not built: the replies already share a system call, and 1,000 records can be 1 GB | |
+
+The pause is a factor times that spread, and decays with each entry. Requests per entry, in a model with random arrivals and a
+commit of 1 ms:
+
+| Factor, decay | 150/s | 300/s | 600/s | 1,000/s |
+| --- | --- | --- | --- | --- |
+| Only the item count, as before | 1.0 | 1.1 | 1.2 | 1.4 |
+| 3, 1/2: the runs above | 1.0 | 1.1 | 1.7 | 8.0 |
+| **4, 3/4** | 1.0 | 1.2 | 4.8 | 8.0 |
+| 6, 3/4 | 1.0 | 1.4 | 4.8 | 8.0 |
+
+**It has a price for closed loops.** One writer, and four on each partition, keep their rate. But writers that alternate between
+partitions look independent: eight of them on two partitions fell from 3,300 to 1,800 writes/s. A shorter
+`replication.append_interval` bounds that.
+
+### Against 0.1.0
+
+Alternately. The host stole 3 to 26% of the CPU time, so no run held the limits, and in the two-site runs 0.1.0 had a backlog,
+which makes its batches larger.
+
+| | 0.1.0 | Now |
+| --- | --- | --- |
+| One site: servers | 124, 125, 135 | 100, 95, 93 |
+| One site: client | 57, 56, 58 | 58, 59, 57 |
+| Two sites: servers | 102, 102, 101 | 82, 88, 89 |
+| Two sites: client | 45, 46, 43 | 47, 48, 47 |
+| Two sites: read p99, ms | 1,909, 1,737, 504 | 170, 55, 71 |
