@@ -2,7 +2,7 @@
 
 All runs are on virtual machines whose traffic passes through a tunnel in user space, on the machine's own
 cores. Processors differ by up to a factor of two, and hosts took up to 58% of a machine's CPU time. Each
-figure is one run. [Sizing](../docs/sizing.md) has the results; this page has how they came about.
+figure is one run. All used the RocksDB store of 0.1.0, and the [final results](#three-cluster-sizes) come last. [Sizing](../docs/sizing.md) is for today's store.
 
 ## One site, 40 storage nodes, 256 partitions
 
@@ -149,3 +149,116 @@ bulk load already caused failovers on machines whose host took half of their CPU
 
 At the peak I chose a bad moment: the hot set had moved 16 s earlier, and one of the four generators was already
 refusing 80% of its requests, with a replication lag of 6 s. That run shows that nothing is lost, and little about the outage.
+
+## Three cluster sizes
+
+`workloads/peak.toml` at five sites, with round trips of 60 to 150 ms and one run per size. Every node and
+generator has a virtual machine of its own: 3 cores and 12 GiB for a node, 4 cores for a generator.
+Their network is a tunnel in user space, which took twice the CPU of a storage node's own process. Processors
+differ by up to a factor of two, and are shared with other tenants.
+
+```toml
+partitions = 84   # four for each storage node of a site
+storage.threads = 1
+storage.cache_size = "8GiB"
+storage.batch_interval = "3ms"
+replication.append_interval = "20ms"
+replication.imports = "reference"
+```
+
+```text
+sysctl -w net.ipv4.tcp_congestion_control=cubic net.ipv4.tcp_rto_min_us=20000 net.ipv4.tcp_slow_start_after_idle=0
+bin/lineal server --config lineal.toml --node NAME
+bin/lineal bench --config lineal.toml --records 25000000 --rate 2150000 --warmup 40 --duration 130 \
+  --run large --share I/42 --result I.json
+bin/lineal bench merge *.json
+```
+
+| Storage + queue nodes | 15 + 15 | 40 + 15 | 105 + 15 |
+| --- | --- | --- | --- |
+| Partitions; generators | 12; 6 | 32; 16 | 84; 42 |
+| Records | 3.6 million | 9.5 million | 25 million |
+| Load time, slowest generator | 105 s | 137 s | 191 s |
+| Offered operations/s | 307,000 | 819,000 | 2,150,000 |
+| Good operations/s | 307,000 | 816,000 | 2,096,000 |
+| Refused or timed out | 0 | 0.4% | 2.5% |
+| Good per storage node, against the smallest | 100% | 99.6% | 97.5% |
+| Local read, median; p99 | 9; 35 ms | 14; 161 ms | 41 ms; refused |
+| Bare TCP exchange during the run, median; p99 | 3; 11 ms | 4; 29 ms | 10; 69 ms |
+| Cores of storage + queue processes | 9.2 + 2.7 | 24 + 4.3 | 62 + 6.5 |
+| Measured period | 60 s | 60 s | the 90 s before a power loss |
+| Violations | 0 | 0 | 0 |
+
+Each size was offered the same rate per storage node, so this does not compare their highest rates.
+**No size met the latency limits, and only the smallest met the limit on errors.** The network sets both:
+
+- A bare TCP exchange between idle machines had a p99 of 2 to 6 ms, against the read limit of 5 ms.
+- A bare TCP stream between two machines carried 61 MB/s at the median, and 24 MB/s or less for a tenth of 336 pairs.
+- The machine with the hottest key sent 170 to 212 MB/s, while its storage process used at most 0.85 cores.
+
+The long intervals above save packets, and are too long for those limits themselves. The largest cluster also ran at lower rates:
+
+| Offered operations/s | Period | Refused | Local read p99 | Bare exchange p99 |
+| --- | --- | --- | --- | --- |
+| 1,300,000 | 60 s | 0.07% | 47 to 79 ms | 33 ms |
+| 800,000 | 45 s, without the final audit | 0.006%, within the limit of 0.01% | 39 to 56 ms | 25 ms |
+
+The read p99 there is the median generator's, for each 5 s. [Above](#the-limit-was-between-pairs-of-machines) is the evidence.
+
+### Power loss in these runs
+
+Twice, a storage machine of the largest cluster was cut off and lost power and its unsynced writes. It was
+restarted about 10 s later. Its four partitions moved to four different nodes.
+
+| Operations/s | 1,300,000 | 2,150,000 |
+| --- | --- | --- |
+| Until all four had new leaders, from the start of the cut | At most 1.3 s | At most 1.1 s |
+| Slowest local read, per partition | 0.78, 0.94, 1.00, **1.11 s** | 0.70, 0.77, 0.97 s; one was overloaded before |
+| Slowest request of any kind, beyond its round trip | **1.24 s** | **1.39 s** in those three; the fourth had timeouts before and after |
+| Refused in the 4 s around the loss | 33 of 496,000 requests to those partitions' generators | Not separable from the overload |
+| Lost or wrong, in 25 million keys at all ten replicas | Nothing | Nothing |
+
+The goal is 1 s. At the lower rate, the slowest read of a second without a fault took 0.4 s at the median.
+Applying the cut took up to 2 s, so its exact time is not known. The node of the second column had copied its
+partitions and led them again 64 s after its start.
+
+## One node with 24 million records
+
+Measured on the RocksDB store of 0.1.0, with one site, one replica, six partitions and one queue node. The storage machine had 8 cores,
+32 GiB of memory and 24 GB of free disk. That disk cannot hold 24 million half-compressible records, so these
+are 80% compressible and take 12 GB. The cache of 24 GiB holds about 40% of them.
+
+```text
+bin/lineal server --config lineal.toml --node NAME --set storage.threads=3 --set storage.cache_size=24GiB
+bin/lineal bench --config lineal.toml --workload workloads/one-node.toml --rate 30000
+```
+
+| Measure | Result |
+| --- | --- |
+| Load | 656 s |
+| Good operations/s, of 21,000 reads/s and 9,000 writes/s | 30,000 with no error. A second run after the restart: 29,500, with 1.5% refused and no violation in its audit |
+| Local read p99 of each 5 s | 7 to 213 ms in the first run. The limit of 5 ms was missed; in the second, bare round trips stalled for up to 270 ms |
+| Storage process | 2.7 cores, 26 GB resident, 57 MB/s read from disk |
+| From `kill -9` until it is ready | 26.6 s, of which 22 s replay 410 MB of log; writes succeeded at 27.3 s |
+
+The restart followed the first run's traffic, ran without load, and ended that run's audit. Replay grows with the write rate, so twice this rate
+would probably exceed 30 s. With two replicas, the standby serves meanwhile.
+
+## Costs of 0.1.0
+
+From runs on 120 nodes, by the nodes' counters and `/proc`. They used [imports by reference](../docs/guarantees.md#imports-by-reference).
+With the default, by value, each site has the whole `Log` row, and the queue nodes' disk writes grow likewise.
+
+| Cost | Amount |
+| --- | --- |
+| Storage CPU | 30 cores per million operations/s, at 0.6 cores a node |
+| Queue CPU | 0.15 ms per append and queue node |
+| Memory | 3.1 KB per stored record, heaps included |
+| Disk space | 1.2 KB per stored record that is half compressible |
+| Disk writes | 8.3 KB per write on storage nodes and 1.7 KB on queue nodes, over all sites |
+| Log | 560 bytes per write before compression, over all sites |
+| WAN | 2.3 KB per write, over all links, forwarded reads included |
+| Client traffic | 2.6 KB per operation |
+
+With every record cached, these costs put the target at 34 storage nodes of 8 cores and 128 GiB, and 6 queue nodes, for each site: 200 nodes.
+A storage node would have held 23.5 million records in 73 GB. That led to [the log-structured store](log-structured-store.md).
