@@ -137,3 +137,23 @@ The command reached my timeout during its audit, so it gave no verdict and no re
 | `29cbb87` | 81,100; **56,800**; 80,000 | 0; **8.5%**; 0.004% | 5.3; refused; 5.3 | 101; refused; 114 | 1,860 |
 
 The medians differ by 9%, but the second run collapsed for an unknown reason, and the tails of the other two are worse than 0.1.0's quiet runs.
+
+## The stalls of the cached main job
+
+Three more pairs, with 150 s measured and the machine's counters sampled every 5 s, are in [Performance](../docs/performance.md#against-010). The collapse did not recur, so its cause stays unknown.
+
+Both builds stalled in the same two periods: once or twice between 15 and 50 s of the measured period, and once between 65 and 90 s. In the last minute of every run the write p99 of each 5 s was
+11 to 16 ms, although the disk's writes rose again from 105 to about 290 MiB/s. So a checkpoint alone, my guess, does not explain them.
+
+| 5 s intervals | Write p99, ms | Mean flush time of the disk, ms | Cores of the shard threads | Cores of the queue's network threads |
+| --- | --- | --- | --- | --- |
+| 0.1.0, the worst of each run | 297 to 420 | 0.1 to 0.6 | 10.4 to 10.6 | 0.6 to 1.1 |
+| 0.1.0, the best | 12 | 0.1 | 9.0 to 9.8 | 1.0 to 1.1 |
+| `be05631`, the worst with a finite p99 | 285 to 457 | 0.7 to 3.9 | 10.9 to 13.7 | 0.4 to 0.5 |
+| `be05631`, the best | 11 to 12 | 0.1 | 9.5 to 11.4 | 1.0 |
+
+The worst intervals had under 1% of the CPU time stolen and no memory reclaim stall, and the newer build's nodes logged no warning about them. Slower flushes with less work in the queue suggest
+that appends waited for the shared disk, but some stalls had a normal mean flush time. **The cause is not established.** The stalls may belong to the first minutes after a bulk load.
+
+One run with imports by value failed throughout: 567,000 good operations/s, 19 failovers and no violation. The disk wrote 230 to 860 MiB/s with a mean flush of 19 ms in the two intervals that I kept,
+and the cluster's files reached 70 GiB on a volume with about 80 GB free. The host stole 7% of the CPU time, so the run does not separate the two causes.
