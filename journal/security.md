@@ -75,4 +75,26 @@ TLS adds 25% of server CPU here: 0.5 cores in storage and 0.8 in the queue. The 
 saturated, every run missed its latency limits, and 25 JVMs were probably still compiling, so this
 does not predict the cost at a high rate. The queue's share was not profiled. One suspect is the
 repair poll, which opens a connection, and so makes a handshake, to each peer twice a second. Not
-tried: keeping that connection open, and Netty's BoringSSL engine in place of the JDK's.
+tried: keeping that connection open.
+
+### BoringSSL
+
+Netty's BoringSSL engine was already in the distribution, for ZooKeeper. In a loop on a busy 8-core virtual machine, with
+AES-128-GCM, µs to encrypt and to decrypt, in one or two runs:
+
+| | 2,200 bytes | 32,000 bytes |
+| --- | --- | --- |
+| JDK | 12 to 16; 20 to 25 | 24 to 28; 48 to 70 |
+| BoringSSL | 2.0; 2.0 | 7.1; 8.8 |
+
+So the event loops now use it. The main job gained far less than the loop. One site at 200,000 operations/s on 50,000 records, 24 s
+of warm-up and 10 s measured, alternately on a quiet host, in µs per operation:
+
+| | Storage | Queue | Client |
+| --- | --- | --- | --- |
+| Plaintext | 7.3, 7.1, 6.7 | 1.9, 1.9, 1.7 | 5.5, 5.3, 4.9 |
+| BoringSSL | 9.4, 9.8, 9.4 | 3.7, 4.3, 3.7 | 6.7, 7.0, 6.7 |
+| JDK, one run | 10.0 | 4.2 | 7.6 |
+
+**TLS still adds about 50%**, against a goal of 15%. Nearly half of that is in the queue, whose cost hardly depends on the engine. Its
+repair polls use the JDK's sockets, so their handshakes, and the compilation of that code, remain the suspect. Neither side was profiled.
