@@ -98,8 +98,11 @@ public final class QueueNode implements AutoCloseable {
     RepairServer repairServer =
         new RepairServer(
             identity, disks, store, zooKeeperFiles, status, this::isServing, settings.tls());
+    Thread acceptThread = createThread("queue-repair-server", () -> repairServer.serve(listener));
+    // The kernel keeps the port of a closed listener until a blocked accept has returned.
+    resources.register(() -> stopThread(acceptThread));
     resources.register(listener);
-    createThread("queue-repair-server", () -> repairServer.serve(listener)).start();
+    acceptThread.start();
     catchUp.run();
 
     EmbeddedZooKeeper zooKeeper =
@@ -211,6 +214,11 @@ public final class QueueNode implements AutoCloseable {
             });
   }
 
+  private static void stopThread(Thread thread) {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
   /** Returns once the node is closed, or throws the error that stopped it. */
   public void awaitTermination() throws IOException, InterruptedException {
     try {
@@ -223,8 +231,7 @@ public final class QueueNode implements AutoCloseable {
   @Override
   public synchronized void close() {
     termination.complete(null);
-    mainThread.interrupt();
-    Uninterruptibles.joinUninterruptibly(mainThread);
+    stopThread(mainThread);
     try {
       resources.close();
     } catch (IOException e) {
