@@ -4,6 +4,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.NOT_ACCEPTABLE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.NodeContext;
@@ -88,13 +89,9 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
 
   /** Returns the fields encoding of a body that is an object of strings and, maybe, nulls. */
   byte[] readFields(byte[] body, boolean allowRemovals) {
-    FieldsBuilder fields = new FieldsBuilder();
-    Set<ByteBuffer> names = new HashSet<>();
-    Json.readObject(
+    return readMembers(
         body,
-        (nameText, parser) -> {
-          byte[] name = nameEncoding.decode(nameText, "a field name");
-          addName(names, name, nameText);
+        (fields, name, nameText, parser) -> {
           String subject = "the value of field '" + nameText + "'";
           if (parser.hasToken(JsonToken.VALUE_STRING)) {
             fields.set(name, valueEncoding.decode(parser.getText(), subject));
@@ -105,11 +102,30 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
                 subject + " must be a JSON string" + (allowRemovals ? " or null" : ""));
           }
         });
-    return fields.build();
   }
 
   /** Returns the fields encoding of a body that is an object of integers. */
   byte[] readAmounts(byte[] body) {
+    return readMembers(
+        body,
+        (fields, name, nameText, parser) -> {
+          byte[] amount = parser.getText().getBytes(US_ASCII);
+          if (Counters.parseValue(amount, 0, amount.length).isEmpty()) {
+            throw Json.createProblem(
+                "the amount of field '" + nameText + "' must be a 64-bit integer");
+          }
+          fields.set(name, amount);
+        });
+  }
+
+  /** Adds the value at the parser's current token to {@code fields}. */
+  @FunctionalInterface
+  private interface FieldReader {
+    void read(FieldsBuilder fields, byte[] name, String nameText, JsonParser parser)
+        throws IOException;
+  }
+
+  private byte[] readMembers(byte[] body, FieldReader reader) {
     FieldsBuilder fields = new FieldsBuilder();
     Set<ByteBuffer> names = new HashSet<>();
     Json.readObject(
@@ -117,12 +133,7 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
         (nameText, parser) -> {
           byte[] name = nameEncoding.decode(nameText, "a field name");
           addName(names, name, nameText);
-          byte[] amount = parser.getText().getBytes(US_ASCII);
-          if (Counters.parseValue(amount, 0, amount.length).isEmpty()) {
-            throw Json.createProblem(
-                "the amount of field '" + nameText + "' must be a 64-bit integer");
-          }
-          fields.set(name, amount);
+          reader.read(fields, name, nameText, parser);
         });
     return fields.build();
   }
