@@ -16,7 +16,6 @@ final class DirectFile implements StoreFile {
   private static final int AT_FDCWD = -100;
   private static final int O_RDWR = 0x2;
   private static final int O_CREAT = 0x40;
-  private static final int O_NOATIME = 0x40000;
   private static final int O_CLOEXEC = 0x80000;
   private static final int OWNER_READ_WRITE = 0b110_000_000;
   private static final int SECTOR_BYTES = 512;
@@ -32,7 +31,7 @@ final class DirectFile implements StoreFile {
     this.path = path;
     try (Arena arena = Arena.ofConfined()) {
       byte[] name = (path + "\0").getBytes(PATH_CHARSET);
-      long flags = O_RDWR | O_CREAT | O_NOATIME | O_CLOEXEC | Libc.O_DIRECT;
+      long flags = O_RDWR | O_CREAT | O_CLOEXEC | Libc.O_DIRECT;
       long address = arena.allocateFrom(JAVA_BYTE, name).address();
       long result = Libc.invoke(Call.OPENAT, AT_FDCWD, address, flags, OWNER_READ_WRITE);
       descriptor = (int) Libc.checkResult(result, "open, for direct I/O,", path);
