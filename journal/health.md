@@ -123,3 +123,15 @@ shared the 32 cores, at a load average of 38 to 90. There was no failover and no
 - A slow leader that stays also runs the probe, which delays its loads by 64 reads each time.
 - A node that stays impaired keeps its replicas. Only a silent one has them moved after `failover.rebuild_delay`.
 - An idle leader appends for a silent standby for 10 minutes. A longer cut with no writes costs a failover that often.
+
+## Open: a slow disk just after a handover for slowness
+
+Of 100,000 simulator seeds at `132db28`, 99,999 pass and none gives a wrong answer. Seed 44156 fails the check that every key is writable within 60 s.
+A leader hands over because its reads are slow, and 0.1 s later its successor's disk becomes slow for good. By H2 the second slow leader in a row takes the
+load for the cause, and stays for 10 minutes, although both standbys are healthy again.
+
+| Option | Verdict |
+| --- | --- |
+| A stay that starts short and grows | Not built. `overloadThatFollowsTheLeaderMovesItOnce` allows one handover in 2 minutes, and the two cases look the same to the leader |
+| Try a standby that has not been slow | Not built. It needs a third replica, and in this seed all three had been slow |
+| Send the predecessor's rate of reads with the handover, and leave if one's own is far lower | Not built yet. It separates the cases, but changes a peer message |
