@@ -463,3 +463,51 @@ passed, with 1,424,019 operations and 970,387 acknowledged writes. The worst wri
 - P15 checks the master that a reply names, not that the write then takes less than a WAN round trip.
 - `rolling-restart` accepts a failover that fails no request. Three of the 18 runs from seed 8001 had one.
 - No scenario has five queue nodes at a site, or measures whether a catch-up's disk reads follow the changed records.
+
+## Sixth check
+
+It follows increments at the master, relayed requests, the index's two lists, the checkpoint at a planned stop, multi-read frames and the
+front ends' local path. Its author wrote none of Lineal and changed no check. **No run gave a wrong answer or lost a write, beyond what a
+destroyed site may lose.** Each run had one 8-core virtual machine. `5077242` has the code of `8b463cd`.
+
+### A second checker
+
+It is not in the repository, and shares no code with `lineal check`. It sent reads at every level, multi-reads, conditional writes, deletes, moves, increments
+and set-if-absent writes from three sites, through HTTP, Redis, the Java client and that of 0.1.0. There were 9,024 keys of 1 to 1,024 bytes,
+with up to about 20 MB of records for a cache of 8 MiB. It then searched for a timeline of each key that explains every result, and compared all replicas and scans.
+That covers P1 to P14, P25, R2, T3 and F6. The faults were SIGKILL, SIGSTOP, SIGTERM, wiped storage and queue disks, and cuts of sites and links.
+
+| Commit | Calls | Acknowledged writes | Of them increments | Unknown outcomes | Faults | Power losses of the machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cc0974e` | 369,893 | 162,910 | 37,643 | 275 | 5 | 0 |
+| `43bb25c` | 563,954 | 255,951 | 58,422 | 564 | 13 | 2 |
+| `8dcd23d` | 1,014,035 | 431,275 | 107,798 | 321 | 8 | 0 |
+| `5077242` | 756,223 | 334,507 | 77,832 | 927 | 15 | 2 |
+| `463bf8b` | 54,874 | 32,701 | 5,656 | 0 | 1 | 0 |
+
+- The runs with power losses had `O_DIRECT` removed, and an unsynced control file lost its contents.
+- The checker reports each of ten errors planted in a history. A build that does not detect repeated increments failed on five keys after four faults.
+- At `8dcd23d` one node stayed down for 20 minutes. Its process was never launched: the script ran two `start-node` commands at once, which the cluster's lock
+  does not allow, and discarded their errors. It caught up on a later build before the audit.
+
+### Scenarios
+
+All passed. Except for `rolling-restart` they had three sites, and most had a 4 MiB cache.
+
+| Commit | Scenarios and seeds | Operations | Acknowledged writes | Faults | Failovers |
+| --- | --- | --- | --- | --- | --- |
+| `cc0974e` | 4, from 11001 | 692,815 | 352,912 | 24 | 18 |
+| `43bb25c` (2), `8dcd23d` (4), `8b463cd` (2) | `rolling-restart`, five sites, `--rate 300`, 11101 to 11108 | 4,459,373 | 1,947,323 | 200 | 0 |
+| `5077242` | 11, from 11201, one of them secured; `random` by reference, 11109 | 1,903,002 | 1,059,853 | 66 | 42 |
+
+The worst write gaps were 1,187 ms with `slow-disk`, 1,089 ms with `hung-disk` and 214 ms with `full-disk`. `UpgradeTest` and the ten
+reproductions of the release's faults passed at `5077242`.
+
+### The review
+
+A reading of the server's and the client's changes from `be05631` to `463bf8b` found no lost data, wrong answer or hang. `O_NOATIME` fails for a file
+of another owner, and `1831e5f` removed it. Every changed test is at least as strict as before; `DamagedRecordTest` and `HealthScenarioTest` are stricter.
+
+**The benchmark's check for late moves is less strict.** On a key that two sites wrote at once, it no longer counts a user's writes that overlap each other, so such a
+user can need over five writes to become local. The exemption lasts until the key is idle for 12 s, while M7 ends 10 s after the last overlap. The benchmark
+would therefore miss a busy record that never moves again. Nothing changed for a user who writes one at a time.
