@@ -140,7 +140,15 @@ The medians differ by 9%, but the second run collapsed for an unknown reason, an
 
 ## The stalls of the cached main job
 
-Three more pairs, with 150 s measured and the machine's counters sampled every 5 s, are in [Performance](../docs/performance.md#against-010). The collapse did not recur, so its cause stays unknown.
+Three more pairs, with 150 s measured and the machine's counters sampled every 5 s, had under 0.4% stolen. The collapse did not recur, so its cause stays unknown.
+
+| The main job: 1,000,000 operations/s for 150 s, imports by reference | 0.1.0 | `be05631` |
+| --- | --- | --- |
+| Operations/s per server core | 73,900; 71,600; 74,600 | 78,100; 80,900; 68,900 |
+| Refused requests | 0; 0; 0.005% | **0.06%**; 0; **0.06%** |
+| Local read p99, ms | **6.2; 6.1; 5.9** | **43**; 4.7; **75** |
+| Write p99, ms | **103; 130; 160** | **209; 108; 225** |
+| 10 s windows within every limit, of 15 | **10; 10; 11** | **9; 11; 8** |
 
 Both builds stalled in the same two periods: once or twice between 15 and 50 s of the measured period, and once between 65 and 90 s. In the last minute of every run the write p99 of each 5 s was
 11 to 16 ms, although the disk's writes rose again from 105 to about 290 MiB/s. So a checkpoint alone, my guess, does not explain them.
@@ -157,3 +165,35 @@ that appends waited for the shared disk, but some stalls had a normal mean flush
 
 One run with imports by value failed throughout: 567,000 good operations/s, 19 failovers and no violation. The disk wrote 230 to 860 MiB/s with a mean flush of 19 ms in the two intervals that I kept,
 and the cluster's files reached 70 GiB on a volume with about 80 GB free. The host stole 7% of the CPU time, so the run does not separate the two causes.
+
+## A third alternation
+
+Three pairs of 0.1.0 and `5077242` on 32 vCPUs. Each run had two loads, each on a new cluster of five sites. No report had a violation or a failover.
+
+The first was `peak.toml` at 1,000,000 operations/s, by reference, with 45 s of warm-up and 60 s measured. [Performance](../docs/performance.md#against-010) has its other figures.
+All six runs failed. They end before the second period of stalls above, so their tails do not compare with those of the longer runs.
+
+| | 0.1.0 | `5077242` |
+| --- | --- | --- |
+| Storage cores | 13.4; 12.6; 12.9 | 13.5; 11.9; 11.5 |
+| Queue cores | 1.5; 1.4; 1.5 | 1.7; 1.6; 1.6 |
+| Local read p99.9, ms | 31; 17; 218 | refused; 469; 15 |
+| Write p99 of the worst 5 s, ms | 111; 154; 393 | refused; 442; 157 |
+| Disk bytes per write | 5,050; 5,450; 5,400 | 6,420; 6,090; 5,520 |
+
+The newer build's first run, with 6.4% stolen, answered 979,000 operations/s. Its second refused 7,629 requests with 0.04% stolen, so the host does not explain every stall.
+
+The second load was `--connections 1000 --rate 100000 --records 200000 --warmup 30 --duration 25`, with default settings and `LINEAL_NO_PINNING=1`. At most 0.3% was stolen.
+The default imports differ: by reference in 0.1.0, and by value in `5077242`.
+
+| | 0.1.0 | `5077242` |
+| --- | --- | --- |
+| Verdict | none; passed; passed | passed; passed; passed |
+| Server cores | about 10; 9.8; 10.3 | 8.3; 7.9; 7.7 |
+| Generator cores | 6.0; 4.9; 4.6 | 4.1; 4.4; 4.0 |
+| Local read p99, ms | 2.2 to 2.4; 1.8; 2.2 | 2.1; 1.8; 1.8 |
+| Write p99, ms | 12; 12; 12 | 11; 10; 10 |
+| Disk bytes per write | none; 8,440; 8,850 | 12,800; 12,120; 12,060 |
+
+The first run of 0.1.0 reached my timeout before its report, and its figures are from three progress lines. The generator's cores are a sum over its threads in `/proc`, and are uncertain:
+the same sum gave an implausible 0.1 to 0.3 cores under the first load.
