@@ -167,7 +167,7 @@ public final class PartitionReplica implements Replica {
   @Override
   public void handleCommand(SiteCommand command) {
     if (role instanceof Leader leader) {
-      leader.getReplication().handleCommand(command);
+      leader.getSiteLifecycle().handleCommand(command);
     } else if (role instanceof Standby standby && command == SiteCommand.REBUILD) {
       standby.handleRebuildOrder();
     }
@@ -214,7 +214,7 @@ public final class PartitionReplica implements Replica {
 
   private SiteCondition getCondition() {
     if (role instanceof Leader leader) {
-      return leader.getRouter().getCondition();
+      return leader.getSiteLifecycle().getCondition();
     }
     SiteCondition condition =
         SiteCondition.describe(partition.state().getMembership(), host.getSite());
@@ -301,7 +301,7 @@ public final class PartitionReplica implements Replica {
     health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();
     if (role instanceof Leader leader) {
-      leader.getReplication().retireIfBefore(incarnationGuard.getReportedIncarnation());
+      leader.getSiteLifecycle().retireIfBefore(incarnationGuard.getReportedIncarnation());
     }
     role.tick();
     copyReceiver.tick();

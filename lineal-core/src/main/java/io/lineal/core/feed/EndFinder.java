@@ -62,7 +62,7 @@ final class EndFinder {
     for (RemoteSite site : replication.getSites()) {
       if (site.getEpoch() != 0
           && site.isReachable()
-          && !appender.getMembership().getMember(site.getSite()).isDrained()) {
+          && !replication.getMembership().getPending().getMember(site.getSite()).isDrained()) {
         search.askedSites().add(site.getSite());
         site.send(new EndRequest(requestId));
       }
@@ -109,7 +109,7 @@ final class EndFinder {
             host.getSite(),
             host.scheduler().getWallMillis(),
             end,
-            appender.getMembership());
+            replication.getMembership().getPending());
     appender.addBarrier(() -> onConfirmed.accept(reply));
   }
 

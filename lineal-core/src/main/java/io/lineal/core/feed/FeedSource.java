@@ -166,7 +166,7 @@ public final class FeedSource {
   /** W4: returns true for a drained site that is silent, and whose mutations are all applied. */
   private boolean isSwitchedOff(RemoteSite site) {
     int origin = site.getSite();
-    return appender.getMembership().getMember(origin).isDrained()
+    return replication.getMembership().getPending().getMember(origin).isDrained()
         && !site.isReachable()
         && state.getProgress().cursor().covers(origin, state.getProgress().required().get(origin));
   }

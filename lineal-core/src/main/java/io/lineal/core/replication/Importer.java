@@ -5,6 +5,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
+import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.StreamBatch;
@@ -20,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
-final class Importer {
+final class Importer implements SiteCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
 
   private static final int TURN_BYTES = 64 << 10;
@@ -32,6 +33,7 @@ final class Importer {
   private final Host host;
   private final Appender appender;
   private final Lease lease;
+  private final MembershipView membership;
   private final Standbys standbys;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
@@ -45,6 +47,7 @@ final class Importer {
       Partition partition,
       Appender appender,
       Lease lease,
+      MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver,
       List<RemoteSite> sites,
@@ -53,11 +56,13 @@ final class Importer {
     this.host = partition.host();
     this.appender = appender;
     this.lease = lease;
+    this.membership = membership;
     this.standbys = standbys;
     this.copyReceiver = copyReceiver;
     this.sites = sites;
     this.trimmer = trimmer;
-    this.streams = sites.stream().map(site -> new InboundStream(host, appender, site)).toList();
+    this.streams =
+        sites.stream().map(site -> new InboundStream(host, appender, membership, site)).toList();
   }
 
   /** Returns the generation of each origin's subscription at {@code source}, or 0 for none. */
@@ -164,29 +169,27 @@ final class Importer {
     return sites.stream().anyMatch(site -> site.isReachable() && !site.getStatus().catchingUp());
   }
 
-  /** Returns true if a record copy may be appended now. */
-  boolean hasCopyCapacity() {
+  @Override
+  public boolean hasCopyCapacity() {
     return mayImport() && !standbys.isAnyBacklogged() && !isCopyPaused();
   }
 
-  boolean isCopying() {
+  @Override
+  public boolean isCopying() {
     return copy != null;
   }
 
-  double getCopyProgress() {
+  @Override
+  public double getCopyProgress() {
     return isCopying() ? copyReceiver.getProgress() : 0;
   }
 
-  /**
-   * F8: returns false if the copy could bring a write of another site's replaced incarnation that
-   * its rebuild has not seen. A source that has reached the new base hides those, and a base that
-   * has omits them.
-   */
-  boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
+  @Override
+  public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
     for (RemoteSite site : sites) {
       int origin = site.getSite();
-      if (appender
-          .getMembership()
+      if (membership
+          .getPending()
           .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
         return false;
       }
@@ -247,11 +250,10 @@ final class Importer {
 
   /**
    * Returns the site whose cursor a copy should reach. F8: a recovering site takes only the copies
-   * of its {@link Rebuilder}, because a replica may skip the entries that hold the pages of another
-   * one.
+   * of its rebuild, because a replica may skip the entries that hold the pages of another one.
    */
   private Optional<RemoteSite> findCopySource() {
-    if (appender.getMembership().getMember(host.getSite()).isRecovering()) {
+    if (membership.getPending().getMember(host.getSite()).isRecovering()) {
       return Optional.empty();
     }
     SequenceVector base = partition.state().getProgress().cursor();
@@ -317,8 +319,8 @@ final class Importer {
     }
   }
 
-  /** Runs {@code onFinished} after appending the end of the copy, and never if it is cancelled. */
-  void startCopy(
+  @Override
+  public void startCopy(
       List<RemoteSite> sources, SequenceVector base, SequenceVector target, Runnable onFinished) {
     LOGGER.info(
         "Partition {} copies from other sites: cursor {}, target {}",

@@ -4,6 +4,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.Member;
 import io.lineal.core.log.Appender;
+import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import java.time.Duration;
@@ -19,6 +20,7 @@ final class InboundStream {
 
   private final Host host;
   private final Appender appender;
+  private final MembershipView membership;
   private final RemoteSite origin;
   private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
   private final LiveShare liveShare;
@@ -31,9 +33,10 @@ final class InboundStream {
   private long lastAvailableSequence;
   private boolean behind;
 
-  InboundStream(Host host, Appender appender, RemoteSite origin) {
+  InboundStream(Host host, Appender appender, MembershipView membership, RemoteSite origin) {
     this.host = host;
     this.appender = appender;
+    this.membership = membership;
     this.origin = origin;
     this.liveShare = new LiveShare(host);
     this.source = origin;
@@ -127,7 +130,7 @@ final class InboundStream {
 
   /** F8: returns true if the origin has a new incarnation, whose base this site has not reached. */
   boolean isSealed() {
-    return appender.getMembership().isRetired(origin.getSite(), getAppendedSequence());
+    return membership.getPending().isRetired(origin.getSite(), getAppendedSequence());
   }
 
   void handleBatch(StreamBatch batch) {

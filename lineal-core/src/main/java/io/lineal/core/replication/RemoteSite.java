@@ -144,7 +144,7 @@ public final class RemoteSite {
     }
   }
 
-  SiteStatus getStatus() {
+  public SiteStatus getStatus() {
     return status;
   }
 
@@ -156,7 +156,7 @@ public final class RemoteSite {
     return host.getNanos() - statusNanos;
   }
 
-  boolean isReceiving() {
+  public boolean isReceiving() {
     return getSilenceNanos() < REACHABILITY_TIMEOUT_NANOS;
   }
 

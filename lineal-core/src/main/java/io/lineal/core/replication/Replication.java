@@ -1,13 +1,12 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaStatus.SiteLag;
-import io.lineal.core.SiteCommand;
-import io.lineal.core.SiteCondition;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
+import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StreamBatch;
@@ -16,8 +15,8 @@ import io.lineal.core.partition.Partition;
 import io.lineal.core.spi.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
 public final class Replication {
@@ -25,16 +24,14 @@ public final class Replication {
   private final Host host;
   private final long logEpoch;
   private final Appender appender;
-  private final Lease lease;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
   private final List<Exporter> exporters;
   private final List<LagMeter> lagMeters;
   private final Importer importer;
   private final LogTrimmer trimmer;
-  private final MembershipExchange exchange;
+  private final MembershipView membership;
   private final WatermarkClock watermarkClock;
-  private @Nullable Rebuilder rebuilder;
   private long confirmedMultiSiteCount;
 
   public Replication(
@@ -42,12 +39,12 @@ public final class Replication {
       PartitionLog.Writer log,
       Appender appender,
       Lease lease,
+      MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver) {
     this.partition = partition;
     this.host = partition.host();
     this.logEpoch = log.getEpoch();
-    this.lease = lease;
     this.appender = appender;
     this.copyReceiver = copyReceiver;
     this.sites =
@@ -59,11 +56,12 @@ public final class Replication {
     this.exporters =
         sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
     this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
-    this.exchange = new MembershipExchange(partition, appender, sites);
+    this.membership = membership;
     this.watermarkClock = new WatermarkClock(partition, appender, lease, sites);
     this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
     this.importer =
-        new Importer(partition, appender, lease, standbys, copyReceiver, sites, trimmer);
+        new Importer(
+            partition, appender, lease, membership, standbys, copyReceiver, sites, trimmer);
   }
 
   /**
@@ -77,9 +75,9 @@ public final class Replication {
   }
 
   /** Adopts the other sites' leaders and clocks. Their subscriptions need a newer status. */
-  public void initializeSites(StatusInbox inbox) {
+  public void initializeSites(StatusInbox inbox, Predicate<SiteStatus> acceptStatus) {
     for (StatusInbox.Item item : inbox.getRecentItems()) {
-      if (exchange.acceptStatus(item.status())) {
+      if (acceptStatus.test(item.status())) {
         getSite(item.status().site()).initialize(item);
       }
     }
@@ -87,7 +85,7 @@ public final class Replication {
 
   /** Returns the number by which other sites know this leader. */
   public long getEpoch() {
-    return partition.state().getMembership().getMember(host.getSite()).qualifyEpoch(logEpoch);
+    return membership.getCommitted().getMember(host.getSite()).qualifyEpoch(logEpoch);
   }
 
   /** Returns every site except this one. */
@@ -111,24 +109,16 @@ public final class Replication {
 
   /** M6, F8: returns false if no record may move to {@code site}. */
   public boolean acceptsRecords(int site) {
-    Member member = appender.getMembership().getMember(site);
+    Member member = membership.getPending().getMember(site);
     return !member.isDrainOrdered() && !member.isRecovering();
   }
 
-  public void handleCommand(SiteCommand command) {
-    exchange.handleCommand(command);
+  public MembershipView getMembership() {
+    return membership;
   }
 
-  /** F10: logs the end of this incarnation if {@code incarnation} has replaced it. */
-  public void retireIfBefore(int incarnation) {
-    exchange.retireIfBefore(incarnation);
-  }
-
-  public SiteCondition getCondition() {
-    SiteCondition condition = exchange.getCondition();
-    return rebuilder == null
-        ? condition
-        : condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
+  public SiteCopier getSiteCopier() {
+    return importer;
   }
 
   public WatermarkClock getWatermarkClock() {
@@ -145,8 +135,6 @@ public final class Replication {
 
   public void tick() {
     sites.forEach(RemoteSite::tick);
-    exchange.tick();
-    tickRebuilder();
     importer.tick();
     trimmer.tick();
     watermarkClock.tick();
@@ -154,24 +142,8 @@ public final class Replication {
     sites.forEach(this::sendStatus);
   }
 
-  private void tickRebuilder() {
-    if (exchange.getOwnMember().phase() != Member.Phase.REBUILDING) {
-      rebuilder = null;
-      return;
-    }
-    if (rebuilder == null || !rebuilder.isCurrent()) {
-      rebuilder = new Rebuilder(partition, appender, importer, exchange, sites);
-    }
-    if (lease.isActive()) {
-      rebuilder.tick();
-    }
-  }
-
-  /** Returns true if {@code status} is the first from a new leader of its site. */
+  /** Returns true if the accepted {@code status} is the first from a new leader of its site. */
   public boolean handleStatus(int node, SiteStatus status) {
-    if (!exchange.acceptStatus(status)) {
-      return false;
-    }
     RemoteSite site = getSite(status.site());
     boolean newLeader = status.epoch() > site.getEpoch();
     if (site.update(node, status)) {
@@ -242,7 +214,7 @@ public final class Replication {
             copyReceiver.isActive() || !partition.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
             watermarkClock.isRequestedLocally(),
-            partition.state().getMembership(),
+            membership.getCommitted(),
             partition.state().getLastCommitTimeMillis(site.getSite()),
             site.getRoundTripMeter().createProbe()));
   }

@@ -96,7 +96,8 @@ final class Forwarder {
   private void sendRequest(
       Call call, Call.Forwarding attempt, int site, long routeVersion, long localVersion) {
     RemoteSite master = replication.getSite(site);
-    if (!master.isReachable() || appender.getMembership().getMember(site).isRecovering()) {
+    if (!master.isReachable()
+        || replication.getMembership().getPending().getMember(site).isRecovering()) {
       calls.fail(call, Status.UNREACHABLE); // F6
       return;
     }
@@ -186,7 +187,10 @@ final class Forwarder {
   private void importCopy(Change copy) {
     if (lease.isActive()
         && appender.hasRecordCopyCapacity()
-        && !appender.getMembership().isRetired(copy.getOrigin(), copy.getSequence())) {
+        && !replication
+            .getMembership()
+            .getPending()
+            .isRetired(copy.getOrigin(), copy.getSequence())) {
       appender.addCopy(copy);
     }
   }

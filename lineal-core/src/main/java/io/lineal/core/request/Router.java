@@ -1,6 +1,5 @@
 package io.lineal.core.request;
 
-import io.lineal.core.SiteCondition;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
@@ -41,7 +40,6 @@ public final class Router {
   private final RecordReplier replier;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
-  private final Drainer drainer;
   private boolean renewingLease;
 
   public Router(
@@ -63,7 +61,6 @@ public final class Router {
     this.replier = new RecordReplier(partition, calls);
     this.sequencer = new Sequencer(partition, appender, replication, calls);
     this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
-    this.drainer = new Drainer(partition, epoch, appender, lease, replication, calls);
   }
 
   public void handleRequest(Request request, Responder responder) {
@@ -77,6 +74,11 @@ public final class Router {
       }
     }
     calls.submit(new Call(request, responder, host.getSite()));
+  }
+
+  /** As a request from its destination, {@code move} is redirected if the record has left. */
+  public void submitMove(WriteRequest move, Responder responder) {
+    calls.submit(new Call(move, responder, move.masterSite()));
   }
 
   public void handleForward(int node, Forward forward) {
@@ -126,12 +128,7 @@ public final class Router {
 
   public void tick() {
     sequencer.tick();
-    drainer.tick();
     routeAll();
-  }
-
-  public SiteCondition getCondition() {
-    return drainer.addProgress(replication.getCondition());
   }
 
   /**

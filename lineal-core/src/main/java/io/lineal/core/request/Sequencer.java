@@ -163,8 +163,8 @@ final class Sequencer {
   }
 
   private boolean isInsertRecordMoving() {
-    return appender.getMembership().insertRecord().version()
-        != partition.state().getMembership().insertRecord().version();
+    return replication.getMembership().getPending().insertRecord().version()
+        != replication.getMembership().getCommitted().insertRecord().version();
   }
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */
@@ -226,7 +226,8 @@ final class Sequencer {
     byte[] record = effect.record();
     long version =
         isInsert(previous)
-            ? host.settings().versionBase() + appender.getMembership().getFirstVersion()
+            ? host.settings().versionBase()
+                + replication.getMembership().getPending().getFirstVersion()
             : RecordFormat.getVersion(previous, 0) + 1;
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(

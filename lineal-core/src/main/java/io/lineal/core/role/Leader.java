@@ -5,6 +5,8 @@ import io.lineal.core.health.Impairment;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.membership.MembershipController;
+import io.lineal.core.membership.SiteLifecycle;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
@@ -26,9 +28,11 @@ public final class Leader implements Role, Appender.Listener {
   private final long activationNanos;
   private final Lease lease;
   private final Appender appender;
+  private final MembershipController membership;
   private final Standbys standbys;
   private final Replication replication;
   private final Router router;
+  private final SiteLifecycle siteLifecycle;
   private final HandoverPolicy handoverPolicy;
   private final EvacuationPolicy evacuationPolicy;
   private final TailKeeper tailKeeper;
@@ -49,12 +53,23 @@ public final class Leader implements Role, Appender.Listener {
     this.activationNanos = activationNanos;
     this.lease = new Lease(host);
     this.appender = new Appender(partition, writer, lease, this);
+    this.membership = new MembershipController(partition, appender);
     this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
     this.replication =
-        new Replication(partition, writer, appender, lease, standbys, context.copyReceiver());
+        new Replication(
+            partition, writer, appender, lease, membership, standbys, context.copyReceiver());
     this.router =
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
+    this.siteLifecycle =
+        new SiteLifecycle(
+            partition,
+            writer.getEpoch(),
+            appender,
+            lease,
+            membership,
+            replication,
+            router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, followsSlowLeader);
@@ -68,6 +83,10 @@ public final class Leader implements Role, Appender.Listener {
 
   public Replication getReplication() {
     return replication;
+  }
+
+  public SiteLifecycle getSiteLifecycle() {
+    return siteLifecycle;
   }
 
   public FeedSource getFeedSource() {
@@ -87,8 +106,9 @@ public final class Leader implements Role, Appender.Listener {
         writer.getRecoveredPosition());
     writer.setListener(appender);
     // The predecessor's lease stays in the log until it has expired.
-    logLeaseDuration(Math.max(lease.getDurationNanos(), appender.getMembership().leaseNanos()));
-    replication.initializeSites(context.statusInbox());
+    membership.setLeaseNanos(
+        Math.max(lease.getDurationNanos(), membership.getPending().leaseNanos()));
+    replication.initializeSites(context.statusInbox(), siteLifecycle::acceptStatus);
     partition.applier().setChangeListener(router::handleRecordChange);
     host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::endLeaseWait);
     tick();
@@ -99,17 +119,10 @@ public final class Leader implements Role, Appender.Listener {
       return;
     }
     leaseWaitEnded = true;
-    logLeaseDuration(lease.getDurationNanos());
+    membership.setLeaseNanos(lease.getDurationNanos());
     lease.setActive(successor == null);
     replication.importChanges();
     router.routeAll();
-  }
-
-  /** F3: tells a later leader how long to wait. */
-  private void logLeaseDuration(long leaseNanos) {
-    if (appender.getMembership().leaseNanos() != leaseNanos) {
-      appender.setMembership(appender.getMembership().withLeaseNanos(leaseNanos));
-    }
   }
 
   @Override
@@ -125,6 +138,7 @@ public final class Leader implements Role, Appender.Listener {
       tailKeeper.tick();
     }
     standbys.tick();
+    siteLifecycle.tick();
     replication.tick();
     router.tick();
     rebalanceLeadership();
@@ -150,7 +164,7 @@ public final class Leader implements Role, Appender.Listener {
           when request.sourceEpoch() == 0 || request.sourceEpoch() == writer.getEpoch() ->
           context.copySource().handleRequest(node, request);
       case Message.SiteStatus status -> {
-        if (replication.handleStatus(node, status)) {
+        if (siteLifecycle.acceptStatus(status) && replication.handleStatus(node, status)) {
           router.routeAll();
         } else {
           router.handleSiteProgress();

@@ -1,4 +1,4 @@
-package io.lineal.core.replication;
+package io.lineal.core.membership;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition;
@@ -6,14 +6,12 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
-import io.lineal.core.log.Appender;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.RemoteSite;
 import java.util.List;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * F8: logs what the other sites say of themselves, and changes this site's own {@link Member}.
@@ -28,41 +26,39 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class MembershipExchange {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipExchange.class);
-
   private final Partition partition;
   private final Host host;
-  private final Appender appender;
+  private final MembershipController membership;
   private final List<RemoteSite> sites;
 
-  MembershipExchange(Partition partition, Appender appender, List<RemoteSite> sites) {
+  MembershipExchange(Partition partition, MembershipController membership, List<RemoteSite> sites) {
     this.partition = partition;
     this.host = partition.host();
-    this.appender = appender;
+    this.membership = membership;
     this.sites = sites;
   }
 
   /** Returns false if {@code status} is from another log than its site's current one. */
   boolean acceptStatus(SiteStatus status) {
-    Membership membership = appender.getMembership();
+    Membership pending = membership.getPending();
     Member sender = status.membership().getMember(status.site());
-    Member known = membership.getMember(status.site());
-    if (!membership.isSameCluster(status.membership())
+    Member known = pending.getMember(status.site());
+    if (!pending.isSameCluster(status.membership())
         || !sender.isKnown()
         || !(sender.isSameIncarnation(known) || sender.supersedes(known))) {
       return false;
     }
-    if (membership.isBehind(status.membership(), host.getSite())) {
-      appender.setMembership(membership.merge(status.membership(), host.getSite()));
+    if (pending.isBehind(status.membership(), host.getSite())) {
+      membership.update(current -> current.merge(status.membership(), host.getSite()));
     }
     return true;
   }
 
   void tick() {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     if (!own.isKnown()) {
-      setOwnMember(own.withLogId(host.settings().incarnation() | 1));
-      own = getOwnMember();
+      membership.setOwnMember(own.withLogId(host.settings().incarnation() | 1));
+      own = membership.getOwnMember();
     }
     switch (own.phase()) {
       case JOINING -> {
@@ -80,7 +76,7 @@ final class MembershipExchange {
         if (isReplaced()) {
           // An earlier attempt took this incarnation number. Two logs must not outbid each other
           // without end, so the next number takes another order.
-          setOwnMember(own.withPhase(Phase.JOINING));
+          membership.setOwnMember(own.withPhase(Phase.JOINING));
         }
       }
       case SERVING, RETIRED -> {}
@@ -90,20 +86,21 @@ final class MembershipExchange {
   /** F9: site 0 names the cluster. It does so once, because only its first log gets here. */
   private void joinNewCluster(Member own) {
     if (host.getSite() == 0) {
-      appender.setMembership(appender.getMembership().withClusterId(host.settings().queueId()));
+      membership.update(pending -> pending.withClusterId(host.settings().queueId()));
     }
-    if (appender.getMembership().clusterId() != 0) {
-      setOwnMember(own.withPhase(Phase.SERVING));
+    if (membership.getPending().clusterId() != 0) {
+      membership.setOwnMember(own.withPhase(Phase.SERVING));
     }
   }
 
   void handleCommand(SiteCommand command) {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     switch (command) {
       case DRAIN, UNDRAIN -> {
         boolean isDrain = command == SiteCommand.DRAIN;
         if (own.isServing() && own.isDrainOrdered() != isDrain && !sites.isEmpty()) {
-          setOwnMember(own.withDrain(isDrain ? Member.Drain.STARTED : Member.Drain.NONE));
+          membership.setOwnMember(
+              own.withDrain(isDrain ? Member.Drain.STARTED : Member.Drain.NONE));
         }
       }
       case START_RESTORE -> advanceRestore(RestorePhase.NONE, RestorePhase.STARTED);
@@ -117,14 +114,14 @@ final class MembershipExchange {
   }
 
   private void advanceRestore(RestorePhase expected, RestorePhase next) {
-    if (getOwnMember().isServing() && appender.getMembership().getRestorePhase() == expected) {
-      setOwnMember(getOwnMember().withRestorePhase(next));
+    if (membership.getOwnMember().isServing()
+        && membership.getPending().getRestorePhase() == expected) {
+      membership.setOwnMember(membership.getOwnMember().withRestorePhase(next));
     }
   }
 
   SiteCondition getCondition() {
-    SiteCondition condition =
-        SiteCondition.describe(partition.state().getMembership(), host.getSite());
+    SiteCondition condition = SiteCondition.describe(membership.getCommitted(), host.getSite());
     if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
       return condition.withState(SiteCondition.State.EXHAUSTED);
     }
@@ -146,13 +143,9 @@ final class MembershipExchange {
     };
   }
 
-  Member getOwnMember() {
-    return appender.getMembership().getMember(host.getSite());
-  }
-
   /** Returns the sites that have not reported a commit of this site's current incarnation. */
   List<Integer> listUninformedSites() {
-    return listSites(site -> !getViewAt(site).isSameIncarnation(getOwnMember()));
+    return listSites(site -> !getViewAt(site).isSameIncarnation(membership.getOwnMember()));
   }
 
   /** Returns the sites that are silent, or have no complete records of their own. */
@@ -169,13 +162,13 @@ final class MembershipExchange {
   }
 
   private boolean isLost() {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     return own.isKnown() && own.phase() == Phase.JOINING && (own.incarnation() > 0 || isReplaced());
   }
 
   /** Returns true if a site has logged an incarnation that keeps it from accepting this one. */
   private boolean isReplaced() {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     return sites.stream()
         .map(this::getViewAt)
         .anyMatch(
@@ -186,9 +179,9 @@ final class MembershipExchange {
   }
 
   void retireIfBefore(int incarnation) {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     if ((own.isServing() || own.phase() == Phase.EXPORTING) && own.incarnation() < incarnation) {
-      setOwnMember(own.withPhase(Phase.RETIRED));
+      membership.setOwnMember(own.withPhase(Phase.RETIRED));
     }
   }
 
@@ -196,7 +189,7 @@ final class MembershipExchange {
   private boolean isLogExported() {
     int origin = host.getSite();
     long lastSequence = partition.state().getProgress().required().get(origin);
-    long baseSequence = getOwnMember().getBaseSequence();
+    long baseSequence = membership.getOwnMember().getBaseSequence();
     return sites.stream()
             .anyMatch(site -> site.getStatus().checkpointed().covers(origin, lastSequence))
         || sites.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
@@ -205,31 +198,20 @@ final class MembershipExchange {
   /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
   private void startRebuild() {
     if (listUnavailableSites().isEmpty() && hasVersionsLeft()) {
-      setOwnMember(createNextIncarnation());
+      membership.setOwnMember(createNextIncarnation());
     }
   }
 
   private boolean hasVersionsLeft() {
-    return appender.getMembership().hasVersionsFor(host.getSite(), createNextIncarnation());
+    return membership.getPending().hasVersionsFor(host.getSite(), createNextIncarnation());
   }
 
   private Member createNextIncarnation() {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     int lastIncarnation =
         sites.stream()
             .mapToInt(site -> getViewAt(site).incarnation())
             .reduce(own.incarnation(), Math::max);
     return own.startRebuild(lastIncarnation + 1);
-  }
-
-  private void setOwnMember(Member member) {
-    LOGGER.info(
-        "Partition {} changes its site's state: phase {}, incarnation {}, drain {}, restore {}",
-        host.settings().partition(),
-        member.phase(),
-        member.incarnation(),
-        member.drain(),
-        member.restorePhase());
-    appender.setMembership(appender.getMembership().withMember(host.getSite(), member));
   }
 }

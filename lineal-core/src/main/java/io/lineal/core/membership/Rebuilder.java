@@ -1,4 +1,4 @@
-package io.lineal.core.replication;
+package io.lineal.core.membership;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LostRange;
@@ -11,6 +11,9 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import io.lineal.core.replication.SiteCopier;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import java.util.ArrayList;
@@ -18,21 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * F8: one leader's attempt to rebuild its partition. A later leader starts again.
- *
- * <ol>
- *   <li>Wait until every other site has logged the new incarnation. From then on it takes nothing
- *       of the old one, so what the sites hold of it no longer grows.
- *   <li>Copy all records, then merge from each site what only it has.
- *   <li>Reissue the records that this site masters, above every version that it may have lost.
- *   <li>Raise the site's sequence to the incarnation's base. The other sites reach it by a copy.
- * </ol>
- */
+/** F8: one leader's attempt to rebuild its partition. A later leader starts again. */
 final class Rebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
 
@@ -41,73 +33,100 @@ final class Rebuilder {
   private final Partition partition;
   private final Host host;
   private final Appender appender;
-  private final Importer importer;
+  private final MembershipController membership;
+  private final SiteCopier copier;
   private final MembershipExchange exchange;
   private final List<RemoteSite> sites;
   private final List<RemoteSite> unmergedSites;
   private final Member member;
+  private final PartitionWalk reissue;
+  private Phase phase = Phase.SEALING;
 
   /** What this attempt's copies cover. The cursor may also count what only this replica has. */
   private SequenceVector merged;
 
   private long lastCommitMillis;
-  private boolean sealed;
   private long sealedPosition = UNKNOWN_POSITION;
 
   /** T1: the end of every retry of a write to the old incarnation, whose write IDs are lost. */
   private long retryExpiryNanos;
 
-  private boolean copiedAll;
   private boolean awaitingCommit;
-  private @Nullable PartitionWalk reissue;
+
+  private enum Phase {
+    /** Waits until every other site has logged the new incarnation, and so ignores the old one. */
+    SEALING,
+    /** Copies all records, spread over all sites. */
+    COPYING,
+    /** Copies from each site the records that only it has. */
+    MERGING,
+    /**
+     * Logs the records that this site masters again, above every version that it may have lost, and
+     * then raises the site's sequence to the incarnation's base.
+     */
+    REISSUING
+  }
 
   Rebuilder(
       Partition partition,
       Appender appender,
-      Importer importer,
+      MembershipController membership,
       MembershipExchange exchange,
-      List<RemoteSite> sites) {
+      Replication replication) {
     this.partition = partition;
     this.host = partition.host();
     this.appender = appender;
-    this.importer = importer;
+    this.membership = membership;
+    this.copier = replication.getSiteCopier();
     this.exchange = exchange;
-    this.sites = sites;
+    this.sites = replication.getSites();
     this.unmergedSites = new ArrayList<>(sites);
-    this.member = exchange.getOwnMember();
+    this.member = membership.getOwnMember();
+    this.reissue =
+        new PartitionWalk(
+            partition, () -> isCurrent() && copier.hasCopyCapacity(), this::reissuePage);
     this.merged = new SequenceVector(host.settings().siteCount());
   }
 
   /** Returns false once the rebuild has ended, or its incarnation was refused. */
   boolean isCurrent() {
-    return member.equals(exchange.getOwnMember());
+    return member.equals(membership.getOwnMember());
   }
 
   /** Returns the completed fraction. Each copy and the reissue scan the partition once. */
   double getProgress() {
-    int copyCount = (copiedAll ? 1 : 0) + sites.size() - unmergedSites.size();
-    double stepProgress = reissue != null ? reissue.getProgress() : importer.getCopyProgress();
-    return (copyCount + stepProgress) / (sites.size() + 2);
+    double scanCount =
+        switch (phase) {
+          case SEALING -> 0;
+          case COPYING -> copier.getCopyProgress();
+          case MERGING -> 1 + sites.size() - unmergedSites.size() + copier.getCopyProgress();
+          case REISSUING -> 1 + sites.size() + reissue.getProgress();
+        };
+    return scanCount / (sites.size() + 2);
   }
 
   List<Integer> listAwaitedSites() {
-    return sealed ? exchange.listUnavailableSites() : exchange.listUninformedSites();
+    return phase == Phase.SEALING
+        ? exchange.listUninformedSites()
+        : exchange.listUnavailableSites();
   }
 
   void tick() {
-    if (!sealed) {
-      awaitSeal();
-    } else if (unmergedSites.isEmpty()) {
-      reissueThenFinish();
-    } else if (!importer.isCopying() && !awaitingCommit) {
-      startNextCopy();
+    switch (phase) {
+      case SEALING -> awaitSeal();
+      case COPYING, MERGING -> {
+        if (!copier.isCopying() && !awaitingCommit) {
+          startNextCopy();
+        }
+      }
+      case REISSUING -> reissueThenFinish();
     }
   }
 
   /** The checkpoint lets this replica restart, even if it has skipped a trimmed log. */
   private void awaitSeal() {
     if (exchange.listUninformedSites().isEmpty()) {
-      sealed = true;
+      phase = sites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
       retryExpiryNanos =
           host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
       appender.addBarrier(
@@ -118,18 +137,17 @@ final class Rebuilder {
     }
   }
 
-  /** The first copy is spread over all sites. Each later one brings one site's records. */
   private void startNextCopy() {
     Optional<RemoteSite> source =
         unmergedSites.stream()
             .filter(site -> site.isReachable() && site.getMember().isServing())
-            .filter(site -> importer.isCopyAllowed(merged, site.getStatus().cursor()))
+            .filter(site -> copier.isCopyAllowed(merged, site.getStatus().cursor()))
             .findFirst();
     if (source.isPresent()) {
       RemoteSite site = source.get();
       SiteStatus status = site.getStatus();
-      importer.startCopy(
-          copiedAll ? List.of(site) : sites,
+      copier.startCopy(
+          phase == Phase.MERGING ? List.of(site) : sites,
           merged,
           status.cursor(),
           () -> {
@@ -144,18 +162,13 @@ final class Rebuilder {
     merged = merged.copy();
     merged.raiseTo(status.cursor());
     lastCommitMillis = Math.max(lastCommitMillis, status.lastCommitMillis());
-    if (copiedAll) {
+    if (phase == Phase.MERGING) {
       unmergedSites.remove(site);
     }
-    copiedAll = true;
+    phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.MERGING;
   }
 
   private void reissueThenFinish() {
-    if (reissue == null) {
-      reissue =
-          new PartitionWalk(
-              partition, () -> isCurrent() && importer.hasCopyCapacity(), this::reissuePage);
-    }
     reissue.step();
     if (reissue.isFinished()
         && host.hasReached(retryExpiryNanos)
@@ -170,7 +183,7 @@ final class Rebuilder {
    */
   private long getLastSequence() {
     long mergedSequence = merged.get(host.getSite());
-    return appender.getMembership().lostRanges().stream()
+    return membership.getPending().lostRanges().stream()
         .filter(range -> range.site() == host.getSite() && range.endSequence() > mergedSequence)
         .mapToLong(LostRange::lastSequence)
         .reduce(mergedSequence, Math::min);
@@ -226,10 +239,10 @@ final class Rebuilder {
     SequenceVector target = base.copy();
     target.set(host.getSite(), range.endSequence());
     appender.addCopyEnd(base, target, /* predecessors= */ base);
-    appender.setMembership(
-        appender
-            .getMembership()
-            .withLostRange(range)
-            .withMember(host.getSite(), member.withPhase(Member.Phase.SERVING)));
+    membership.update(
+        pending ->
+            pending
+                .withLostRange(range)
+                .withMember(host.getSite(), member.withPhase(Member.Phase.SERVING)));
   }
 }

@@ -1,4 +1,4 @@
-package io.lineal.core.request;
+package io.lineal.core.membership;
 
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.InsertRecord;
@@ -35,8 +35,9 @@ final class Drainer {
   private final Host host;
   private final Appender appender;
   private final Lease lease;
+  private final MembershipController membership;
   private final Replication replication;
-  private final PendingCalls calls;
+  private final MoveSubmitter moveSubmitter;
   private long nextWriteId;
   private @Nullable Drain drain;
 
@@ -45,19 +46,21 @@ final class Drainer {
       long epoch,
       Appender appender,
       Lease lease,
+      MembershipController membership,
       Replication replication,
-      PendingCalls calls) {
+      MoveSubmitter moveSubmitter) {
     this.partition = partition;
     this.host = partition.host();
     this.appender = appender;
     this.lease = lease;
+    this.membership = membership;
     this.replication = replication;
-    this.calls = calls;
+    this.moveSubmitter = moveSubmitter;
     this.nextWriteId = host.settings().incarnation() + (epoch << Integer.SIZE);
   }
 
   void tick() {
-    Member own = getOwnMember();
+    Member own = membership.getOwnMember();
     if (!own.isServing() || own.drain() != Member.Drain.STARTED) {
       drain = null;
     } else if (drain == null || !drain.isCurrent()) {
@@ -68,10 +71,7 @@ final class Drainer {
       if (drain != null) {
         drain.advanceScan();
         if (drain.walk.isFinished() && drain.listAwaitedSites().isEmpty()) {
-          appender.setMembership(
-              appender
-                  .getMembership()
-                  .withMember(host.getSite(), own.withDrain(Member.Drain.FINISHED)));
+          membership.setOwnMember(own.withDrain(Member.Drain.FINISHED));
         }
       }
     }
@@ -82,12 +82,15 @@ final class Drainer {
     if (condition.state() != SiteCondition.State.DRAINING) {
       return condition;
     }
-    if (getOwnMember().isDrained()) {
+    if (membership.getOwnMember().isDrained()) {
       // W6: a site that has not logged the end would wait for this one once it is switched off.
       List<Integer> awaitedSites =
           replication.getSites().stream()
               .filter(
-                  site -> !site.getMembership().getMember(host.getSite()).equals(getOwnMember()))
+                  site ->
+                      !site.getMembership()
+                          .getMember(host.getSite())
+                          .equals(membership.getOwnMember()))
               .map(RemoteSite::getSite)
               .toList();
       return condition
@@ -99,13 +102,9 @@ final class Drainer {
         : condition.withProgress(drain.walk.getProgress(), drain.listAwaitedSites());
   }
 
-  private Member getOwnMember() {
-    return appender.getMembership().getMember(host.getSite());
-  }
-
   /** The record returns to its default site when it can, which keeps inserts spread evenly. */
   private void moveInsertRecord() {
-    InsertRecord record = appender.getMembership().insertRecord();
+    InsertRecord record = membership.getPending().insertRecord();
     int index = host.settings().partition();
     int defaultSite = Slots.getDefaultInsertSite(index, host.settings().siteCount());
     if (record.masterSite() != host.getSite() || (defaultSite == host.getSite() && drain == null)) {
@@ -114,10 +113,10 @@ final class Drainer {
     List<Integer> sites = listReceivingSites();
     if (sites.contains(defaultSite) || (drain != null && !sites.isEmpty())) {
       int site = sites.contains(defaultSite) ? defaultSite : sites.get(index % sites.size());
-      appender.setMembership(
-          appender
-              .getMembership()
-              .withInsertRecord(record.moveTo(site, appender.getAppended().get(host.getSite()))));
+      membership.update(
+          pending ->
+              pending.withInsertRecord(
+                  record.moveTo(site, appender.getAppended().get(host.getSite()))));
     }
   }
 
@@ -143,7 +142,7 @@ final class Drainer {
     }
 
     private boolean isCurrent() {
-      return member.equals(getOwnMember());
+      return member.equals(membership.getOwnMember());
     }
 
     private void advanceScan() {
@@ -160,8 +159,8 @@ final class Drainer {
       return isCurrent()
           && lease.isActive()
           && replication.getSites().stream().allMatch(this::hasLastMove)
-          && partition.state().getMembership().insertRecord().masterSite() != host.getSite()
-          && appender.getMembership().insertRecord().masterSite() != host.getSite();
+          && membership.getCommitted().insertRecord().masterSite() != host.getSite()
+          && membership.getPending().insertRecord().masterSite() != host.getSite();
     }
 
     private boolean hasLastMove(RemoteSite site) {
@@ -174,7 +173,7 @@ final class Drainer {
     private boolean hasAllMoves(RemoteSite site) {
       return site.hasApplied(host.getSite(), appender.getAppended().get(host.getSite()))
           && site.getMembership().insertRecord().version()
-              >= appender.getMembership().insertRecord().version();
+              >= membership.getPending().insertRecord().version();
     }
 
     private List<Integer> listAwaitedSites() {
@@ -200,8 +199,7 @@ final class Drainer {
       Responder replies = new PageReplies(keys.size(), onHandled);
       for (Key key : keys) {
         int site = sites.get(key.getSlot() % sites.size());
-        // As a request from that site, it is redirected, not forwarded, if the record has left.
-        calls.submit(new Call(createMove(key, site), replies, site));
+        moveSubmitter.submitMove(createMove(key, site), replies);
       }
     }
 

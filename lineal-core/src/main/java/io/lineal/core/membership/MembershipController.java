@@ -1,0 +1,65 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.MembershipView;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.Partition;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The only writer of a leader's membership. */
+public final class MembershipController implements MembershipView {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MembershipController.class);
+
+  private final Partition partition;
+  private final Host host;
+  private final Appender appender;
+
+  public MembershipController(Partition partition, Appender appender) {
+    this.partition = partition;
+    this.host = partition.host();
+    this.appender = appender;
+  }
+
+  @Override
+  public Membership getCommitted() {
+    return partition.state().getMembership();
+  }
+
+  @Override
+  public Membership getPending() {
+    return appender.getMembership();
+  }
+
+  /** F3: tells a later leader how long to wait for this one's lease. */
+  public void setLeaseNanos(long leaseNanos) {
+    update(pending -> pending.withLeaseNanos(leaseNanos));
+  }
+
+  /** Returns this site's entry in the pending membership. */
+  Member getOwnMember() {
+    return getPending().getMember(host.getSite());
+  }
+
+  void setOwnMember(Member member) {
+    LOGGER.info(
+        "Partition {} changes its site's state: phase {}, incarnation {}, drain {}, restore {}",
+        host.settings().partition(),
+        member.phase(),
+        member.incarnation(),
+        member.drain(),
+        member.restorePhase());
+    update(pending -> pending.withMember(host.getSite(), member));
+  }
+
+  /** Logs the result of {@code change}, if it differs, with or after the changes added so far. */
+  void update(UnaryOperator<Membership> change) {
+    Membership changed = change.apply(getPending());
+    if (!changed.equals(getPending())) {
+      appender.setMembership(changed);
+    }
+  }
+}

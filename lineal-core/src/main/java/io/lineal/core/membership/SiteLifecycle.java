@@ -1,0 +1,81 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.SiteCommand;
+import io.lineal.core.SiteCondition;
+import io.lineal.core.format.Member;
+import io.lineal.core.log.Appender;
+import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.SiteStatus;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.replication.Replication;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one leader's membership procedures, and passes the operator's commands to them. */
+public final class SiteLifecycle {
+  private final Partition partition;
+  private final Appender appender;
+  private final Lease lease;
+  private final MembershipController membership;
+  private final Replication replication;
+  private final MembershipExchange exchange;
+  private final Drainer drainer;
+  private @Nullable Rebuilder rebuilder;
+
+  public SiteLifecycle(
+      Partition partition,
+      long epoch,
+      Appender appender,
+      Lease lease,
+      MembershipController membership,
+      Replication replication,
+      MoveSubmitter moveSubmitter) {
+    this.partition = partition;
+    this.appender = appender;
+    this.lease = lease;
+    this.membership = membership;
+    this.replication = replication;
+    this.exchange = new MembershipExchange(partition, membership, replication.getSites());
+    this.drainer =
+        new Drainer(partition, epoch, appender, lease, membership, replication, moveSubmitter);
+  }
+
+  /** Merges the sender's membership. Returns false if {@code status} must be ignored. */
+  public boolean acceptStatus(SiteStatus status) {
+    return exchange.acceptStatus(status);
+  }
+
+  public void handleCommand(SiteCommand command) {
+    exchange.handleCommand(command);
+  }
+
+  /** F10: logs the end of this incarnation if {@code incarnation} has replaced it. */
+  public void retireIfBefore(int incarnation) {
+    exchange.retireIfBefore(incarnation);
+  }
+
+  public SiteCondition getCondition() {
+    SiteCondition condition = exchange.getCondition();
+    return rebuilder == null
+        ? drainer.addProgress(condition)
+        : condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
+  }
+
+  public void tick() {
+    exchange.tick();
+    tickRebuilder();
+    drainer.tick();
+  }
+
+  private void tickRebuilder() {
+    if (membership.getOwnMember().phase() != Member.Phase.REBUILDING) {
+      rebuilder = null;
+      return;
+    }
+    if (rebuilder == null || !rebuilder.isCurrent()) {
+      rebuilder = new Rebuilder(partition, appender, membership, exchange, replication);
+    }
+    if (lease.isActive()) {
+      rebuilder.tick();
+    }
+  }
+}
