@@ -35,7 +35,10 @@ What remains: a cold key that all sites write still follows a chance run of thre
 moved looks like. Those are the 590 moves below. They catch one request in 2,000, and that one is redirected once.
 
 **The benchmark's check had to change.** It failed a run if any four consecutive versions from one site left the record where it was,
-which contradicts a record that stays. On a key whose writes overlap it now counts only sequential ones. On other keys it is unchanged.
+which contradicts a record that stays. My first replacement was too weak: a key stayed contended as long as it had any write, and each overlapping write
+or reordered acknowledgement restarted the count, so a busy record that never moved again passed. `OverlappingWrites` now replays such a key's
+acknowledgements in version order. It counts only sequential writes for 11 s after an overlap, and all of them afterwards, as the release did.
+With it, `contended-keys.toml` passed at 30,000 operations/s for 60 s, with 936 moves and no false alarm.
 
 ## Reaching a record that moves
 

@@ -45,7 +45,7 @@ final class Generator {
     this.stream = stream;
     table = state.getTable();
     this.counters = counters;
-    masters = new MasterTracker(driver, table, worker.getSite());
+    masters = new MasterTracker(driver, state, worker.getSite());
     reads = new ReadSender(worker, masters, state);
     LagProber prober = new LagProber(worker, workers, masters, state.getKeySpace());
     writes = new WriteSender(worker, masters, state, prober);

@@ -1,25 +1,20 @@
 package io.lineal.bench.generator;
 
 import io.lineal.bench.driver.Driver;
+import io.lineal.bench.verify.ExpectedState;
 import io.lineal.bench.verify.KeyTable;
 import io.lineal.bench.verify.Mastership;
+import io.lineal.bench.verify.OverlappingWrites;
+import io.lineal.bench.verify.OverlappingWrites.Commit;
 import io.lineal.protocol.Key;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * Follows each user's master from the answers of masters, and decides from them which latency class
  * a request of one site belongs to. Times are nanoseconds since the start of the warm-up.
  */
 final class MasterTracker {
-  /** The user's fifth consecutive write from one site must be local. */
-  private static final int MAX_REMOTE_WRITE_COUNT = 4;
-
-  /** M7: writes of two sites may overlap if less than the p99.9 limit of the lag separates them. */
-  private static final int OVERLAP_MILLIS = 1000;
-
-  /** M7: a record with no write for this long is no longer contended. */
-  private static final int CONTENTION_MILLIS = 12_000;
-
   /** Makes the table's initial time of 0 lie long before the run. */
   private static final int CLOCK_OFFSET_MILLIS = 1_000_000;
 
@@ -28,6 +23,7 @@ final class MasterTracker {
 
   private final Driver driver;
   private final KeyTable table;
+  private final Map<Integer, OverlappingWrites> overlappingWrites;
   private final int site;
   private final long[][] roundTripNanos;
 
@@ -39,9 +35,10 @@ final class MasterTracker {
    */
   record Route(LatencyClass latencyClass, long allowanceNanos, int masterSite) {}
 
-  MasterTracker(Driver driver, KeyTable table, int site) {
+  MasterTracker(Driver driver, ExpectedState state, int site) {
     this.driver = driver;
-    this.table = table;
+    this.table = state.getTable();
+    this.overlappingWrites = state.getOverlappingWrites();
     this.site = site;
     roundTripNanos = new long[driver.getSiteCount()][driver.getSiteCount()];
     for (int first = 0; first < roundTripNanos.length; first++) {
@@ -113,8 +110,10 @@ final class MasterTracker {
 
   /** Records an answer of the master that did not take a version. */
   void recordAnswer(int user, int version, int masterSite, long nowNanos) {
+    // The write of that version may have been sent at any time, from any site.
     advanceMastership(
-        user, version, masterSite, Mastership.UNKNOWN_SITE, /* sequential= */ false, nowNanos);
+        user,
+        new Commit(version, masterSite, Mastership.UNKNOWN_SITE, -1, 0, toClockMillis(nowNanos)));
   }
 
   /** Returns the highest version of the user's record that this site is known to have. */
@@ -122,54 +121,59 @@ final class MasterTracker {
     return table.getInt(user, KeyTable.getSiteVersionColumn(site));
   }
 
-  /**
-   * Records a commit of a write from this site, and counts departures from M5 and M7.
-   *
-   * @param siteVersion the result of {@link #getSiteVersion} before the write was sent
-   */
-  void recordCommit(
-      int user, int version, int siteVersion, int masterSite, long nowNanos, Tally tally) {
-    boolean sequential = siteVersion == version - 1;
-    Mastership before = advanceMastership(user, version, masterSite, site, sequential, nowNanos);
-    if (version <= before.version()) {
-      return;
+  /** {@code siteVersion} is the result of {@link #getSiteVersion} before the write was sent. */
+  Commit createCommit(int version, int masterSite, int siteVersion, long sentNanos, long nowNanos) {
+    return new Commit(
+        version, masterSite, site, siteVersion, toClockMillis(sentNanos), toClockMillis(nowNanos));
+  }
+
+  /** Records a commit of a write from this site, and counts departures from M5 and M7. */
+  void recordCommit(int user, Commit commit, Tally tally) {
+    Mastership before = advanceMastership(user, commit);
+    if (!driver.hasFixedMasters()) {
+      tally.addCount(Counter.LATE_MOVES, countLateMoves(user, before, commit));
     }
-    int writerCount = before.advanceTo(version, masterSite, site, sequential).writerCount();
-    if (masterSite != site && writerCount >= MAX_REMOTE_WRITE_COUNT && !driver.hasFixedMasters()) {
-      tally.addCount(Counter.LATE_MOVES, 1);
-    }
-    if (masterSite != before.site()) {
+    if (commit.version() > before.version() && commit.masterSite() != before.site()) {
       tally.addCount(Counter.MOVES, 1);
       boolean previousWriterKnown =
-          version == before.version() + 1 && before.writerSite() != Mastership.UNKNOWN_SITE;
+          commit.version() == before.version() + 1
+              && before.writerSite() != Mastership.UNKNOWN_SITE;
       if (previousWriterKnown && before.writerSite() != site) {
         tally.addCount(Counter.PREMATURE_MOVES, 1);
       }
     }
   }
 
-  /** Stores the master as of {@code version} if that is newer, and returns the earlier state. */
-  private Mastership advanceMastership(
-      int user, int version, int masterSite, int writerSite, boolean sequential, long nowNanos) {
+  private int countLateMoves(int user, Mastership before, Commit commit) {
+    OverlappingWrites writes = overlappingWrites.get(user);
+    if (writes != null) {
+      return writes.addCommit(commit);
+    }
+    int writerCount = before.advanceTo(commit.version(), commit.masterSite(), site).writerCount();
+    return commit.masterSite() != site && writerCount >= OverlappingWrites.MAX_REMOTE_WRITE_COUNT
+        ? 1
+        : 0;
+  }
+
+  /** Stores the master as of {@code commit} if that is newer, and returns the earlier state. */
+  private Mastership advanceMastership(int user, Commit commit) {
     while (true) {
       Mastership before = getMastership(user);
-      if (version <= before.version()) {
+      if (commit.version() <= before.version()) {
         return before;
       }
-      int idleMillis = toClockMillis(nowNanos) - table.getInt(user, KeyTable.COMMIT_MILLIS);
-      boolean overlaps =
-          version > before.version() + 1
-              || (writerSite != before.writerSite() && !sequential && idleMillis < OVERLAP_MILLIS);
-      boolean contended = overlaps || (before.contended() && idleMillis < CONTENTION_MILLIS);
-      table.setInt(user, KeyTable.COMMIT_MILLIS, toClockMillis(nowNanos));
-      if (masterSite != before.site()) {
-        table.setInt(user, KeyTable.MOVE_MILLIS, toClockMillis(nowNanos));
+      int beforeMillis = table.getInt(user, KeyTable.COMMIT_MILLIS);
+      // This precedes the compare-and-set, so that the thread of every later version finds the
+      // entry.
+      if (commit.mayOverlap(before, beforeMillis) && !overlappingWrites.containsKey(user)) {
+        overlappingWrites.putIfAbsent(user, new OverlappingWrites(before, beforeMillis));
+      }
+      table.setInt(user, KeyTable.COMMIT_MILLIS, commit.acknowledgedMillis());
+      if (commit.masterSite() != before.site()) {
+        table.setInt(user, KeyTable.MOVE_MILLIS, commit.acknowledgedMillis());
       }
       long after =
-          before
-              .advanceTo(version, masterSite, writerSite, sequential)
-              .withContended(contended)
-              .pack();
+          before.advanceTo(commit.version(), commit.masterSite(), commit.writerSite()).pack();
       if (table.compareAndSetLong(user, KeyTable.MASTERSHIP, before.pack(), after)) {
         return before;
       }

@@ -163,7 +163,10 @@ final class WriteSender {
         tally.addCount(Counter.NEW_KEYS, 1);
       } else {
         masters.recordCommit(
-            getUser(), relativeVersion, siteVersion, result.masterSite(), nowNanos, tally);
+            getUser(),
+            masters.createCommit(
+                relativeVersion, result.masterSite(), siteVersion, scheduledNanos, nowNanos),
+            tally);
       }
       if (type == OperationType.DELETE) {
         scheduleReinsert(getUser(), nowNanos);

@@ -10,6 +10,8 @@ import io.lineal.bench.workload.UserHomes;
 import io.lineal.bench.workload.Workload;
 import java.util.BitSet;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class ExpectedState {
   private final Violations violations;
   private final UserHomes homes;
   private final KeyTable table;
+  private final Map<Integer, OverlappingWrites> overlappingWrites = new ConcurrentHashMap<>();
   private final VersionBases versionBases = new VersionBases();
   private final int historyInterval;
   private final BitSet sampledUsers = new BitSet();
@@ -78,6 +81,11 @@ public final class ExpectedState {
 
   public KeyOwnership getOwnership() {
     return ownership;
+  }
+
+  /** Returns a concurrent map with an entry for each user whose writes may have overlapped. */
+  public Map<Integer, OverlappingWrites> getOverlappingWrites() {
+    return overlappingWrites;
   }
 
   public KeyTable getTable() {
@@ -157,7 +165,7 @@ public final class ExpectedState {
     table.setLong(
         user,
         KeyTable.MASTERSHIP,
-        new Mastership(version, masterSite, masterSite, Mastership.UNKNOWN_SITE, 0, false).pack());
+        new Mastership(version, masterSite, masterSite, Mastership.UNKNOWN_SITE, 0).pack());
     table.setInt(user, KeyTable.SEEN_VERSION, version);
     table.setInt(user, KeyTable.SESSION_VERSION, version);
     table.setInt(user, KeyTable.MIN_FINAL_VERSION, version);
