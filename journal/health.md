@@ -124,14 +124,17 @@ shared the 32 cores, at a load average of 38 to 90. There was no failover and no
 - A node that stays impaired keeps its replicas. Only a silent one has them moved after `failover.rebuild_delay`.
 - An idle leader appends for a silent standby for 10 minutes. A longer cut with no writes costs a failover that often.
 
-## Open: a slow disk just after a handover for slowness
+## A slow disk just after a handover for slowness
 
-Of 100,000 simulator seeds at `132db28`, 99,999 pass and none gives a wrong answer. Seed 44156 fails the check that every key is writable within 60 s.
-A leader hands over because its reads are slow, and 0.1 s later its successor's disk becomes slow for good. By H2 the second slow leader in a row takes the
-load for the cause, and stays for 10 minutes, although both standbys are healthy again.
+Of 100,000 simulator seeds at `132db28`, 99,999 passed and none gave a wrong answer. Seed 44156 failed the check that every key is writable within 60 s.
+A leader handed over because its reads were late, and 0.1 s later its successor's disk became slow for good. By H2 the second slow leader in a row took the
+load for the cause, and stayed for 10 minutes, although both standbys were healthy again.
 
 | Option | Verdict |
 | --- | --- |
 | A stay that starts short and grows | Not built. `overloadThatFollowsTheLeaderMovesItOnce` allows one handover in 2 minutes, and the two cases look the same to the leader |
 | Try a standby that has not been slow | Not built. It needs a third replica, and in this seed all three had been slow |
-| Send the predecessor's rate of reads with the handover, and leave if one's own is far lower | Not built yet. It separates the cases, but changes a peer message |
+| **Send the predecessor's rate of reads with the handover, and leave if one's own is below a quarter of it** | Chosen (`successorWithFarSlowerDiskLeavesToo`). The next leader gets the lower rate, so equal disks still stop after one handover |
+
+The rate is the peak of any 250 ms in the last 4 s, the probe's reads included. An average would show the demand instead of what the disk can do.
+A successor whose disk is as slow as its predecessor's was still stays, even if that one has recovered: the overload scenario is exactly that case.

@@ -159,6 +159,26 @@ class HealthScenarioTest extends ScriptedScenario {
     assertThat(getHighestEpoch()).isEqualTo(epoch + 1);
   }
 
+  /** The first leader's loads are late, but its disk completes many reads at once. */
+  @Test
+  void successorWithFarSlowerDiskLeavesToo() {
+    long epoch = preferred.getStatus().epoch();
+    preferred.getStore().setLoadLatency(700 * MILLISECOND);
+    for (int step = 0; step < 50 && !standby.isLeader(); step++) {
+      writeFor(100 * MILLISECOND);
+    }
+    assertThat(standby.isLeader()).isTrue();
+
+    standby.getDevice().startFault(DiskDevice.Fault.SLOW);
+    preferred.getStore().setLoadLatency(0);
+    writeFor(10 * SECOND);
+
+    assertThat(preferred.isLeader()).isTrue();
+    writeFor(30 * SECOND);
+    assertThat(longestGapNanos).isLessThan(MAX_WRITE_GAP);
+    assertThat(getHighestEpoch()).isEqualTo(epoch + 2);
+  }
+
   @Test
   void silentQueueAndCutOffSiteMoveNoLeader() {
     long epoch = preferred.getStatus().epoch();

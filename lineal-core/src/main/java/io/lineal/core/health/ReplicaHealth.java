@@ -91,6 +91,11 @@ public final class ReplicaHealth {
     return storeMonitor.getImpairment() != Impairment.NONE;
   }
 
+  /** H2: returns the most reads per second that the disk has recently completed. */
+  public int computePeakReadRate() {
+    return storeMonitor.computePeakReadRate();
+  }
+
   /** H3: returns true if the disk has recently served a burst of reads in time. */
   public boolean isDiskVerified() {
     return storeMonitor.getReadProbe().hasPassed();

@@ -26,6 +26,7 @@ final class StoreMonitor {
   private final RecordStore store;
   private final RunClock clock;
   private final ReadProbe readProbe;
+  private final PeakRate readRate;
   private final SustainedCondition diskStall;
   private final SustainedCondition recovery;
   private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
@@ -54,6 +55,7 @@ final class StoreMonitor {
     this.store = store;
     this.clock = clock;
     this.readProbe = new ReadProbe(store, clock, slots, WAIT_TIMEOUT_NANOS, this::recordRead);
+    this.readRate = new PeakRate(clock);
     this.diskStall = new SustainedCondition(clock, STALLED_DISK_TIMEOUT_NANOS);
     this.recovery = new SustainedCondition(clock, RECOVERY_NANOS);
   }
@@ -64,6 +66,10 @@ final class StoreMonitor {
 
   ReadProbe getReadProbe() {
     return readProbe;
+  }
+
+  int computePeakReadRate() {
+    return readRate.computeEventsPerSecond();
   }
 
   LoadGroup startLoad() {
@@ -83,6 +89,7 @@ final class StoreMonitor {
   /** The probe's reads count too, since a load that waits behind them is slow, not stalled. */
   private void recordRead() {
     readCompletionNanos = clock.getNanos();
+    readRate.countEvent();
   }
 
   void countChange(int length) {
@@ -107,6 +114,7 @@ final class StoreMonitor {
   }
 
   void tick() {
+    readRate.tick();
     Impairment reads = checkLoads();
     Impairment writes = checkWrites();
     if (reads != Impairment.NONE) {

@@ -106,8 +106,10 @@ public sealed interface Message {
    *
    * @param leaseReleased F3: true if the successor need not wait for a lease to expire
    * @param cause H2: the impairment for which the sender gave up its epoch at once, if any
+   * @param peakReadRate {@link io.lineal.core.health.ReplicaHealth#computePeakReadRate}
    */
-  record Handover(long epoch, boolean leaseReleased, Impairment cause) implements Message {}
+  record Handover(long epoch, boolean leaseReleased, Impairment cause, int peakReadRate)
+      implements Message {}
 
   /**
    * Leader to the leader of another site: liveness, a clock reading, and the stream subscriptions.

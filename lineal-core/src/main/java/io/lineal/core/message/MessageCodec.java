@@ -100,7 +100,7 @@ public final class MessageCodec {
           output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());
       case Handover handover -> {
         output.putByte(HANDOVER).putLong(handover.epoch()).putBoolean(handover.leaseReleased());
-        output.putByte(handover.cause().ordinal());
+        output.putByte(handover.cause().ordinal()).putInt(handover.peakReadRate());
       }
       case SiteStatus status -> writeSiteStatus(output.putByte(SITE_STATUS), status);
       case StreamBatch batch -> {
@@ -163,7 +163,9 @@ public final class MessageCodec {
       case PING -> new Message.Ping();
       case PONG -> new Message.Pong(input.get());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
-      case HANDOVER -> new Handover(input.getLong(), readBoolean(input), IMPAIRMENTS[input.get()]);
+      case HANDOVER ->
+          new Handover(
+              input.getLong(), readBoolean(input), IMPAIRMENTS[input.get()], input.getInt());
       case SITE_STATUS -> readSiteStatus(input);
       case STREAM_BATCH ->
           new StreamBatch(

@@ -5,6 +5,7 @@ import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.SustainedCondition;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message.Handover;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +15,25 @@ final class EvacuationPolicy {
   private static final long COMPARISON_NANOS = Duration.ofMillis(300).toNanos();
   private static final long STABLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long OVERLOAD_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
+  private static final int SLOWER_DISK_FACTOR = 4;
 
   private final ReplicaHealth health;
   private final Standbys standbys;
   private final SustainedCondition standbyAdvantage;
   private final SustainedCondition stability;
   private long overloadEndNanos;
+  private int minOverloadReadRate;
 
-  /** {@code followsSlowLeader} is true if the previous leader gave up because it was slow. */
-  EvacuationPolicy(ReplicaHealth health, Standbys standbys, boolean followsSlowLeader) {
+  /** {@code handover} is null unless the previous leader gave its epoch up. */
+  EvacuationPolicy(ReplicaHealth health, Standbys standbys, @Nullable Handover handover) {
     this.health = health;
     this.standbys = standbys;
     this.standbyAdvantage = new SustainedCondition(health.getClock(), COMPARISON_NANOS);
     this.stability = new SustainedCondition(health.getClock(), STABLE_NANOS);
-    this.overloadEndNanos =
-        followsSlowLeader ? health.getClock().getNanos() + OVERLOAD_TIMEOUT_NANOS : 0;
+    if (handover != null && handover.cause().concernsStore()) {
+      overloadEndNanos = health.getClock().getNanos() + OVERLOAD_TIMEOUT_NANOS;
+      minOverloadReadRate = handover.peakReadRate() / SLOWER_DISK_FACTOR;
+    }
   }
 
   /** Returns the standby that should lead at once, or null. Runs once per tick. */
@@ -56,10 +61,15 @@ final class EvacuationPolicy {
     return feed.isHealthy() && health.getSiteContacts().isExceededBy(feed.getStableSites());
   }
 
-  /** If two leaders in a row are slow, the cause is the load, which a handover takes along. */
+  /**
+   * If two leaders in a row are slow, the cause is the load, which a handover takes along. A disk
+   * that reads far less than its predecessor did is slow by itself.
+   */
   private boolean mustLeave(Impairment impairment) {
     return impairment.isSlowness()
         ? health.getClock().getNanos() >= overloadEndNanos
+            || (impairment == Impairment.READS_SLOW
+                && health.computePeakReadRate() < minOverloadReadRate)
         : impairment.concernsStore() || impairment == Impairment.QUEUE_UNREACHABLE;
   }
 }

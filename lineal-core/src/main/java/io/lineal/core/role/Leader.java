@@ -45,7 +45,7 @@ public final class Leader implements Role, Appender.Listener {
       RoleContext context,
       PartitionLog.Writer writer,
       long activationNanos,
-      boolean followsSlowLeader) {
+      Message.@Nullable Handover acceptedHandover) {
     this.context = context;
     this.partition = context.partition();
     this.host = partition.host();
@@ -72,7 +72,7 @@ public final class Leader implements Role, Appender.Listener {
             router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
-    this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, followsSlowLeader);
+    this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);
     this.tailKeeper = new TailKeeper(partition, context.health(), appender, standbys);
     this.feedSource = new FeedSource(partition, writer, appender, lease, replication);
   }
@@ -303,7 +303,9 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void resignLeadership(@Nullable Integer nextLeader, Impairment cause, long backoffNanos) {
-    Message.Handover handover = new Message.Handover(writer.getEpoch(), leaseWaitEnded, cause);
+    Message.Handover handover =
+        new Message.Handover(
+            writer.getEpoch(), leaseWaitEnded, cause, context.health().computePeakReadRate());
     if (nextLeader != null && nextLeader == host.settings().node()) {
       context.transition().accept(Standby.createSuccessor(context, handover));
       return;

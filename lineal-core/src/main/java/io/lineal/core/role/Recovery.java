@@ -9,6 +9,7 @@ import io.lineal.core.spi.PartitionLog;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ public final class Recovery implements Role {
   private final Map<Long, LogEntry> pushedEntries;
   private final long fenceNanos;
   private final boolean skipsLeaseWait;
-  private final boolean followsSlowLeader;
+  private final Message.@Nullable Handover acceptedHandover;
   private boolean promoted;
   private boolean closed;
 
@@ -34,7 +35,7 @@ public final class Recovery implements Role {
       PartitionLog.Writer writer,
       Map<Long, LogEntry> pushedEntries,
       boolean skipsLeaseWait,
-      boolean followsSlowLeader) {
+      Message.@Nullable Handover acceptedHandover) {
     this.context = context;
     this.host = context.partition().host();
     this.applier = context.partition().applier();
@@ -42,7 +43,7 @@ public final class Recovery implements Role {
     this.pushedEntries = pushedEntries;
     this.fenceNanos = host.getNanos();
     this.skipsLeaseWait = skipsLeaseWait;
-    this.followsSlowLeader = followsSlowLeader;
+    this.acceptedHandover = acceptedHandover;
   }
 
   @Override
@@ -130,7 +131,7 @@ public final class Recovery implements Role {
       long leaseNanos =
           skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
       long activationNanos = fenceNanos + Lease.getTakeoverWaitNanos(leaseNanos);
-      context.transition().accept(new Leader(context, writer, activationNanos, followsSlowLeader));
+      context.transition().accept(new Leader(context, writer, activationNanos, acceptedHandover));
     }
   }
 }

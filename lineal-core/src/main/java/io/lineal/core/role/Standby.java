@@ -280,7 +280,7 @@ public final class Standby implements Role {
                 writer,
                 follower == null ? Map.of() : follower.getUncommittedEntries(),
                 skipsLeaseWait,
-                handover != null && handover.cause().concernsStore()));
+                handover));
   }
 
   private void startSalvage(PartitionLog.Writer writer) {

@@ -54,7 +54,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2782171164L);
+        .isEqualTo(3957860115L);
   }
 
   private List<Message> createMessages() {
@@ -91,7 +91,8 @@ class MessageCodecTest {
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(drawLong(), random.nextBoolean()),
-        new Message.Handover(drawLong(), random.nextBoolean(), drawElement(Impairment.values())),
+        new Message.Handover(
+            drawLong(), random.nextBoolean(), drawElement(Impairment.values()), random.nextInt()),
         new Message.RepairRequest(Key.of("key" + drawLong())),
         new Message.RepairReply(Key.of("key" + drawLong()), drawBytes()),
         new Message.MutationRequest(drawLong(), drawLong()),
