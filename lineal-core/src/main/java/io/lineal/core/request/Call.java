@@ -1,16 +1,12 @@
 package io.lineal.core.request;
 
-import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
-
-import io.lineal.core.message.Message.ForwardReply;
+import io.lineal.core.request.CallProgress.Confirmation;
+import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.Responder;
-import io.lineal.protocol.Counters;
-import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.Operation;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.WriteRequest;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A request that a leader could not answer at once, with what is known about it so far. */
@@ -32,10 +28,13 @@ final class Call extends IntrusiveList.Node<Call> {
   /** M8: true once the request has been sent to a site that no longer masters its record. */
   boolean redirected;
 
-  boolean finished;
+  /** Only {@link PendingCalls} changes it. */
+  CallState state = CallState.POLLING;
 
-  /** True while a commit, a cache load or a {@link CallQueue} holds the call, and resumes it. */
-  boolean suspended;
+  /** True while {@link CallSchedule} keeps the call from the ticks before {@link #wakeNanos}. */
+  boolean parked;
+
+  long wakeNanos;
 
   /** Set while {@link CallBudget} counts the call's memory. */
   CallBudget.@Nullable Account account;
@@ -45,12 +44,6 @@ final class Call extends IntrusiveList.Node<Call> {
 
   /** True while the call is listed among the waiters for its key. */
   boolean watchingKey;
-
-  /** R4: true once an entry appended after the request arrived has committed at the master. */
-  boolean confirmed;
-
-  /** R4: true once a remote master has confirmed that this site's copy is the latest version. */
-  boolean localCopyConfirmed;
 
   /** T3: the attempts of this write, ordered here or forwarded, that may commit or have. */
   int unresolvedAttempts;
@@ -63,28 +56,7 @@ final class Call extends IntrusiveList.Node<Call> {
   /** Set while the call has been forwarded, or could be again. */
   @Nullable Forwarding forwarding;
 
-  /**
-   * The master's acknowledgement of a forwarded write, held until this site has applied it (R2).
-   */
-  @Nullable ForwardReply acknowledgement;
-
-  /** T5: set once the write has committed here, while it waits for other sites. */
-  @Nullable CommittedWrite awaitedWrite;
-
-  /** The reply to a write. Its {@code record} is a header, and for an increment also its field. */
-  record CommittedWrite(byte[] record, int affectedCount) {
-    /** Takes the header from the start of {@code record}. */
-    static CommittedWrite create(WriteRequest write, byte[] record, long result) {
-      if (write.operation() != Operation.INCREMENT) {
-        return new CommittedWrite(Arrays.copyOf(record, HEADER_BYTES), (int) result);
-      }
-      byte[] name = FieldCursor.atOnlyField(write.fields(), 0).copyName();
-      byte[] field = Counters.encodeField(name, result);
-      byte[] reply = Arrays.copyOf(record, HEADER_BYTES + field.length);
-      System.arraycopy(field, 0, reply, HEADER_BYTES, field.length);
-      return new CommittedWrite(reply, 0);
-    }
-  }
+  private CallProgress progress = Confirmation.NONE;
 
   /** The last attempt to forward a call. */
   static final class Forwarding {
@@ -115,5 +87,34 @@ final class Call extends IntrusiveList.Node<Call> {
     return OVERHEAD_BYTES
         + getKey().getBytes().length
         + (request instanceof WriteRequest write ? write.fields().length : 0);
+  }
+
+  CallProgress getProgress() {
+    return progress;
+  }
+
+  /** Returns true if the write is known to have committed, here or at another master. */
+  boolean isCommitted() {
+    return !(progress instanceof Confirmation);
+  }
+
+  void confirmByBarrier() {
+    if (progress == Confirmation.NONE) {
+      progress = Confirmation.BY_BARRIER;
+    }
+  }
+
+  void confirmByRemoteMaster() {
+    progress = Confirmation.BY_REMOTE_MASTER;
+  }
+
+  void setRemoteCommit(RemoteCommit commit) {
+    if (!(progress instanceof LocalCommit)) {
+      progress = commit;
+    }
+  }
+
+  void setLocalCommit(LocalCommit commit) {
+    progress = commit;
   }
 }

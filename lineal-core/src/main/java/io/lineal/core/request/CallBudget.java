@@ -58,9 +58,8 @@ final class CallBudget {
     return true;
   }
 
-  /** A call that has expired stays in memory until the load or commit that it waits for ends. */
-  void releaseIfUnused(Call call) {
-    if (call.account != null && call.finished && !call.suspended) {
+  void release(Call call) {
+    if (call.account != null) {
       int callBytes = call.getMemoryBytes();
       call.account.freeBytes += callBytes;
       if (call.chargedToKey) {

@@ -33,7 +33,7 @@ final class CallQueue {
     if ((resuming || waiters.isEmpty()) && hasCapacity.getAsBoolean()) {
       return true;
     }
-    call.suspended = true;
+    calls.suspend(call);
     waiters.add(new Waiter(call, host.getNanos()));
     return false;
   }

@@ -9,7 +9,7 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Records;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
-import io.lineal.protocol.Bytes;
+import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -118,6 +118,7 @@ final class Forwarder {
     attempt.routeVersion = routeVersion;
     attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
     attempt.inFlight = true;
+    calls.awaitReply(call);
     long deadlineNanos = master.toRemoteNanos(call.request.deadlineNanos());
     Request request =
         switch (call.request) {
@@ -165,7 +166,7 @@ final class Forwarder {
       case NOT_LEADER -> handleRedirect(call, attempt, reply.record());
       case UNKNOWN -> {}
       default -> {
-        if (call.acknowledgement == null) {
+        if (!call.isCommitted()) {
           handleFailure(call, attempt, reply);
         }
       }
@@ -199,7 +200,7 @@ final class Forwarder {
     byte[] record = reply.record();
     if (call.request instanceof ReadRequest read && read.level() == ReadLevel.LATEST) {
       if (record.length == RecordFormat.HEADER_BYTES && RecordFormat.isPresent(record, 0)) {
-        call.localCopyConfirmed = true;
+        call.confirmByRemoteMaster();
       } else {
         calls.reply(call, Status.OK, 0, record, record.length);
       }
@@ -212,10 +213,7 @@ final class Forwarder {
     call.redirected = false; // A request for a copy must reach the master itself.
     // R2, R3: the reply waits until this site has the version, so later reads here see it too.
     if (call.request instanceof WriteRequest) {
-      // O1: the copy, which can be a whole record, is not part of the call's charge.
-      call.acknowledgement =
-          new ForwardReply(
-              epoch, reply.requestId(), Status.OK, reply.affectedCount(), record, Bytes.EMPTY);
+      call.setRemoteCommit(new RemoteCommit(record, reply.affectedCount()));
     }
     awaitStream(attempt);
   }

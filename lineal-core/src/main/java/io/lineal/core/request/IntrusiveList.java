@@ -48,6 +48,10 @@ public final class IntrusiveList<T extends IntrusiveList.Node<T>> {
     size--;
   }
 
+  public boolean isEmpty() {
+    return size == 0;
+  }
+
   /** Returns a copy, in the order of insertion. */
   public List<T> toList() {
     List<T> nodes = new ArrayList<>(size);

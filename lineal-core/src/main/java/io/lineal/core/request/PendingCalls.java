@@ -2,6 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.log.Appender;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -23,7 +24,7 @@ final class PendingCalls {
   private final Partition partition;
   private final Appender appender;
   private final Consumer<Call> router;
-  private final IntrusiveList<Call> calls = new IntrusiveList<>();
+  private final CallSchedule schedule;
   private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
   private final Map<Long, Call> callsByForwardId = new HashMap<>();
   private final Set<Call> siteWatchers = new LinkedHashSet<>();
@@ -36,6 +37,7 @@ final class PendingCalls {
     this.partition = partition;
     this.appender = appender;
     this.router = router;
+    this.schedule = new CallSchedule(partition.host());
     this.budget = new CallBudget(partition.host().settings().memoryLimits());
     // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
     this.nextForwardId = partition.host().settings().incarnation();
@@ -44,7 +46,7 @@ final class PendingCalls {
   /** Routes a new call, or refuses it if too many are pending. */
   void submit(Call call) {
     if (budget.tryCharge(call)) {
-      calls.add(call);
+      schedule.add(call);
       router.accept(call);
     } else {
       fail(call, Status.OVERLOADED);
@@ -52,7 +54,42 @@ final class PendingCalls {
   }
 
   List<Call> getAll() {
-    return calls.toList();
+    return schedule.listCalls();
+  }
+
+  void routeDueCalls() {
+    schedule.collectDueCalls().forEach(router);
+  }
+
+  /** Ends the wait of {@code call}, or returns false if it is suspended or finished. */
+  boolean tryStartRouting(Call call) {
+    if (!call.state.isRoutable()) {
+      return false;
+    }
+    call.state = CallState.POLLING;
+    schedule.unpark(call);
+    return true;
+  }
+
+  void awaitReply(Call call) {
+    call.state = CallState.AWAITING_REPLY;
+  }
+
+  void awaitNewMaster(Call call) {
+    call.state = CallState.AWAITING_NEW_MASTER;
+  }
+
+  void routeCallsAwaitingNewMaster() {
+    for (Call call : getAll()) {
+      if (call.state == CallState.AWAITING_NEW_MASTER) {
+        route(call);
+      }
+    }
+  }
+
+  /** Keeps {@code call} from being routed until {@link #endSuspension}. */
+  void suspend(Call call) {
+    call.state = CallState.SUSPENDED;
   }
 
   /** Routes {@code call} again when its record changes. */
@@ -95,10 +132,10 @@ final class PendingCalls {
 
   /** Routes {@code call} again once everything ordered so far, and one later entry, is applied. */
   void awaitBarrier(Call call) {
-    call.suspended = true;
+    suspend(call);
     appender.addBarrier(
         () -> {
-          call.confirmed = true;
+          call.confirmByBarrier();
           resume(call);
         });
   }
@@ -108,7 +145,7 @@ final class PendingCalls {
       fail(call, Status.OVERLOADED);
       return;
     }
-    call.suspended = true;
+    suspend(call);
     long startNanos = partition.host().getNanos();
     partition
         .store()
@@ -126,8 +163,11 @@ final class PendingCalls {
   }
 
   void endSuspension(Call call) {
-    call.suspended = false;
-    budget.releaseIfUnused(call);
+    if (call.state == CallState.FINISHED_WHILE_SUSPENDED) {
+      releaseCall(call);
+    } else {
+      call.state = CallState.POLLING;
+    }
   }
 
   void route(Call call) {
@@ -195,15 +235,18 @@ final class PendingCalls {
   }
 
   private boolean finishCall(Call call) {
-    if (call.finished) {
+    if (call.state.isFinished()) {
       return false;
     }
-    call.finished = true;
-    calls.remove(call);
-    if (call.awaitedWrite != null) {
+    if (call.state == CallState.SUSPENDED) {
+      call.state = CallState.FINISHED_WHILE_SUSPENDED;
+    } else {
+      releaseCall(call);
+    }
+    schedule.remove(call);
+    if (call.getProgress() instanceof LocalCommit) {
       siteWatchers.remove(call);
     }
-    budget.releaseIfUnused(call);
     if (call.forwarding != null) {
       callsByForwardId.remove(call.forwarding.requestId);
     }
@@ -212,5 +255,10 @@ final class PendingCalls {
       watchersByKey.remove(call.getKey());
     }
     return true;
+  }
+
+  private void releaseCall(Call call) {
+    call.state = CallState.FINISHED;
+    budget.release(call);
   }
 }

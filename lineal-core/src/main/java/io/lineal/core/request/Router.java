@@ -9,6 +9,9 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.Records;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.request.CallProgress.Confirmation;
+import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
@@ -24,8 +27,9 @@ import io.lineal.protocol.WriteRequest;
 /**
  * Decides what a leader does with a request: answer, order, forward, redirect or wait.
  *
- * <p>{@link #routeCall} decides from the current state alone, and may run any number of times.
- * Events that a call waits for run it again, and so does every tick, so no wait outlives its cause.
+ * <p>{@link #routeCall} decides from the current state alone, and may run any number of times. The
+ * event that a call waits for runs it again. Each tick runs it for the calls that wait for no
+ * particular event, or have timed out: see {@link CallState}.
  */
 public final class Router {
   private final Partition partition;
@@ -128,7 +132,7 @@ public final class Router {
 
   public void tick() {
     sequencer.tick();
-    routeAll();
+    calls.routeDueCalls();
   }
 
   /**
@@ -149,7 +153,7 @@ public final class Router {
     if (host.isExpired(call.request.deadlineNanos())) {
       calls.failExpired(call); // T2
     }
-    if (call.finished || call.suspended || !partition.state().isServing()) {
+    if (!calls.tryStartRouting(call) || !partition.state().isServing()) {
       return;
     }
     long handle = partition.store().find(call.getKey());
@@ -197,7 +201,7 @@ public final class Router {
 
   private void routeRead(Call call, ReadRequest read, long handle) {
     boolean hasVersion = records.getVersion(handle) >= read.minVersion();
-    if (call.localCopyConfirmed
+    if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
         || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
       replier.replyWithRecord(call, handle);
     } else if (read.level() != ReadLevel.LATEST && hasVersion) {
@@ -227,7 +231,7 @@ public final class Router {
 
   /** R4: answers once a later entry has committed while the record still names this site. */
   private void serveAsMaster(Call call, long handle, boolean hasVersion) {
-    if (!call.confirmed) {
+    if (call.getProgress() == Confirmation.NONE) {
       calls.awaitBarrier(call);
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
@@ -261,15 +265,14 @@ public final class Router {
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!lease.isActive()) {
       // F3 holds back the acknowledgement, but the round trip to the master can overlap the wait.
-      if (lease.isPending() && !isForwarded(call) && call.acknowledgement == null) {
+      if (lease.isPending() && !isForwarded(call) && !call.isCommitted()) {
         routeToMaster(call, handle);
       }
       return;
     }
-    ForwardReply acknowledgement = call.acknowledgement;
-    if (call.awaitedWrite != null) {
-      sequencer.acknowledgeIfReplicated(call, write, call.awaitedWrite);
-    } else if (acknowledgement == null) {
+    if (call.getProgress() instanceof LocalCommit commit) {
+      sequencer.acknowledgeIfReplicated(call, write, commit);
+    } else if (!(call.getProgress() instanceof RemoteCommit acknowledgement)) {
       if (routeToMaster(call, handle)) {
         sequencer.handleWrite(call, write, handle);
       }
@@ -286,6 +289,7 @@ public final class Router {
     byte[] header = records.peekHeader(handle);
     boolean isBehindRoute = Records.getRouteVersion(header) < call.routeVersion;
     if (forwarder.isAwaitingReply(call)) {
+      calls.awaitReply(call);
       return false;
     }
     if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {

@@ -10,6 +10,8 @@ import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.Records;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
+import io.lineal.core.request.CallProgress.Confirmation;
+import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -17,9 +19,11 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the writes to records that this site masters (C2, C5, C6, M1, M2, T1, T5). */
@@ -37,6 +41,7 @@ final class Sequencer {
   private final Overlay overlay = new Overlay();
   private final CallQueue waitingWrites;
   private final Map<Key, CallQueue> hotKeyQueues = new LinkedHashMap<>();
+  private final Set<Integer> awaitedNewMasters = new HashSet<>();
   private final LogSpaceLimiter logSpace;
   private final long maxOrderedBytes;
   private long orderedBytes;
@@ -59,6 +64,9 @@ final class Sequencer {
     hotKeyLimiter.removeExpiredLimits();
     logSpace.tick(replication.getLogBytes());
     resumeWrites();
+    if (awaitedNewMasters.removeIf(site -> !delaysMoves(site))) {
+      calls.routeCallsAwaitingNewMaster();
+    }
   }
 
   void resumeWrites() {
@@ -111,7 +119,7 @@ final class Sequencer {
     }
     byte[] header = pending == null ? partition.records().peekHeader(handle) : pending;
     if (WriteEffect.isConditionMet(write, header)
-        && (awaitsLaggingSite(write)
+        && (!admitOrAwaitNewMaster(call, write)
             || (pending != null && !admitOrEnqueueForKey(call))
             || !waitingWrites.admitOrEnqueue(call))) {
       return;
@@ -128,10 +136,17 @@ final class Sequencer {
   }
 
   /** M5: an explicit move waits for a lagging site, which also paces bulk loads. */
-  private boolean awaitsLaggingSite(WriteRequest write) {
-    return movesExplicitly(write)
-        && canMoveTo(write.masterSite())
-        && replication.isLagging(write.masterSite());
+  private boolean admitOrAwaitNewMaster(Call call, WriteRequest write) {
+    if (!movesExplicitly(write) || !delaysMoves(write.masterSite())) {
+      return true;
+    }
+    awaitedNewMasters.add(write.masterSite());
+    calls.awaitNewMaster(call);
+    return false;
+  }
+
+  private boolean delaysMoves(int site) {
+    return canMoveTo(site) && replication.isLagging(site);
   }
 
   private boolean movesExplicitly(WriteRequest write) {
@@ -169,7 +184,7 @@ final class Sequencer {
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
-    if (call.confirmed) {
+    if (call.getProgress() == Confirmation.BY_BARRIER) {
       byte[] committed = copyCommitted(write, handle);
       Status status = WriteEffect.evaluate(write, committed).status();
       if (status != Status.OK) {
@@ -237,7 +252,7 @@ final class Sequencer {
         call.clientSite,
         automatic ? MovePolicy.countConsecutiveWrites(previous, call.clientSite) : 0);
 
-    call.suspended = true;
+    calls.suspend(call);
     call.unresolvedAttempts++;
     Change mutation = encodeMutation(write, previous, effect, carried);
     // O1: the overlay holds the whole record, and an entry can have two encodings.
@@ -250,7 +265,7 @@ final class Sequencer {
         heldBytes);
     orderedBytes += heldBytes;
     logSpace.countBytes(mutation.getLength());
-    Call.CommittedWrite result = Call.CommittedWrite.create(write, record, effect.result());
+    LocalCommit result = LocalCommit.create(write, record, effect.result());
     appender.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
   }
 
@@ -294,8 +309,7 @@ final class Sequencer {
         : Change.createImage(write.key(), record, metadata, carried);
   }
 
-  private void handleCommit(
-      Call call, WriteRequest write, Call.CommittedWrite result, long heldBytes) {
+  private void handleCommit(Call call, WriteRequest write, LocalCommit result, long heldBytes) {
     overlay.removeOldest(write.key(), heldBytes);
     orderedBytes -= heldBytes;
     calls.endSuspension(call);
@@ -304,7 +318,7 @@ final class Sequencer {
       host.metrics().moves++;
     }
     if (write.siteCount() > 1) {
-      call.awaitedWrite = result;
+      call.setLocalCommit(result);
       calls.route(call);
     } else {
       calls.acknowledge(call, result.affectedCount(), result.record());
@@ -318,13 +332,13 @@ final class Sequencer {
     RecordFormat.setState(
         header, original.version(), host.getSite(), write.operation() != Operation.DELETE);
     call.unresolvedAttempts++;
-    Call.CommittedWrite committed = Call.CommittedWrite.create(write, header, original.result());
-    call.awaitedWrite = committed;
+    LocalCommit committed = LocalCommit.create(write, header, original.result());
+    call.setLocalCommit(committed);
     acknowledgeIfReplicated(call, write, committed);
   }
 
   /** T5: acknowledges a committed write once enough sites have committed it. */
-  void acknowledgeIfReplicated(Call call, WriteRequest write, Call.CommittedWrite committed) {
+  void acknowledgeIfReplicated(Call call, WriteRequest write, LocalCommit committed) {
     int origin = RecordFormat.getOrigin(committed.record(), 0);
     long sequence = RecordFormat.getSequence(committed.record(), 0);
     long siteCount =

@@ -1,0 +1,44 @@
+package io.lineal.core.request;
+
+import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
+
+import io.lineal.protocol.Counters;
+import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
+
+/** What is known about the outcome of a {@link Call}. It only advances, in the order below. */
+sealed interface CallProgress {
+  /** The progress of a read, or of a write that is not known to have committed. */
+  enum Confirmation implements CallProgress {
+    NONE,
+
+    /** R4: an entry that was appended after the request arrived has committed here. */
+    BY_BARRIER,
+
+    /** R4: a remote master has confirmed that this site's copy is the latest version. */
+    BY_REMOTE_MASTER
+  }
+
+  /** R2: a remote master's acknowledgement, which is held until this site has applied the write. */
+  record RemoteCommit(byte[] record, int affectedCount) implements CallProgress {}
+
+  /**
+   * T5: the reply to a write that this site has committed, which is held until enough other sites
+   * have. {@code record} is a header, and for an increment also its field.
+   */
+  record LocalCommit(byte[] record, int affectedCount) implements CallProgress {
+    /** Takes the header from the start of {@code record}. */
+    static LocalCommit create(WriteRequest write, byte[] record, long result) {
+      if (write.operation() != Operation.INCREMENT) {
+        return new LocalCommit(Arrays.copyOf(record, HEADER_BYTES), (int) result);
+      }
+      byte[] name = FieldCursor.atOnlyField(write.fields(), 0).copyName();
+      byte[] field = Counters.encodeField(name, result);
+      byte[] reply = Arrays.copyOf(record, HEADER_BYTES + field.length);
+      System.arraycopy(field, 0, reply, HEADER_BYTES, field.length);
+      return new LocalCommit(reply, 0);
+    }
+  }
+}
