@@ -2,6 +2,7 @@ package io.lineal.core.log;
 
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.DeadlineClock;
+import java.util.function.Supplier;
 
 /** R2, F3: when a leader may act, and when it may answer {@code MONOTONIC} reads on its own. */
 public final class Lease {
@@ -10,12 +11,12 @@ public final class Lease {
 
   private final Host host;
   private final long durationNanos;
+  private final Supplier<LeaderPhase> phase;
   private long expiryNanos;
-  private boolean active;
-  private boolean pending = true;
 
-  public Lease(Host host) {
+  public Lease(Host host, Supplier<LeaderPhase> phase) {
     this.host = host;
+    this.phase = phase;
     this.durationNanos = host.settings().leaseDuration().toNanos();
     this.expiryNanos = host.getDeadlineClockNanos();
   }
@@ -31,22 +32,16 @@ public final class Lease {
 
   /** Returns true from the end of the takeover wait until the leader starts to hand over. */
   public boolean isActive() {
-    return active;
+    return getPhase().isServing();
   }
 
-  /** Returns true during the takeover wait, unless the leader has started to hand over. */
-  public boolean isPending() {
-    return pending;
-  }
-
-  public void setActive(boolean active) {
-    this.pending = false;
-    this.active = active;
+  public LeaderPhase getPhase() {
+    return phase.get();
   }
 
   /** Returns the time for which no other leader can acknowledge anything; at most 0 if expired. */
   public long getRemainingNanos() {
-    return active ? expiryNanos - host.scheduler().getInputNanos() : 0;
+    return isActive() ? expiryNanos - host.scheduler().getInputNanos() : 0;
   }
 
   public boolean needsRenewal(long remainingNanos) {

@@ -32,7 +32,6 @@ final class Forwarder {
   private final Lease lease;
   private final Replication replication;
   private final PendingCalls calls;
-  private boolean holdsWrites;
 
   Forwarder(
       Host host,
@@ -55,11 +54,6 @@ final class Forwarder {
   boolean isAwaitingReply(Call call) {
     Call.Forwarding last = call.forwarding;
     return last != null && last.inFlight && !isRetryDue(last);
-  }
-
-  /** Forwards no more writes. They wait for the end of the epoch, and are then retried. */
-  void holdWrites() {
-    holdsWrites = true;
   }
 
   boolean isAnyWriteAwaitingReply() {
@@ -104,8 +98,8 @@ final class Forwarder {
     if (master.getEpoch() == 0) {
       return; // The site's first status routes the call again.
     }
-    if (holdsWrites && call.request instanceof WriteRequest) {
-      return;
+    if (!lease.getPhase().forwardsWrites() && call.request instanceof WriteRequest) {
+      return; // The client retries the write when the epoch ends.
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {

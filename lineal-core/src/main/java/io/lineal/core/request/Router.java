@@ -2,6 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.Appender;
+import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
@@ -135,13 +136,9 @@ public final class Router {
     calls.routeDueCalls();
   }
 
-  /**
-   * Stops forwarding writes, and returns true once none awaits its master's reply. If the epoch
-   * ended sooner, the outcome of a write whose condition fails would stay unknown (T3).
-   */
-  public boolean tryFinishForwarding() {
-    forwarder.holdWrites();
-    return !forwarder.isAnyWriteAwaitingReply();
+  /** T3: while this is true, the end of the epoch would leave a write's outcome unknown. */
+  public boolean isAnyWriteAwaitingReply() {
+    return forwarder.isAnyWriteAwaitingReply();
   }
 
   /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
@@ -265,7 +262,9 @@ public final class Router {
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!lease.isActive()) {
       // F3 holds back the acknowledgement, but the round trip to the master can overlap the wait.
-      if (lease.isPending() && !isForwarded(call) && !call.isCommitted()) {
+      if (lease.getPhase() == LeaderPhase.AWAITING_LEASE
+          && !isForwarded(call)
+          && !call.isCommitted()) {
         routeToMaster(call, handle);
       }
       return;

@@ -3,6 +3,7 @@ package io.lineal.core.role;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.health.Impairment;
 import io.lineal.core.log.Appender;
+import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.membership.MembershipController;
@@ -37,9 +38,10 @@ public final class Leader implements Role, Appender.Listener {
   private final EvacuationPolicy evacuationPolicy;
   private final TailKeeper tailKeeper;
   private final FeedSource feedSource;
-  private boolean leaseWaitEnded;
-  private @Nullable Integer successor;
-  private boolean closed;
+  private LeaderPhase phase = LeaderPhase.AWAITING_LEASE;
+
+  /** The node to hand over to, if {@link LeaderPhase#hasSuccessor}. */
+  private int successor;
 
   Leader(
       RoleContext context,
@@ -51,7 +53,7 @@ public final class Leader implements Role, Appender.Listener {
     this.host = partition.host();
     this.writer = writer;
     this.activationNanos = activationNanos;
-    this.lease = new Lease(host);
+    this.lease = new Lease(host, () -> phase);
     this.appender = new Appender(partition, writer, lease, this);
     this.membership = new MembershipController(partition, appender);
     this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
@@ -115,12 +117,13 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void endLeaseWait() {
-    if (closed) {
+    if (phase == LeaderPhase.CLOSED) {
       return;
     }
-    leaseWaitEnded = true;
     membership.setLeaseNanos(lease.getDurationNanos());
-    lease.setActive(successor == null);
+    if (phase == LeaderPhase.AWAITING_LEASE) {
+      phase = LeaderPhase.ACTIVE;
+    }
     replication.importChanges();
     router.routeAll();
   }
@@ -142,9 +145,8 @@ public final class Leader implements Role, Appender.Listener {
     replication.tick();
     router.tick();
     rebalanceLeadership();
-    if (!closed && successor == null && lease.isActive() && writer.needsNewEpoch()) {
-      successor = host.settings().node();
-      startHandover();
+    if (phase == LeaderPhase.ACTIVE && writer.needsNewEpoch()) {
+      startHandoverTo(host.settings().node());
     }
     finishHandoverIfIdle();
   }
@@ -208,7 +210,7 @@ public final class Leader implements Role, Appender.Listener {
   /** C3: the outcome of the uncommitted entries is left to the next epoch's recovery. */
   @Override
   public void onFailed(Exception cause) {
-    if (!closed) {
+    if (phase != LeaderPhase.CLOSED) {
       LOGGER.warn(
           "Partition {} stops leading in epoch {}: {}",
           host.settings().partition(),
@@ -244,23 +246,34 @@ public final class Leader implements Role, Appender.Listener {
 
   /** Starts to hand over, and returns false if no standby could take over. */
   public boolean startHandover() {
-    if (successor == null) {
-      successor = standbys.findHealthySuccessor();
+    if (phase.hasSuccessor()) {
+      finishHandoverIfIdle();
+      return true;
     }
-    if (successor == null) {
-      successor = standbys.findLastResortSuccessor();
+    Integer node = standbys.findHealthySuccessor();
+    if (node == null) {
+      node = standbys.findLastResortSuccessor();
     }
-    if (successor == null) {
-      return false;
+    if (node != null) {
+      startHandoverTo(node);
     }
+    return node != null;
+  }
+
+  private void startHandoverTo(int node) {
+    successor = node;
+    phase =
+        switch (phase) {
+          case AWAITING_LEASE -> LeaderPhase.HANDING_OVER;
+          case ACTIVE -> LeaderPhase.FINISHING_FORWARDS;
+          case FINISHING_FORWARDS, HANDING_OVER, CLOSED -> phase;
+        };
     finishHandoverIfIdle();
-    return true;
   }
 
   @Override
   public void close() {
-    closed = true;
-    lease.setActive(false);
+    phase = LeaderPhase.CLOSED;
     partition.applier().setChangeListener(_ -> {});
     appender.close();
     replication.close();
@@ -277,19 +290,17 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private void rebalanceLeadership() {
-    if (successor == null) {
-      successor = handoverPolicy.selectSuccessor();
-      if (successor != null) {
-        startHandover();
-      }
+    Integer node = phase.hasSuccessor() ? null : handoverPolicy.selectSuccessor();
+    if (node != null) {
+      startHandoverTo(node);
     }
   }
 
   private void finishHandoverIfIdle() {
-    if (closed || successor == null || !router.tryFinishForwarding()) {
+    if (!phase.hasSuccessor() || router.isAnyWriteAwaitingReply()) {
       return;
     }
-    lease.setActive(false);
+    phase = LeaderPhase.HANDING_OVER;
     appender.expediteImports();
     if (appender.isIdle()) {
       LOGGER.info(
@@ -305,7 +316,10 @@ public final class Leader implements Role, Appender.Listener {
   private void resignLeadership(@Nullable Integer nextLeader, Impairment cause, long backoffNanos) {
     Message.Handover handover =
         new Message.Handover(
-            writer.getEpoch(), leaseWaitEnded, cause, context.health().computePeakReadRate());
+            writer.getEpoch(),
+            /* leaseReleased= */ host.hasReached(activationNanos),
+            cause,
+            context.health().computePeakReadRate());
     if (nextLeader != null && nextLeader == host.settings().node()) {
       context.transition().accept(Standby.createSuccessor(context, handover));
       return;
