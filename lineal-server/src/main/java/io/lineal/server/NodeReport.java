@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.frontend.monitor.ReplicaLatencies;
-import io.lineal.server.replica.ReplicaReport;
+import io.lineal.server.placement.ReplicaReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

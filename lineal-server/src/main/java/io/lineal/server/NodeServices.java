@@ -16,10 +16,10 @@ import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
 import io.lineal.server.placement.NodeCommands;
 import io.lineal.server.placement.PlacementService;
+import io.lineal.server.placement.ReplicaReport;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.ReplicaEnvironment;
 import io.lineal.server.replica.ReplicaManager;
-import io.lineal.server.replica.ReplicaReport;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
 import java.util.List;
@@ -63,7 +63,8 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.replicas = router.getReplicas();
     this.latencies = environment.latencies();
     this.queueMonitor = queueMonitor;
-    this.placement = new PlacementService(environment, queue, replicas);
+    this.placement =
+        new PlacementService(config, self, environment.controlShard(), monitor, queue, replicas);
     this.commands = placement.createCommands(tls);
   }
 

@@ -5,7 +5,7 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.ReplicaStatus;
-import io.lineal.core.health.Impairment;
+import io.lineal.core.message.Impairment;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
 import java.util.List;

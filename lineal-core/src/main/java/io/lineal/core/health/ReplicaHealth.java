@@ -1,5 +1,6 @@
 package io.lineal.core.health;
 
+import io.lineal.core.message.Impairment;
 import io.lineal.core.partition.Host;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.RecordStore;

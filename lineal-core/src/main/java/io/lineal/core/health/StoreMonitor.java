@@ -1,6 +1,7 @@
 package io.lineal.core.health;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.spi.RecordStore;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.lineal.core.log;
 
-import io.lineal.core.health.Impairment;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;

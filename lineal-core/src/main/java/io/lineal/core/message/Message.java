@@ -4,7 +4,6 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
-import io.lineal.core.health.Impairment;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;

@@ -6,7 +6,6 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
-import io.lineal.core.health.Impairment;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;

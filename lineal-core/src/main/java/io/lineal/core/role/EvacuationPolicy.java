@@ -1,10 +1,10 @@
 package io.lineal.core.role;
 
-import io.lineal.core.health.Impairment;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.SustainedCondition;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.Handover;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

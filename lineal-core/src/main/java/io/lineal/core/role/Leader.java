@@ -1,13 +1,13 @@
 package io.lineal.core.role;
 
 import io.lineal.core.feed.FeedSource;
-import io.lineal.core.health.Impairment;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.membership.MembershipController;
 import io.lineal.core.membership.SiteLifecycle;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;

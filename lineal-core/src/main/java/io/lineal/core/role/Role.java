@@ -1,6 +1,6 @@
 package io.lineal.core.role;
 
-import io.lineal.core.health.Impairment;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
 
 /** The behaviour and the state of a replica while it has one role. */

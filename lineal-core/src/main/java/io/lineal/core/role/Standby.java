@@ -1,6 +1,6 @@
 package io.lineal.core.role;
 
-import io.lineal.core.health.Impairment;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.Handover;

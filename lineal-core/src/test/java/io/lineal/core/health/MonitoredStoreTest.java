@@ -3,6 +3,7 @@ package io.lineal.core.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.message.Impairment;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.Key;

@@ -2,7 +2,6 @@ package io.lineal.server.placement;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.lineal.server.replica.ReplicaReport;
 import io.lineal.store.StoreStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;

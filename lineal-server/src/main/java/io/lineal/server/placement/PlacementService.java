@@ -10,8 +10,6 @@ import io.lineal.queue.QueueClient;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
 import io.lineal.server.net.Shard;
-import io.lineal.server.replica.ReplicaEnvironment;
-import io.lineal.server.replica.ReplicaManager;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -40,18 +38,23 @@ public final class PlacementService {
   private final StorageNodeConfig self;
   private final Shard controlShard;
   private final SiteMonitor monitor;
-  private final ReplicaManager replicas;
+  private final LocalReplicas replicas;
   private final QueueClient queue;
   private final SharedValue<Placement> stored;
   private @Nullable Placement published;
   private long roundCount;
 
   public PlacementService(
-      ReplicaEnvironment environment, QueueClient queue, ReplicaManager replicas) {
-    this.config = environment.config();
-    this.self = environment.self();
-    this.controlShard = environment.controlShard();
-    this.monitor = environment.monitor();
+      ClusterConfig config,
+      StorageNodeConfig self,
+      Shard controlShard,
+      SiteMonitor monitor,
+      QueueClient queue,
+      LocalReplicas replicas) {
+    this.config = config;
+    this.self = self;
+    this.controlShard = controlShard;
+    this.monitor = monitor;
     this.replicas = replicas;
     this.queue = queue;
     this.stored =

@@ -1,6 +1,8 @@
 package io.lineal.server.replica;
 
 import io.lineal.core.SiteCommand;
+import io.lineal.server.placement.LocalReplicas;
+import io.lineal.server.placement.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The replicas that one node holds. Thread-safe. */
-public final class ReplicaManager {
+public final class ReplicaManager implements LocalReplicas {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
 
   private final AtomicReferenceArray<@Nullable ReplicaSupervisor> supervisors;
@@ -35,9 +37,7 @@ public final class ReplicaManager {
     this.directory = directory;
   }
 
-  /**
-   * Starts the replicas on disk, once. One that is no longer assigned may be the only current one.
-   */
+  @Override
   public synchronized void start() throws IOException {
     if (!started) {
       List<Integer> partitions = directory.listPartitions();
@@ -54,7 +54,7 @@ public final class ReplicaManager {
         .start(environment.controlShard());
   }
 
-  /** Starts a replica of {@code partition}, unless the node has one. Does not block. */
+  @Override
   public synchronized void addReplica(int partition) {
     if (started && !stopped && supervisors.get(partition) == null) {
       ReplicaSupervisor supervisor = new ReplicaSupervisor(environment, partition);
@@ -68,7 +68,7 @@ public final class ReplicaManager {
     }
   }
 
-  /** Stops and deletes the replica of {@code partition}. Does not block. */
+  @Override
   public void removeReplica(int partition) {
     ReplicaSupervisor supervisor = supervisors.get(partition);
     if (supervisor != null && partitionsToRemove.add(partition)) {
@@ -93,6 +93,7 @@ public final class ReplicaManager {
     }
   }
 
+  @Override
   public boolean hasReplica(int partition) {
     return supervisors.get(partition) != null;
   }
@@ -117,6 +118,7 @@ public final class ReplicaManager {
         .toList();
   }
 
+  @Override
   public CompletableFuture<List<ReplicaReport>> collectReports() {
     List<CompletableFuture<ReplicaReport>> reports =
         listSupervisors().stream().map(ReplicaSupervisor::collectReport).toList();

@@ -18,6 +18,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.server.net.Shard;
+import io.lineal.server.placement.ReplicaReport;
 import io.lineal.server.placement.ReplicaState;
 import io.lineal.store.PartitionStore;
 import java.io.IOException;

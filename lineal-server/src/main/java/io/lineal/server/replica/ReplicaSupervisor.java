@@ -2,6 +2,7 @@ package io.lineal.server.replica;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.lineal.server.placement.ReplicaReport;
 import io.lineal.server.placement.ReplicaState;
 import io.lineal.server.placement.SiteView;
 import io.lineal.store.disk.CorruptStoreException;

@@ -1,4 +1,4 @@
-package io.lineal.core.health;
+package io.lineal.core.message;
 
 /** H1: why a running replica does not make progress. The order is part of the wire format. */
 public enum Impairment {

@@ -1,4 +1,4 @@
-package io.lineal.server.replica;
+package io.lineal.server.placement;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.core.ReplicaStatus;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The status of one replica and, if it is running, of its store. */
 public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable StoreStatistics store) {
-  static ReplicaReport createStopped(int partition, String problem) {
+  public static ReplicaReport createStopped(int partition, String problem) {
     ReplicaStatus.Counters counters =
         new ReplicaStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
     return new ReplicaReport(
