@@ -1,6 +1,6 @@
 package io.lineal.store;
 
-import io.lineal.core.spi.RecordStore.MutationFilter;
+import io.lineal.core.spi.RecordReader.MutationFilter;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;

@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
@@ -69,14 +70,14 @@ record BlockingStore(RecordStore store, Consumer<BooleanSupplier> taskRunner) {
     await(onDone -> store.saveMetadata(metadata, onDone));
   }
 
-  ScanPage scanPage(ScanPosition from, int maxBytes, RecordStore.MutationFilter filter) {
+  ScanPage scanPage(ScanPosition from, int maxBytes, RecordReader.MutationFilter filter) {
     CompletableFuture<ScanPage> page = new CompletableFuture<>();
     store.scan(from, maxBytes, filter, page::complete);
     taskRunner.accept(page::isDone);
     return page.join();
   }
 
-  List<ScanPage.Entry> scanAll(int maxBytes, RecordStore.MutationFilter filter) {
+  List<ScanPage.Entry> scanAll(int maxBytes, RecordReader.MutationFilter filter) {
     List<ScanPage.Entry> entries = new ArrayList<>();
     for (ScanPosition from = ScanPosition.atSlot(0); from != null; ) {
       ScanPage page = scanPage(from, maxBytes, filter);

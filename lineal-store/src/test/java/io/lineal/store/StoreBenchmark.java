@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -159,7 +160,7 @@ final class StoreBenchmark {
     store.store().read(handle, 0, buffer, 0, store.store().getLength(handle));
   }
 
-  private void measureScan(String name, RecordStore.MutationFilter filter) {
+  private void measureScan(String name, RecordReader.MutationFilter filter) {
     long startNanos = System.nanoTime();
     for (ScanPosition from = ScanPosition.atSlot(0); from != null; ) {
       ScanPage page = store.scanPage(from, 256 << 10, filter);

@@ -7,8 +7,8 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.Transport;
@@ -39,7 +39,7 @@ public final class CopySource {
   // B7: a standby applies its pushes only between pages.
   private static final long MAX_LOCAL_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final long writeIdExpiryNanos;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
@@ -48,9 +48,9 @@ public final class CopySource {
   private int activePageCount;
   private int activeScanCount;
 
-  public CopySource(Partition partition) {
-    this.partition = partition;
-    this.host = partition.host();
+  public CopySource(ReplicaView replica) {
+    this.replica = replica;
+    this.host = replica.host();
     this.rateLimiter = new RateLimiter(host.scheduler(), host.settings().copyBytesPerSecond());
     this.fileRateLimiter =
         new RateLimiter(host.scheduler(), FILE_RATE_FACTOR * host.settings().copyBytesPerSecond());
@@ -71,12 +71,12 @@ public final class CopySource {
     if (!hasAllWriteIds()) {
       return null;
     }
-    List<RecentWrite> writes = partition.state().getRecentWrites().collect(key);
+    List<RecentWrite> writes = replica.state().getRecentWrites().collect(key);
     if (writes == null) {
-      partition.state().getHotKeyLimiter().limitKey(key);
+      replica.state().getHotKeyLimiter().limitKey(key);
       return null;
     }
-    partition.state().getHotKeyLimiter().releaseKey(key);
+    replica.state().getHotKeyLimiter().releaseKey(key);
     return Change.createCopy(key, record, writes);
   }
 
@@ -84,12 +84,12 @@ public final class CopySource {
    * B8: after a restart, an incomplete replica may have a record from disk without its write IDs.
    */
   private boolean hasAllWriteIds() {
-    return partition.state().isComplete() || host.hasReached(writeIdExpiryNanos);
+    return replica.state().isComplete() || host.hasReached(writeIdExpiryNanos);
   }
 
   /** Answers {@code request}, or ignores it if this replica cannot; the receiver asks again. */
   public void handleRequest(int node, CopyRequest request) {
-    Progress progress = partition.state().getProgress();
+    Progress progress = replica.state().getProgress();
     if (activePageCount < MAX_CONCURRENT_PAGES
         && hasAllWriteIds()
         && progress.position() >= request.minPosition()
@@ -155,7 +155,7 @@ public final class CopySource {
     }
 
     private void scanFiles() {
-      partition
+      replica
           .store()
           .scanFiles(
               filePosition,
@@ -192,7 +192,7 @@ public final class CopySource {
     }
 
     private void scanRecords(ScanPosition from) {
-      partition
+      replica
           .store()
           .scan(
               from,

@@ -1,12 +1,12 @@
 package io.lineal.core.feed;
 
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.protocol.ChangePage;
@@ -30,9 +30,9 @@ import java.util.stream.IntStream;
 final class EndFinder {
   private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final Replication replication;
   private final Map<Long, Search> searchesByRequestId = new LinkedHashMap<>();
@@ -42,10 +42,10 @@ final class EndFinder {
       FeedSource.Pull pull, Set<Integer> askedSites, Map<Integer, EndReply> replies) {}
 
   EndFinder(
-      Partition partition, long epoch, Appender appender, Lease lease, Replication replication) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+      ReplicaView replica, long epoch, CommitLog commitLog, Lease lease, Replication replication) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
     this.nextRequestId = host.settings().incarnation() + (epoch << Integer.SIZE);
@@ -96,13 +96,13 @@ final class EndFinder {
 
   /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
   private boolean canConfirmEnd() {
-    return lease.isActive() && partition.state().isServing();
+    return lease.isActive() && replica.state().isServing();
   }
 
   /** R4: the commit of a barrier proves that no successor had ordered anything by now. */
   private void confirmOwnEnd(long requestId, Consumer<EndReply> onConfirmed) {
-    SequenceVector end = appender.getAppended().copy();
-    end.raiseTo(partition.state().getProgress().required());
+    SequenceVector end = commitLog.getAppended().copy();
+    end.raiseTo(replica.state().getProgress().required());
     EndReply reply =
         new EndReply(
             requestId,
@@ -110,7 +110,7 @@ final class EndFinder {
             host.scheduler().getWallMillis(),
             end,
             replication.getMembership().getPending());
-    appender.addBarrier(() -> onConfirmed.accept(reply));
+    commitLog.addBarrier(() -> onConfirmed.accept(reply));
   }
 
   private void finishSearch(long requestId) {
@@ -145,7 +145,7 @@ final class EndFinder {
     }
     return new ChangePage(
         List.of(),
-        new FeedCursor(partition.state().getMembership().clusterId(), end, null).encode(),
+        new FeedCursor(replica.state().getMembership().clusterId(), end, null).encode(),
         /* skipped= */ false,
         /* current= */ isKnown,
         host.scheduler().getWallMillis(),

@@ -3,15 +3,15 @@ package io.lineal.core.feed;
 import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.PartitionLog;
@@ -34,10 +34,10 @@ public final class FeedSource {
   private static final int MAX_CONCURRENT_PULLS = 8;
   private static final int SCAN_BYTES = 512 << 10;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final PartitionState state;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Replication replication;
   private final MutationFetcher fetcher;
   private final EndFinder endFinder;
@@ -58,18 +58,18 @@ public final class FeedSource {
       Consumer<Status> onRefusal) {}
 
   public FeedSource(
-      Partition partition,
+      ReplicaView replica,
       PartitionLog.Writer log,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       Replication replication) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.state = partition.state();
-    this.appender = appender;
+    this.replica = replica;
+    this.host = replica.host();
+    this.state = replica.state();
+    this.commitLog = commitLog;
     this.replication = replication;
-    this.fetcher = new MutationFetcher(partition, log, replication);
-    this.endFinder = new EndFinder(partition, log.getEpoch(), appender, lease, replication);
+    this.fetcher = new MutationFetcher(replica, log, replication);
+    this.endFinder = new EndFinder(replica, log.getEpoch(), commitLog, lease, replication);
   }
 
   public void handlePull(Pull pull) {
@@ -149,7 +149,7 @@ public final class FeedSource {
     long watermarkMillis =
         computeWatermarkMillis(
             host.getSite(),
-            appender.getAppended(),
+            commitLog.getAppended(),
             replication.getWatermarkClock().getConfirmedMillis());
     for (RemoteSite site : replication.getSites()) {
       if (!isSwitchedOff(site)) {
@@ -217,10 +217,10 @@ public final class FeedSource {
       Snapshot snapshot = from.snapshot();
       // A consumer that comes from another site may have versions that this one lacks.
       if (snapshot == null || !state.getProgress().cursor().covers(from.cursor())) {
-        partition.applier().afterSubmitted(this::fetchRuns);
+        replica.runAfterSubmitted(this::fetchRuns);
         return;
       }
-      partition
+      replica
           .store()
           .scan(
               snapshot.next(),
@@ -228,7 +228,7 @@ public final class FeedSource {
               (origin, sequence) -> !snapshot.base().covers(origin, sequence),
               page -> {
                 records = page;
-                partition.applier().afterSubmitted(this::fetchRuns);
+                replica.runAfterSubmitted(this::fetchRuns);
               });
     }
 

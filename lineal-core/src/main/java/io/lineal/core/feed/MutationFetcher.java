@@ -7,7 +7,7 @@ import io.lineal.core.log.LogReplay;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.PartitionLog;
@@ -38,7 +38,7 @@ final class MutationFetcher {
   // Outlasts a failover or a restart at the origin, which should not make a feed skip.
   private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final PartitionLog.Writer log;
   private final Replication replication;
@@ -50,9 +50,9 @@ final class MutationFetcher {
   private long nextRequestId;
   private int logReadCount;
 
-  MutationFetcher(Partition partition, PartitionLog.Writer log, Replication replication) {
-    this.partition = partition;
-    this.host = partition.host();
+  MutationFetcher(ReplicaView replica, PartitionLog.Writer log, Replication replication) {
+    this.replica = replica;
+    this.host = replica.host();
     this.log = log;
     this.replication = replication;
     this.nextRequestId = log.getEpoch() << Integer.SIZE;
@@ -60,7 +60,7 @@ final class MutationFetcher {
 
   void fetchMutations(int origin, long firstSequence, Consumer<byte @Nullable []> callback) {
     ByteSink mutations = new ByteSink(0);
-    partition.state().getHistory().writeMutations(origin, firstSequence, HISTORY_BYTES, mutations);
+    replica.state().getHistory().writeMutations(origin, firstSequence, HISTORY_BYTES, mutations);
     if (mutations.size() > 0) {
       callback.accept(mutations.finish());
     } else if (origin == host.getSite()) {
@@ -87,14 +87,14 @@ final class MutationFetcher {
   private void readLog(long firstSequence, Consumer<byte @Nullable []> callback) {
     // A leader that has been replaced may lack what another site has already imported.
     if (logReadCount == MAX_CONCURRENT_LOG_READS
-        || !partition.state().getProgress().cursor().covers(host.getSite(), firstSequence)) {
+        || !replica.state().getProgress().cursor().covers(host.getSite(), firstSequence)) {
       callback.accept(Bytes.EMPTY);
       return;
     }
     logReadCount++;
     LogReplay replay =
         requireNonNullElseGet(
-            replaysByNextSequence.remove(firstSequence), () -> new LogReplay(partition, log));
+            replaysByNextSequence.remove(firstSequence), () -> new LogReplay(replica, log));
     replay.readRun(
         firstSequence,
         run -> {
@@ -120,7 +120,7 @@ final class MutationFetcher {
 
   private void askOrigin(
       RemoteSite origin, long firstSequence, Consumer<byte @Nullable []> callback) {
-    boolean isDrained = partition.state().getMembership().getMember(origin.getSite()).isDrained();
+    boolean isDrained = replica.state().getMembership().getMember(origin.getSite()).isDrained();
     if (origin.getSilenceNanos() > MAX_SILENCE_NANOS || (isDrained && !origin.isReachable())) {
       callback.accept(null);
     } else if (origin.getEpoch() == 0 || !origin.isReachable()) {

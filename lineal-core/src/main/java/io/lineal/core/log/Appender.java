@@ -9,31 +9,13 @@ import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * C1: gathers changes into entries, appends them, and applies each one once it is committed.
- *
- * <p>The queue's CPU cost follows the number of entries, so the pause between entries grows with
- * the load, from none for a lone request to the configured append interval. Imports that no request
- * waits for are postponed further, so that most join an entry that is needed anyway
- * (journal/fixed-cost.md).
- */
-public final class Appender implements PartitionLog.Listener {
-  private static final int TARGET_ENTRY_BYTES = 512 << 10;
-  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
-  private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
-
-  /** Adds at most this to the replication lag, whose limit is 100 ms. */
-  private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-
-  /** From this size on, an entry's fixed cost is small, and a backlog must not be slowed. */
-  private static final int MAX_POSTPONED_IMPORT_BYTES = 32 << 10;
-
+/** C1: gathers changes into entries, appends them, and applies each one once it is committed. */
+public final class Appender implements CommitLog, PartitionLog.Listener {
   // X6: imports have this share of the pipeline, so neither they nor client writes starve.
   private static final int MAX_PENDING_IMPORT_BYTES = 1 << 20;
 
@@ -45,7 +27,7 @@ public final class Appender implements PartitionLog.Listener {
   private final PartitionLog.Writer writer;
   private final Lease lease;
   private final Listener listener;
-  private final AppendPause pause;
+  private final BatchPolicy policy;
   private final SequenceVector appended;
   private final ByteSink allChanges = new ByteSink(1024);
   private final ByteSink loggedChanges = new ByteSink(1024);
@@ -63,7 +45,6 @@ public final class Appender implements PartitionLog.Listener {
   private long importAllowanceBytes = Long.MAX_VALUE;
   private long pendingImportBytes;
   private long uncommittedBytes;
-  private long lastSealNanos;
   private long timerNanos;
   private boolean timerSet;
   private boolean awaited;
@@ -110,15 +91,14 @@ public final class Appender implements PartitionLog.Listener {
     this.writer = writer;
     this.lease = lease;
     this.listener = listener;
-    this.pause = new AppendPause(host.settings().appendInterval());
+    this.policy = new BatchPolicy(host);
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
     this.nextPosition = writer.getRecoveredPosition() + 1;
     this.loggedBytes = partition.state().getProgress().loggedBytes();
-    this.lastSealNanos = host.getNanos();
   }
 
-  /** Returns the cursor vector, counting changes not committed yet. It changes with each append. */
+  @Override
   public SequenceVector getAppended() {
     return appended;
   }
@@ -134,19 +114,22 @@ public final class Appender implements PartitionLog.Listener {
     countItem(/* isAwaited= */ true);
   }
 
+  @Override
   public boolean hasWriteCapacity() {
     return writeAllowanceBytes > 0;
   }
 
+  @Override
   public boolean hasImportCapacity() {
     return pendingImportBytes < MAX_PENDING_IMPORT_BYTES && importAllowanceBytes > 0;
   }
 
+  @Override
   public boolean hasCatchUpCapacity() {
     return pendingImportBytes < MAX_PENDING_CATCH_UP_BYTES && importAllowanceBytes > 0;
   }
 
-  /** S6: a request waits for such a copy, so it need not wait for the share of the imports. */
+  @Override
   public boolean hasRecordCopyCapacity() {
     return hasWriteCapacity()
         && pendingImportBytes
@@ -173,7 +156,7 @@ public final class Appender implements PartitionLog.Listener {
     importAllowanceBytes = byteCount / 2;
   }
 
-  /** X7: keeps entries short, because the live writes in one wait until all of it is applied. */
+  @Override
   public void appendCatchUpEntryIfFull() {
     if (!closed && allChanges.size() >= Transport.CATCH_UP_MESSAGE_BYTES) {
       sealEntry();
@@ -181,7 +164,7 @@ public final class Appender implements PartitionLog.Listener {
     }
   }
 
-  /** Returns true if everything that was added has been applied. */
+  @Override
   public boolean isIdle() {
     return itemCount == 0 && sealed.isEmpty() && unapplied.isEmpty();
   }
@@ -200,42 +183,45 @@ public final class Appender implements PartitionLog.Listener {
     return null;
   }
 
-  /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
+  @Override
   public void addOwnMutation(Change mutation, Runnable onApplied) {
     addChange(mutation, /* logged= */ true);
     countItem(/* isAwaited= */ true);
-    pause.recordRequest(host.getNanos());
+    policy.recordRequest();
     appended.set(mutation.getOrigin(), mutation.getSequence());
     writeAllowanceBytes -= mutation.getLength();
     callbacks.add(onApplied);
   }
 
-  /** B1, B3, T5: the payload is logged only if this site may have to recover it alone. */
+  @Override
   public void addImport(Change mutation) {
     boolean critical = mutation.getNextMasterSite() == host.getSite() || mutation.isMultiSite();
     addImportedChange(mutation, critical || host.settings().importsByValue());
-    countItem(critical || importBytes > MAX_POSTPONED_IMPORT_BYTES || listener.isImportAwaited());
+    countItem(
+        critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
     appended.set(mutation.getOrigin(), mutation.getSequence());
   }
 
+  @Override
   public void addCopy(Change copy) {
     addImportedChange(copy, /* logged= */ true);
     countItem(/* isAwaited= */ true);
   }
 
+  @Override
   public void addCopyEnd(SequenceVector base, SequenceVector target, SequenceVector predecessors) {
     addCopy(Change.createCopyEnd(base, target, predecessors));
     appended.raiseTo(target);
   }
 
-  /** Runs {@code onApplied} after the commit of an entry that has not been appended yet (R4). */
+  @Override
   public void addBarrier(Runnable onApplied) {
     callbacks.add(onApplied);
     countItem(/* isAwaited= */ true);
-    pause.recordRequest(host.getNanos());
+    policy.recordRequest();
   }
 
-  /** Stops postponing the imports that have been added, because something waits for them. */
+  @Override
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
@@ -257,7 +243,7 @@ public final class Appender implements PartitionLog.Listener {
   }
 
   private void addChange(Change change, boolean logged) {
-    if (allChanges.size() >= TARGET_ENTRY_BYTES) {
+    if (BatchPolicy.isEntryFull(allChanges.size())) {
       sealEntry();
     }
     change.write(allChanges);
@@ -282,7 +268,7 @@ public final class Appender implements PartitionLog.Listener {
     if (itemCount == 0 || !hasAppendCapacity()) {
       return; // The next commit flushes.
     }
-    long dueNanos = computeDueNanos();
+    long dueNanos = policy.computeDueNanos(!uncommitted.isEmpty(), awaited);
     long delayNanos = dueNanos - host.getNanos();
     if (delayNanos <= 0) {
       sealEntry();
@@ -292,26 +278,6 @@ public final class Appender implements PartitionLog.Listener {
       timerNanos = dueNanos;
       host.scheduler().schedule(delayNanos, () -> handleTimer(dueNanos));
     }
-  }
-
-  /** The longer wait begins only after the usual one, so a busy leader sets one timer per entry. */
-  private long computeDueNanos() {
-    long intervalNanos = host.settings().appendInterval().toNanos();
-    long dueNanos =
-        intervalNanos == 0 || (uncommitted.isEmpty() && pause.getNanos() < intervalNanos)
-            ? lastSealNanos + pause.getNanos()
-            : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
-    return awaited || !host.hasReached(dueNanos) ? dueNanos : lastSealNanos + IMPORT_INTERVAL_NANOS;
-  }
-
-  /**
-   * Makes the busy leaders of one machine and site append together, so that a queue node syncs once
-   * for several of them. Sites that share a machine take turns.
-   */
-  private long roundToSitePhase(long nanos, long periodNanos) {
-    long phaseNanos = periodNanos * host.getSite() / host.settings().siteCount();
-    long latestNanos = nanos + periodNanos / 2;
-    return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
   }
 
   private void handleTimer(long dueNanos) {
@@ -335,8 +301,7 @@ public final class Appender implements PartitionLog.Listener {
             : LogEntry.create(
                 writer.getEpoch(), loggedBytes, nowMillis, required, membership, loggedChanges);
     sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
-    pause.recordEntry(itemCount);
-    lastSealNanos = host.getNanos();
+    policy.recordSeal(itemCount);
     callbacks = new ArrayList<>();
     allChanges.clear();
     loggedChanges.clear();
@@ -345,7 +310,7 @@ public final class Appender implements PartitionLog.Listener {
   }
 
   private boolean hasAppendCapacity() {
-    return uncommitted.size() < MAX_UNCOMMITTED_ENTRIES && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+    return BatchPolicy.hasAppendCapacity(uncommitted.size(), uncommittedBytes);
   }
 
   private void appendSealedEntries() {

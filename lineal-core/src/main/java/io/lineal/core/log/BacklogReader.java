@@ -1,9 +1,9 @@
 package io.lineal.core.log;
 
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
-import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.RecordReader;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ final class BacklogReader {
   private static final long FAILURE_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Host host;
-  private final RecordStore store;
+  private final RecordReader store;
   private final PartitionLog.Writer log;
   private final Runnable onRead;
   private List<byte[]> entries = List.of();
@@ -28,9 +28,9 @@ final class BacklogReader {
   private long resumeNanos;
   private boolean reading;
 
-  BacklogReader(Partition partition, PartitionLog.Writer log, Runnable onRead) {
-    this.host = partition.host();
-    this.store = partition.store();
+  BacklogReader(ReplicaView replica, PartitionLog.Writer log, Runnable onRead) {
+    this.host = replica.host();
+    this.store = replica.store();
     this.log = log;
     this.onRead = onRead;
     this.resumeNanos = host.getNanos();

@@ -4,7 +4,7 @@ import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ public final class LogReplay {
   private static final int READ_BYTES = 1 << 20;
   private static final long UNKNOWN_POSITION = 0;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final int origin;
   private final int maxRunBytes;
@@ -29,16 +29,16 @@ public final class LogReplay {
   public record Run(ByteSink mutations, long endSequence) {}
 
   /** Creates a replay whose runs each have all that one read of the queue returns. */
-  public LogReplay(Partition partition, PartitionLog.Writer log) {
-    this(partition, log, Integer.MAX_VALUE);
+  public LogReplay(ReplicaView replica, PartitionLog.Writer log) {
+    this(replica, log, Integer.MAX_VALUE);
   }
 
   /** Creates a replay whose runs have one entry, or as many as fit in {@code maxRunBytes}. */
-  public LogReplay(Partition partition, PartitionLog.Writer log, int maxRunBytes) {
+  public LogReplay(ReplicaView replica, PartitionLog.Writer log, int maxRunBytes) {
     this.maxRunBytes = maxRunBytes;
-    this.partition = partition;
+    this.replica = replica;
     this.log = log;
-    this.origin = partition.host().getSite();
+    this.origin = replica.host().getSite();
   }
 
   /**
@@ -66,14 +66,14 @@ public final class LogReplay {
             (_, entry) -> entry.required().covers(origin, firstSequence),
             position -> readFrom(position, onRun, onFailure),
             onFailure)
-        .findFirst(log.getFirstPosition(), partition.state().getPosition());
+        .findFirst(log.getFirstPosition(), replica.state().getPosition());
   }
 
   private void readFrom(
       long position, Consumer<@Nullable Run> onRun, Consumer<Exception> onFailure) {
     log.read(
         position,
-        partition.state().getPosition(),
+        replica.state().getPosition(),
         READ_BYTES,
         entries -> {
           nextPosition = position + entries.size();

@@ -5,8 +5,8 @@ import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -41,16 +41,16 @@ public final class StandbyFeed {
   private boolean confirming;
   private boolean prompt;
 
-  StandbyFeed(Partition partition, Appender appender, PartitionLog.Writer log, int node) {
-    this.host = partition.host();
-    this.state = partition.state();
+  StandbyFeed(ReplicaView replica, Appender appender, PartitionLog.Writer log, int node) {
+    this.host = replica.host();
+    this.state = replica.state();
     this.appender = appender;
     this.epoch = log.getEpoch();
     this.node = node;
     this.window = new SendWindow(host.settings().memoryLimits().getPushBytes());
     this.throttle = new StandbyThrottle(host);
     this.pacer = new SendPacer(host.scheduler(), this::resumePushing);
-    this.backlog = new BacklogReader(partition, log, this::resumePushing);
+    this.backlog = new BacklogReader(replica, log, this::resumePushing);
     this.statusNanos = host.getNanos();
   }
 

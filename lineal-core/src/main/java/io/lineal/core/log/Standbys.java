@@ -3,7 +3,7 @@ package io.lineal.core.log;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.StandbyStatus;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's feeds to the other replicas of its site. */
 public final class Standbys {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final ReplicaHealth health;
   private final Appender appender;
   private final Lease lease;
@@ -24,12 +24,12 @@ public final class Standbys {
   private final Map<Integer, StandbyFeed> feeds = new TreeMap<>();
 
   public Standbys(
-      Partition partition,
+      ReplicaView replica,
       ReplicaHealth health,
       Appender appender,
       Lease lease,
       PartitionLog.Writer log) {
-    this.partition = partition;
+    this.replica = replica;
     this.health = health;
     this.appender = appender;
     this.lease = lease;
@@ -43,9 +43,9 @@ public final class Standbys {
 
   /** Follows the placement, and sends heartbeats. */
   public void tick() {
-    List<Integer> nodes = partition.host().getLocalNodes();
+    List<Integer> nodes = replica.host().getLocalNodes();
     for (int node : nodes) {
-      if (node != partition.host().settings().node()) {
+      if (node != replica.host().settings().node()) {
         getFeed(node);
       }
     }
@@ -84,7 +84,7 @@ public final class Standbys {
             health.getClock().getStarvationNanos(),
             health.getSiteContacts().getStableSites());
     for (StandbyFeed feed : feeds.values()) {
-      partition.host().send(feed.getNode(), keepAlive);
+      replica.host().send(feed.getNode(), keepAlive);
       feed.sendHeartbeat();
     }
   }
@@ -112,7 +112,7 @@ public final class Standbys {
 
   /** Returns the most preferred node that could take over and whose feed matches, or null. */
   public @Nullable Integer findSuccessor(Predicate<StandbyFeed> filter) {
-    for (int node : partition.host().getLocalNodes()) {
+    for (int node : replica.host().getLocalNodes()) {
       StandbyFeed feed = feeds.get(node);
       if (feed != null && feed.isSynchronized() && filter.test(feed)) {
         return node;
@@ -136,6 +136,6 @@ public final class Standbys {
   }
 
   private StandbyFeed getFeed(int node) {
-    return feeds.computeIfAbsent(node, _ -> new StandbyFeed(partition, appender, log, node));
+    return feeds.computeIfAbsent(node, _ -> new StandbyFeed(replica, appender, log, node));
   }
 }

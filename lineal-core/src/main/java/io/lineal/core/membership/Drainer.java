@@ -3,11 +3,11 @@ package io.lineal.core.membership;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.Member;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionWalk;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.Responder;
@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * writes, so safety does not depend on this class.
  */
 final class Drainer {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipController membership;
   private final Replication replication;
@@ -42,16 +42,16 @@ final class Drainer {
   private @Nullable Drain drain;
 
   Drainer(
-      Partition partition,
+      ReplicaView replica,
       long epoch,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       MembershipController membership,
       Replication replication,
       MoveSubmitter moveSubmitter) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
@@ -66,7 +66,7 @@ final class Drainer {
     } else if (drain == null || !drain.isCurrent()) {
       drain = new Drain(own);
     }
-    if (lease.isActive() && partition.state().isServing()) {
+    if (lease.isActive() && replica.state().isServing()) {
       moveInsertRecord();
       if (drain != null) {
         drain.advanceScan();
@@ -116,7 +116,7 @@ final class Drainer {
       membership.update(
           pending ->
               pending.withInsertRecord(
-                  record.moveTo(site, appender.getAppended().get(host.getSite()))));
+                  record.moveTo(site, commitLog.getAppended().get(host.getSite()))));
     }
   }
 
@@ -132,7 +132,7 @@ final class Drainer {
    */
   private final class Drain {
     private final Member member;
-    private final PartitionWalk walk = new PartitionWalk(partition, this::canMove, this::movePage);
+    private final PartitionWalk walk = new PartitionWalk(replica, this::canMove, this::movePage);
 
     /** For each site that has logged the order, a sequence after its last move to this site. */
     private final Map<Integer, Long> lastSequences = new HashMap<>();
@@ -166,12 +166,12 @@ final class Drainer {
     private boolean hasLastMove(RemoteSite site) {
       Long sequence = lastSequences.get(site.getSite());
       return sequence != null
-          && partition.state().getProgress().cursor().covers(site.getSite(), sequence);
+          && replica.state().getProgress().cursor().covers(site.getSite(), sequence);
     }
 
     /** M3: a site that lacks a move would still forward that record's requests to this site. */
     private boolean hasAllMoves(RemoteSite site) {
-      return site.hasApplied(host.getSite(), appender.getAppended().get(host.getSite()))
+      return site.hasApplied(host.getSite(), commitLog.getAppended().get(host.getSite()))
           && site.getMembership().insertRecord().version()
               >= membership.getPending().insertRecord().version();
     }

@@ -5,7 +5,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,19 +14,19 @@ import org.slf4j.LoggerFactory;
 public final class MembershipController implements MembershipView {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipController.class);
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final Appender appender;
 
-  public MembershipController(Partition partition, Appender appender) {
-    this.partition = partition;
-    this.host = partition.host();
+  public MembershipController(ReplicaView replica, Appender appender) {
+    this.replica = replica;
+    this.host = replica.host();
     this.appender = appender;
   }
 
   @Override
   public Membership getCommitted() {
-    return partition.state().getMembership();
+    return replica.state().getMembership();
   }
 
   @Override

@@ -8,7 +8,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,14 +26,14 @@ import java.util.function.Predicate;
  * </pre>
  */
 final class MembershipExchange {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final MembershipController membership;
   private final List<RemoteSite> sites;
 
-  MembershipExchange(Partition partition, MembershipController membership, List<RemoteSite> sites) {
-    this.partition = partition;
-    this.host = partition.host();
+  MembershipExchange(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
+    this.replica = replica;
+    this.host = replica.host();
     this.membership = membership;
     this.sites = sites;
   }
@@ -188,7 +188,7 @@ final class MembershipExchange {
   /** The log cannot be exported if no site has taken the copy that ended the last rebuild. */
   private boolean isLogExported() {
     int origin = host.getSite();
-    long lastSequence = partition.state().getProgress().required().get(origin);
+    long lastSequence = replica.state().getProgress().required().get(origin);
     long baseSequence = membership.getOwnMember().getBaseSequence();
     return sites.stream()
             .anyMatch(site -> site.getStatus().checkpointed().covers(origin, lastSequence))

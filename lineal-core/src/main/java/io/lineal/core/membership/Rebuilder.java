@@ -5,12 +5,12 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.replication.SiteCopier;
@@ -30,9 +30,9 @@ final class Rebuilder {
 
   private static final long UNKNOWN_POSITION = Long.MAX_VALUE;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final MembershipController membership;
   private final SiteCopier copier;
   private final MembershipExchange exchange;
@@ -68,14 +68,14 @@ final class Rebuilder {
   }
 
   Rebuilder(
-      Partition partition,
-      Appender appender,
+      ReplicaView replica,
+      CommitLog commitLog,
       MembershipController membership,
       MembershipExchange exchange,
       Replication replication) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.membership = membership;
     this.copier = replication.getSiteCopier();
     this.exchange = exchange;
@@ -84,7 +84,7 @@ final class Rebuilder {
     this.member = membership.getOwnMember();
     this.reissue =
         new PartitionWalk(
-            partition, () -> isCurrent() && copier.hasCopyCapacity(), this::reissuePage);
+            replica, () -> isCurrent() && copier.hasCopyCapacity(), this::reissuePage);
     this.merged = new SequenceVector(host.settings().siteCount());
   }
 
@@ -129,10 +129,10 @@ final class Rebuilder {
       phase = sites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
       retryExpiryNanos =
           host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
-      appender.addBarrier(
+      commitLog.addBarrier(
           () -> {
-            sealedPosition = partition.state().getPosition();
-            partition.checkpointer().requestCheckpoint();
+            sealedPosition = replica.state().getPosition();
+            replica.requestCheckpoint();
           });
     }
   }
@@ -152,7 +152,7 @@ final class Rebuilder {
           status.cursor(),
           () -> {
             awaitingCommit = true;
-            appender.addBarrier(() -> finishCopy(site, status));
+            commitLog.addBarrier(() -> finishCopy(site, status));
           });
     }
   }
@@ -172,7 +172,7 @@ final class Rebuilder {
     reissue.step();
     if (reissue.isFinished()
         && host.hasReached(retryExpiryNanos)
-        && partition.checkpointer().getCheckpoint().position() >= sealedPosition) {
+        && replica.getCheckpoint().position() >= sealedPosition) {
       finishRebuild();
     }
   }
@@ -203,11 +203,11 @@ final class Rebuilder {
       boolean isReissued = origin == site && sequence == range.endSequence();
       boolean isMastered = RecordFormat.getMasterSite(record, 0) == site;
       if (!isReissued && (isMastered || range.contains(origin, sequence))) {
-        appender.addCopy(
+        commitLog.addCopy(
             Change.createCopy(entry.key(), reissueRecord(record, isMastered), List.of()));
       }
     }
-    appender.addBarrier(() -> onHandled.accept(true));
+    commitLog.addBarrier(() -> onHandled.accept(true));
   }
 
   private byte[] reissueRecord(byte[] record, boolean raisesVersion) {
@@ -238,7 +238,7 @@ final class Rebuilder {
     SequenceVector base = new SequenceVector(host.settings().siteCount());
     SequenceVector target = base.copy();
     target.set(host.getSite(), range.endSequence());
-    appender.addCopyEnd(base, target, /* predecessors= */ base);
+    commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.update(
         pending ->
             pending

@@ -3,17 +3,17 @@ package io.lineal.core.membership;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.Member;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one leader's membership procedures, and passes the operator's commands to them. */
 public final class SiteLifecycle {
-  private final Partition partition;
-  private final Appender appender;
+  private final ReplicaView replica;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipController membership;
   private final Replication replication;
@@ -22,21 +22,21 @@ public final class SiteLifecycle {
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
-      Partition partition,
+      ReplicaView replica,
       long epoch,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       MembershipController membership,
       Replication replication,
       MoveSubmitter moveSubmitter) {
-    this.partition = partition;
-    this.appender = appender;
+    this.replica = replica;
+    this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
-    this.exchange = new MembershipExchange(partition, membership, replication.getSites());
+    this.exchange = new MembershipExchange(replica, membership, replication.getSites());
     this.drainer =
-        new Drainer(partition, epoch, appender, lease, membership, replication, moveSubmitter);
+        new Drainer(replica, epoch, commitLog, lease, membership, replication, moveSubmitter);
   }
 
   /** Merges the sender's membership. Returns false if {@code status} must be ignored. */
@@ -72,7 +72,7 @@ public final class SiteLifecycle {
       return;
     }
     if (rebuilder == null || !rebuilder.isCurrent()) {
-      rebuilder = new Rebuilder(partition, appender, membership, exchange, replication);
+      rebuilder = new Rebuilder(replica, commitLog, membership, exchange, replication);
     }
     if (lease.isActive()) {
       rebuilder.tick();

@@ -3,7 +3,7 @@ package io.lineal.core.partition;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 
-/** The parts of a replica that every role uses. */
+/** The parts of a replica that every role uses. Other classes get a {@link ReplicaView}. */
 public record Partition(
     Host host,
     RecordStore store,
@@ -11,7 +11,8 @@ public record Partition(
     PartitionState state,
     Applier applier,
     Checkpointer checkpointer,
-    RecordRepairer repairer) {
+    RecordRepairer repairer)
+    implements ReplicaView {
 
   /** Resumes from the store's checkpoint, or from the start of the log. */
   public static Partition open(Host host, RecordStore unfilteredStore) {
@@ -35,5 +36,20 @@ public record Partition(
         new Applier(host.scheduler(), store, records, state),
         new Checkpointer(host, store, state),
         repairer);
+  }
+
+  @Override
+  public Progress getCheckpoint() {
+    return checkpointer.getCheckpoint();
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    checkpointer.requestCheckpoint();
+  }
+
+  @Override
+  public void runAfterSubmitted(Runnable callback) {
+    applier.afterSubmitted(callback);
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionWalk {
   private static final int PAGE_BYTES = 256 << 10;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final BooleanSupplier canContinue;
   private final PageHandler handler;
   private final int firstSlot;
@@ -27,10 +27,10 @@ public final class PartitionWalk {
     void handlePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled);
   }
 
-  public PartitionWalk(Partition partition, BooleanSupplier canContinue, PageHandler handler) {
-    int index = partition.host().settings().partition();
-    int partitionCount = partition.host().settings().partitionCount();
-    this.partition = partition;
+  public PartitionWalk(ReplicaView replica, BooleanSupplier canContinue, PageHandler handler) {
+    int index = replica.host().settings().partition();
+    int partitionCount = replica.host().settings().partitionCount();
+    this.replica = replica;
     this.canContinue = canContinue;
     this.handler = handler;
     this.firstSlot = Slots.getFirstSlot(index, partitionCount);
@@ -51,7 +51,7 @@ public final class PartitionWalk {
   public void step() {
     if (!busy && position != null && canContinue.getAsBoolean()) {
       busy = true;
-      partition.store().scan(position, PAGE_BYTES, (_, _) -> true, this::handlePage);
+      replica.store().scan(position, PAGE_BYTES, (_, _) -> true, this::handlePage);
     }
   }
 
@@ -66,7 +66,7 @@ public final class PartitionWalk {
           busy = false;
           if (succeeded) {
             position = page.next();
-            partition.host().scheduler().execute(this::step);
+            replica.host().scheduler().execute(this::step);
           }
         });
   }

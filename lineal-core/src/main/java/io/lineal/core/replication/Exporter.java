@@ -1,36 +1,36 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Serves one site's subscriptions: to this site's mutations, and to any that it wants relayed. */
 final class Exporter {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
 
   Exporter(
-      Partition partition, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
-    this.partition = partition;
+      ReplicaView replica, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
+    this.replica = replica;
     this.log = log;
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
   }
 
   boolean isLagging() {
-    OutboundStream stream = streamsByOrigin.get(partition.host().getSite());
+    OutboundStream stream = streamsByOrigin.get(replica.host().getSite());
     return stream == null || stream.isLagging() || subscriber.getStatus().catchingUp();
   }
 
   /** Follows the subscriptions and acknowledgements in the subscriber's last status. */
   void updateStreams() {
     SiteStatus status = subscriber.getStatus();
-    for (int origin = 0; origin < partition.host().settings().siteCount(); origin++) {
+    for (int origin = 0; origin < replica.host().settings().siteCount(); origin++) {
       OutboundStream stream = streamsByOrigin.get(origin);
       if (stream != null && stream.isCurrent()) {
         stream.acknowledge(status.received().get(origin), status.appended().get(origin));
@@ -42,7 +42,7 @@ final class Exporter {
       }
       if (status.generations().get(origin) != 0) {
         streamsByOrigin.put(
-            origin, new OutboundStream(partition, log, onReadFailure, subscriber, origin));
+            origin, new OutboundStream(replica, log, onReadFailure, subscriber, origin));
       }
     }
     sendMutations();

@@ -3,7 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 
 /**
@@ -23,11 +23,11 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
   /** An idle log is searched again only when its bounds change. */
   private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
 
-  static FeedRetention compute(Partition partition) {
-    ReplicaSettings settings = partition.host().settings();
-    Progress progress = partition.state().getProgress();
+  static FeedRetention compute(ReplicaView replica) {
+    ReplicaSettings settings = replica.host().settings();
+    Progress progress = replica.state().getProgress();
     long expiryMillis =
-        partition.host().scheduler().getWallMillis() - settings.feedRetention().toMillis();
+        replica.host().scheduler().getWallMillis() - settings.feedRetention().toMillis();
     return new FeedRetention(
         Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS,
         computeOffset(progress.position(), progress.loggedBytes())

@@ -3,14 +3,14 @@ package io.lineal.core.replication;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,9 +29,9 @@ final class Importer implements SiteCopier {
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
   private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipView membership;
   private final Standbys standbys;
@@ -44,17 +44,17 @@ final class Importer implements SiteCopier {
   private boolean catchUpTurnScheduled;
 
   Importer(
-      Partition partition,
-      Appender appender,
+      ReplicaView replica,
+      CommitLog commitLog,
       Lease lease,
       MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver,
       List<RemoteSite> sites,
       LogTrimmer trimmer) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
     this.standbys = standbys;
@@ -62,7 +62,7 @@ final class Importer implements SiteCopier {
     this.sites = sites;
     this.trimmer = trimmer;
     this.streams =
-        sites.stream().map(site -> new InboundStream(host, appender, membership, site)).toList();
+        sites.stream().map(site -> new InboundStream(host, commitLog, membership, site)).toList();
   }
 
   /** Returns the generation of each origin's subscription at {@code source}, or 0 for none. */
@@ -104,7 +104,7 @@ final class Importer implements SiteCopier {
   void importChanges() {
     cancelCopyIfDisallowed();
     boolean imported = mayImport();
-    while (imported && appender.hasImportCapacity()) {
+    while (imported && commitLog.hasImportCapacity()) {
       imported = false;
       for (InboundStream stream : streams) {
         imported |= stream.importLiveMutations(TURN_BYTES);
@@ -123,10 +123,10 @@ final class Importer implements SiteCopier {
     }
     cancelCopyIfDisallowed();
     boolean imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
-    appender.appendCatchUpEntryIfFull();
+    commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
       imported |= stream.importMutations(TURN_BYTES);
-      appender.appendCatchUpEntryIfFull();
+      commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {
       importChanges();
@@ -148,7 +148,7 @@ final class Importer implements SiteCopier {
 
   /** X7: outrunning a standby would leave the site without one, until that had copied too. */
   private boolean hasCatchUpCapacity() {
-    return mayImport() && appender.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
+    return mayImport() && commitLog.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
   }
 
   private boolean isCopyPaused() {
@@ -200,8 +200,7 @@ final class Importer implements SiteCopier {
   /** X6: a fast copy must not fill the log, which would refuse client writes. */
   private boolean isCheckpointBehind() {
     long uncheckpointedBytes =
-        partition.state().getProgress().loggedBytes()
-            - partition.checkpointer().getCheckpoint().loggedBytes();
+        replica.state().getProgress().loggedBytes() - replica.getCheckpoint().loggedBytes();
     return uncheckpointedBytes
         > Math.max(host.settings().getExtendedRetentionBytes(), MIN_UNCHECKPOINTED_LIMIT_BYTES);
   }
@@ -256,7 +255,7 @@ final class Importer implements SiteCopier {
     if (membership.getPending().getMember(host.getSite()).isRecovering()) {
       return Optional.empty();
     }
-    SequenceVector base = partition.state().getProgress().cursor();
+    SequenceVector base = replica.state().getProgress().cursor();
     Stream<RemoteSite> candidates =
         streams.stream().anyMatch(InboundStream::isSealed)
             ? sites.stream().filter(RemoteSite::isReachable)
@@ -283,7 +282,7 @@ final class Importer implements SiteCopier {
   private void publishProgress(SiteCopy current) {
     CopyProgress progress =
         new CopyProgress(current.getBase(), current.getTarget(), copyReceiver.getRemainingSlots());
-    appender.addBarrier(
+    commitLog.addBarrier(
         () -> {
           copyReceiver.setCommittedProgress(progress);
           host.broadcast(host.getSite(), progress);
@@ -294,13 +293,13 @@ final class Importer implements SiteCopier {
   private boolean resumeCopy() {
     CopyProgress progress = copyReceiver.getCommittedProgress().orElse(null);
     if (progress == null
-        || appender.getAppended().covers(progress.target())
+        || commitLog.getAppended().covers(progress.target())
         || !isCopyAllowed(progress.base(), progress.target())
-        || !partition.state().getProgress().cursor().covers(progress.base())) {
+        || !replica.state().getProgress().cursor().covers(progress.base())) {
       return false;
     }
     SiteCopy resumed =
-        new SiteCopy(appender, sites, progress.base(), progress.target(), this::endCopy);
+        new SiteCopy(commitLog, sites, progress.base(), progress.target(), this::endCopy);
     if (resumed.getSources().isEmpty()) {
       return false;
     }
@@ -315,7 +314,7 @@ final class Importer implements SiteCopier {
   private void startCopy(RemoteSite source) {
     if (!resumeCopy()) {
       startCopy(
-          sites, partition.state().getProgress().cursor(), source.getStatus().cursor(), () -> {});
+          sites, replica.state().getProgress().cursor(), source.getStatus().cursor(), () -> {});
     }
   }
 
@@ -329,7 +328,7 @@ final class Importer implements SiteCopier {
         target);
     copy =
         new SiteCopy(
-            appender,
+            commitLog,
             sources,
             base,
             target,
@@ -348,7 +347,7 @@ final class Importer implements SiteCopier {
 
   private void endCopy() {
     LOGGER.info(
-        "Partition {} replays from {}", host.settings().partition(), appender.getAppended());
+        "Partition {} replays from {}", host.settings().partition(), commitLog.getAppended());
     copy = null;
     streams.forEach(stream -> stream.restart(stream.getSource()));
   }

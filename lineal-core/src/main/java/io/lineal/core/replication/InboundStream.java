@@ -3,7 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.Member;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
@@ -19,7 +19,7 @@ final class InboundStream {
   private static final int STALL_TIMEOUT_FACTOR = 4;
 
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final MembershipView membership;
   private final RemoteSite origin;
   private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
@@ -33,9 +33,9 @@ final class InboundStream {
   private long lastAvailableSequence;
   private boolean behind;
 
-  InboundStream(Host host, Appender appender, MembershipView membership, RemoteSite origin) {
+  InboundStream(Host host, CommitLog commitLog, MembershipView membership, RemoteSite origin) {
     this.host = host;
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.membership = membership;
     this.origin = origin;
     this.liveShare = new LiveShare(host);
@@ -57,7 +57,7 @@ final class InboundStream {
   }
 
   long getAppendedSequence() {
-    return appender.getAppended().get(origin.getSite());
+    return commitLog.getAppended().get(origin.getSite());
   }
 
   long getReceivedSequence() {
@@ -93,7 +93,7 @@ final class InboundStream {
   @Nullable Change findBlockedMutation() {
     Change next = batches.isEmpty() ? null : batches.getFirst().peek();
     return next == null
-            || appender.getAppended().covers(next.getAfterOrigin(), next.getAfterSequence())
+            || commitLog.getAppended().covers(next.getAfterOrigin(), next.getAfterSequence())
         ? null
         : next;
   }
@@ -175,8 +175,8 @@ final class InboundStream {
     while (importedBytes < maxBytes && !batches.isEmpty() && getAppendedSequence() < lastSequence) {
       ChangeReader mutations = batches.getFirst();
       Change mutation = mutations.peek();
-      if (appender.getAppended().isReadyFor(mutation)) {
-        appender.addImport(mutation);
+      if (commitLog.getAppended().isReadyFor(mutation)) {
+        commitLog.addImport(mutation);
         importedBytes += mutation.getLength();
       } else if (mutation.getSequence() > getAppendedSequence()) {
         break;

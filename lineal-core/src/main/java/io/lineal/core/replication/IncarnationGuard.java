@@ -4,8 +4,8 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 
 /**
@@ -25,7 +25,7 @@ public final class IncarnationGuard {
   private static final long MIN_REBUILD_NANOS =
       Duration.ofMillis(RecentWrites.RETENTION_MILLIS).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final RunClock clock;
   private int reportedIncarnation;
@@ -35,9 +35,9 @@ public final class IncarnationGuard {
   private long nextQueryNanos;
   private long pauseDeadlineNanos;
 
-  public IncarnationGuard(Partition partition, RunClock clock) {
-    this.partition = partition;
-    this.host = partition.host();
+  public IncarnationGuard(ReplicaView replica, RunClock clock) {
+    this.replica = replica;
+    this.host = replica.host();
     this.clock = clock;
     this.pauseDeadlineNanos = host.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
     startWait();
@@ -95,7 +95,7 @@ public final class IncarnationGuard {
   }
 
   private void handleMembership(Membership remote, boolean isCurrent) {
-    if (!partition.state().getMembership().isSameCluster(remote)) {
+    if (!replica.state().getMembership().isSameCluster(remote)) {
       return;
     }
     reportedIncarnation =
@@ -114,6 +114,6 @@ public final class IncarnationGuard {
 
   private boolean isReplaced() {
     return reportedIncarnation
-        > partition.state().getMembership().getMember(host.getSite()).incarnation();
+        > replica.state().getMembership().getMember(host.getSite()).incarnation();
   }
 }

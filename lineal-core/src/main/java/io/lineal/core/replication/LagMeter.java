@@ -3,8 +3,8 @@ package io.lineal.core.replication;
 import io.lineal.core.ReplicaStatus.SiteLag;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,9 +24,9 @@ final class LagMeter {
   private long rateStartLag;
   private long remainingMillis;
 
-  LagMeter(Partition partition, RemoteSite origin, List<RemoteSite> sites) {
-    this.host = partition.host();
-    this.state = partition.state();
+  LagMeter(ReplicaView replica, RemoteSite origin, List<RemoteSite> sites) {
+    this.host = replica.host();
+    this.state = replica.state();
     this.origin = origin;
     this.sites = sites;
     long commitMillis = state.getLastCommitTimeMillis(origin.getSite());

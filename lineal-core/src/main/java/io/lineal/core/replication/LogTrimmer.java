@@ -7,7 +7,7 @@ import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +27,7 @@ final class LogTrimmer {
 
   private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final PartitionLog.Writer log;
   private final Runnable onReadFailure;
@@ -56,25 +56,25 @@ final class LogTrimmer {
       FeedRetention feedRetention) {}
 
   LogTrimmer(
-      Partition partition,
+      ReplicaView replica,
       PartitionLog.Writer log,
       Runnable onReadFailure,
       Standbys standbys,
       List<RemoteSite> sites) {
-    this.partition = partition;
-    this.host = partition.host();
+    this.replica = replica;
+    this.host = replica.host();
     this.log = log;
     this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
     // An underestimate of the log until the first search, so that a new leader refuses no write.
-    this.trimmedBytes = partition.checkpointer().getCheckpoint().loggedBytes();
+    this.trimmedBytes = replica.getCheckpoint().loggedBytes();
     this.searchNanos = host.getNanos();
-    this.previousSequence = partition.state().getProgress().cursor().get(host.getSite());
+    this.previousSequence = replica.state().getProgress().cursor().get(host.getSite());
   }
 
   long getLogBytes() {
-    return partition.state().getProgress().loggedBytes() - trimmedBytes;
+    return replica.state().getProgress().loggedBytes() - trimmedBytes;
   }
 
   /** Returns true if little of the log is left before writes are refused. */
@@ -85,7 +85,7 @@ final class LogTrimmer {
 
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
-    long ownSequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());
+    long ownSequence = replica.getCheckpoint().cursor().get(host.getSite());
     return getLogBytes() > host.settings().getExtendedRetentionBytes()
         && searchedBounds.requiredSequence() < ownSequence;
   }
@@ -101,7 +101,7 @@ final class LogTrimmer {
     }
     searchNanos = host.getNanos();
     Bounds bounds = computeBounds();
-    previousSequence = partition.state().getProgress().cursor().get(host.getSite());
+    previousSequence = replica.state().getProgress().cursor().get(host.getSite());
     if (!bounds.equals(searchedBounds)) {
       searching = true;
       findFirstKeptEntry(bounds);
@@ -109,7 +109,7 @@ final class LogTrimmer {
   }
 
   private Bounds computeBounds() {
-    long requiredPosition = partition.checkpointer().getCheckpoint().position();
+    long requiredPosition = replica.getCheckpoint().position();
     long retainedPosition = requiredPosition;
     for (StandbyFeed feed : standbys.getFeeds()) {
       retainedPosition = Math.min(retainedPosition, feed.getCheckpointPosition());
@@ -124,12 +124,12 @@ final class LogTrimmer {
             .summaryStatistics();
     // F8: during a rebuild, the log has none of this site's mutations that the others could import.
     boolean isRebuilding =
-        partition.state().getMembership().getMember(host.getSite()).phase()
+        replica.state().getMembership().getMember(host.getSite()).phase()
             == Member.Phase.REBUILDING;
     long requiredSequence = sites.isEmpty() || isRebuilding ? Long.MAX_VALUE : sequences.getMax();
     // S7: a standby's checkpoint can already be a whole retention old when it stops.
     boolean awaitsStandby =
-        !partition.store().isFullyCached()
+        !replica.store().isFullyCached()
             && !standbys.getFeeds().stream().allMatch(StandbyFeed::isLive);
     boolean anyCatchingUp = awaitsStandby || sites.stream().anyMatch(this::isCatchingUp);
     long retentionBytes =
@@ -138,7 +138,7 @@ final class LogTrimmer {
             : host.settings().retentionBytes();
     long expiredBytes =
         getLogBytes() > retentionBytes
-            ? partition.state().getProgress().loggedBytes() - retentionBytes
+            ? replica.state().getProgress().loggedBytes() - retentionBytes
             : 0;
     return new Bounds(
         requiredPosition,
@@ -146,7 +146,7 @@ final class LogTrimmer {
         requiredSequence,
         sequences.getMin(),
         expiredBytes,
-        FeedRetention.compute(partition));
+        FeedRetention.compute(replica));
   }
 
   /** S2: the replay that follows a copy needs the log too, or another copy would follow. */
@@ -175,7 +175,7 @@ final class LogTrimmer {
   }
 
   private void trimTo(Bounds bounds, long position) {
-    if (closed || position > partition.state().getPosition()) {
+    if (closed || position > replica.state().getPosition()) {
       searching = false;
       return;
     }

@@ -9,8 +9,8 @@ import io.lineal.core.log.SendPacer;
 import io.lineal.core.log.SendWindow;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
@@ -59,14 +59,14 @@ final class OutboundStream {
   private boolean closed;
 
   OutboundStream(
-      Partition partition,
+      ReplicaView replica,
       PartitionLog.Writer log,
       Runnable onReadFailure,
       RemoteSite subscriber,
       int origin) {
-    this.host = partition.host();
-    this.state = partition.state();
-    this.replay = new LogReplay(partition, log, Transport.CATCH_UP_MESSAGE_BYTES);
+    this.host = replica.host();
+    this.state = replica.state();
+    this.replay = new LogReplay(replica, log, Transport.CATCH_UP_MESSAGE_BYTES);
     this.onReadFailure = onReadFailure;
     this.subscriber = subscriber;
     this.origin = origin;

@@ -4,14 +4,14 @@ import io.lineal.core.ReplicaStatus.SiteLag;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
@@ -20,10 +20,10 @@ import java.util.stream.IntStream;
 
 /** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
 public final class Replication {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final long logEpoch;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final CopyReceiver copyReceiver;
   private final List<RemoteSite> sites;
   private final List<Exporter> exporters;
@@ -35,42 +35,41 @@ public final class Replication {
   private long confirmedMultiSiteCount;
 
   public Replication(
-      Partition partition,
+      ReplicaView replica,
       PartitionLog.Writer log,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver) {
-    this.partition = partition;
-    this.host = partition.host();
+    this.replica = replica;
+    this.host = replica.host();
     this.logEpoch = log.getEpoch();
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.copyReceiver = copyReceiver;
     this.sites =
         IntStream.range(0, host.settings().siteCount())
             .filter(site -> site != host.getSite())
             .mapToObj(site -> new RemoteSite(host, site))
             .toList();
-    Runnable onReadFailure = () -> probeLog(appender, lease);
+    Runnable onReadFailure = () -> probeLog(commitLog, lease);
     this.exporters =
-        sites.stream().map(site -> new Exporter(partition, log, onReadFailure, site)).toList();
-    this.lagMeters = sites.stream().map(site -> new LagMeter(partition, site, sites)).toList();
+        sites.stream().map(site -> new Exporter(replica, log, onReadFailure, site)).toList();
+    this.lagMeters = sites.stream().map(site -> new LagMeter(replica, site, sites)).toList();
     this.membership = membership;
-    this.watermarkClock = new WatermarkClock(partition, appender, lease, sites);
-    this.trimmer = new LogTrimmer(partition, log, onReadFailure, standbys, sites);
+    this.watermarkClock = new WatermarkClock(replica, commitLog, lease, sites);
+    this.trimmer = new LogTrimmer(replica, log, onReadFailure, standbys, sites);
     this.importer =
-        new Importer(
-            partition, appender, lease, membership, standbys, copyReceiver, sites, trimmer);
+        new Importer(replica, commitLog, lease, membership, standbys, copyReceiver, sites, trimmer);
   }
 
   /**
    * C3: only a failed append ends a leadership. Without this one, a leader that has lost the queue
    * and takes no writes would block replay and trimming indefinitely.
    */
-  private static void probeLog(Appender appender, Lease lease) {
+  private static void probeLog(CommitLog commitLog, Lease lease) {
     if (lease.isActive()) {
-      appender.addBarrier(() -> {});
+      commitLog.addBarrier(() -> {});
     }
   }
 
@@ -150,7 +149,7 @@ public final class Replication {
       site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
       exporters.get(getIndex(status.site())).updateStreams();
       if (isCheckpointAwaited(site)) {
-        partition.checkpointer().requestCheckpoint();
+        replica.requestCheckpoint();
       }
     }
     if (newLeader) {
@@ -164,9 +163,9 @@ public final class Replication {
    */
   private boolean isCheckpointAwaited(RemoteSite site) {
     int origin = site.getSite();
-    SequenceVector checkpointed = partition.checkpointer().getCheckpoint().cursor();
+    SequenceVector checkpointed = replica.getCheckpoint().cursor();
     return site.getMember().phase() == Member.Phase.EXPORTING
-        ? !checkpointed.covers(origin, partition.state().getProgress().cursor().get(origin))
+        ? !checkpointed.covers(origin, replica.state().getProgress().cursor().get(origin))
         : site.getStatus().needsCheckpoint()
             && !checkpointed.covers(origin, site.getStatus().checkpointed().get(origin));
   }
@@ -184,8 +183,8 @@ public final class Replication {
   /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
   public void handleEntryApplied() {
     exporters.forEach(Exporter::sendMutations);
-    if (confirmedMultiSiteCount != partition.state().getMultiSiteCount()) {
-      confirmedMultiSiteCount = partition.state().getMultiSiteCount();
+    if (confirmedMultiSiteCount != replica.state().getMultiSiteCount()) {
+      confirmedMultiSiteCount = replica.state().getMultiSiteCount();
       sites.forEach(this::sendStatus);
     }
     importer.importChanges();
@@ -205,23 +204,23 @@ public final class Replication {
             host.getDeadlineClockNanos(),
             watermarkClock.getConfirmedMillis(),
             site.isReceiving(),
-            partition.state().getProgress().cursor(),
-            partition.state().getProgress().predecessors(),
-            appender.getAppended(),
+            replica.state().getProgress().cursor(),
+            replica.state().getProgress().predecessors(),
+            commitLog.getAppended(),
             importer.getReceived(),
-            partition.checkpointer().getCheckpoint().cursor(),
+            replica.getCheckpoint().cursor(),
             importer.getGenerations(site),
-            copyReceiver.isActive() || !partition.state().isServingAllKeys(),
+            copyReceiver.isActive() || !replica.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
             watermarkClock.isRequestedLocally(),
             membership.getCommitted(),
-            partition.state().getLastCommitTimeMillis(site.getSite()),
+            replica.state().getLastCommitTimeMillis(site.getSite()),
             site.getRoundTripMeter().createProbe()));
   }
 
   /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */
   private boolean isFirstCurrentSite(RemoteSite candidate) {
-    long sequence = partition.checkpointer().getCheckpoint().cursor().get(host.getSite());
+    long sequence = replica.getCheckpoint().cursor().get(host.getSite());
     return sites.stream()
         .filter(RemoteSite::isReachable)
         .max(

@@ -3,7 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.spi.Transport;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.List;
 final class SiteCopy implements CopyReceiver.Copy {
   private static final int MAX_PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES * 3 / 2;
 
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final List<RemoteSite> sites;
   private final SequenceVector base;
   private final SequenceVector target;
@@ -22,12 +22,12 @@ final class SiteCopy implements CopyReceiver.Copy {
   private record Page(ChangeReader copies, Runnable onConsumed) {}
 
   SiteCopy(
-      Appender appender,
+      CommitLog commitLog,
       List<RemoteSite> sites,
       SequenceVector base,
       SequenceVector target,
       Runnable onFinished) {
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.sites = sites;
     this.base = base;
     this.target = target;
@@ -83,7 +83,7 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void finish() {
-    appender.addCopyEnd(base, target, computePredecessors());
+    commitLog.addCopyEnd(base, target, computePredecessors());
     onFinished.run();
   }
 
@@ -111,7 +111,7 @@ final class SiteCopy implements CopyReceiver.Copy {
     int importedBytes = 0;
     while (importedBytes < maxBytes && page.copies().hasNext()) {
       importedBytes += page.copies().peek().getLength();
-      appender.addCopy(page.copies().next());
+      commitLog.addCopy(page.copies().next());
     }
     if (!page.copies().hasNext()) {
       pages.removeFirst().onConsumed().run();

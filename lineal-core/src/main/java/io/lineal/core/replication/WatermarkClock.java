@@ -1,9 +1,9 @@
 package io.lineal.core.replication;
 
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,19 +16,19 @@ public final class WatermarkClock {
   private static final long BARRIER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long REQUEST_DURATION_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final List<RemoteSite> sites;
   private long requestExpiryNanos;
   private long nextBarrierNanos;
   private long confirmedMillis;
 
-  WatermarkClock(Partition partition, Appender appender, Lease lease, List<RemoteSite> sites) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+  WatermarkClock(ReplicaView replica, CommitLog commitLog, Lease lease, List<RemoteSite> sites) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.lease = lease;
     this.sites = sites;
     this.requestExpiryNanos = host.getNanos();
@@ -54,10 +54,10 @@ public final class WatermarkClock {
     if (isRequested()
         && host.hasReached(nextBarrierNanos)
         && lease.isActive()
-        && partition.state().isServing()) {
+        && replica.state().isServing()) {
       nextBarrierNanos = host.getNanos() + BARRIER_INTERVAL_NANOS;
       long wallMillis = host.scheduler().getWallMillis();
-      appender.addBarrier(() -> confirmedMillis = wallMillis);
+      commitLog.addBarrier(() -> confirmedMillis = wallMillis);
     }
   }
 

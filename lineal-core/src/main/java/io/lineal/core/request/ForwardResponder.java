@@ -4,7 +4,7 @@ import io.lineal.core.catchup.CopySource;
 import io.lineal.core.format.Change;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
@@ -18,7 +18,7 @@ import java.util.Arrays;
 
 /** Returns the reply to a forwarded request, with fields only where the sender lacks them. */
 record ForwardResponder(
-    Partition partition, Replication replication, CopySource copySource, int node, Forward forward)
+    ReplicaView replica, Replication replication, CopySource copySource, int node, Forward forward)
     implements Responder {
 
   @Override
@@ -28,7 +28,7 @@ record ForwardResponder(
         status == Status.OK
             && forward.request() instanceof ReadRequest read
             && read.level() == ReadLevel.LATEST;
-    if (isNewer && isLatestRead && !partition.host().hasCallCapacity(node, length)) {
+    if (isNewer && isLatestRead && !replica.host().hasCallCapacity(node, length)) {
       respond(requestId, Status.OVERLOADED, 0, Bytes.EMPTY, 0);
       return;
     }
@@ -42,7 +42,7 @@ record ForwardResponder(
         awaitsStream && (forward.needsCopy() || replication.isLagging(forward.site()))
             ? createCopy()
             : Bytes.EMPTY;
-    partition
+    replica
         .host()
         .send(
             node,
@@ -53,12 +53,11 @@ record ForwardResponder(
   /** S6. Without a copy the sender waits for its stream, and then asks again. */
   private byte[] createCopy() {
     Key key = forward.request().key();
-    long handle = partition.store().find(key);
-    if (handle < 0
-        || !partition.host().hasCallCapacity(node, partition.records().getLength(handle))) {
+    long handle = replica.store().find(key);
+    if (handle < 0 || !replica.host().hasCallCapacity(node, replica.records().getLength(handle))) {
       return Bytes.EMPTY;
     }
-    Change copy = copySource.createCopy(key, partition.records().copyRecord(handle));
+    Change copy = copySource.createCopy(key, replica.records().copyRecord(handle));
     return copy == null ? Bytes.EMPTY : copy.bytes();
   }
 }

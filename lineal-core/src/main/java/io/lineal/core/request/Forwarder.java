@@ -1,7 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
@@ -28,7 +28,7 @@ final class Forwarder {
 
   private final Host host;
   private final long epoch;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final Replication replication;
   private final PendingCalls calls;
@@ -36,13 +36,13 @@ final class Forwarder {
   Forwarder(
       Host host,
       long epoch,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       Replication replication,
       PendingCalls calls) {
     this.host = host;
     this.epoch = epoch;
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
     this.calls = calls;
@@ -181,12 +181,12 @@ final class Forwarder {
   /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild. */
   private void importCopy(Change copy) {
     if (lease.isActive()
-        && appender.hasRecordCopyCapacity()
+        && commitLog.hasRecordCopyCapacity()
         && !replication
             .getMembership()
             .getPending()
             .isRetired(copy.getOrigin(), copy.getSequence())) {
-      appender.addCopy(copy);
+      commitLog.addCopy(copy);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.lineal.core.request;
 
-import io.lineal.core.log.Appender;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.log.CommitLog;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** A leader's unanswered calls: what each waits for, and the one reply that ends it. */
 final class PendingCalls {
 
-  private final Partition partition;
-  private final Appender appender;
+  private final ReplicaView replica;
+  private final CommitLog commitLog;
   private final Consumer<Call> router;
   private final CallSchedule schedule;
   private final Map<Key, Set<Call>> watchersByKey = new HashMap<>();
@@ -33,14 +33,14 @@ final class PendingCalls {
   private final CallBudget budget;
   private long nextForwardId;
 
-  PendingCalls(Partition partition, Appender appender, Consumer<Call> router) {
-    this.partition = partition;
-    this.appender = appender;
+  PendingCalls(ReplicaView replica, CommitLog commitLog, Consumer<Call> router) {
+    this.replica = replica;
+    this.commitLog = commitLog;
     this.router = router;
-    this.schedule = new CallSchedule(partition.host());
-    this.budget = new CallBudget(partition.host().settings().memoryLimits());
+    this.schedule = new CallSchedule(replica.host());
+    this.budget = new CallBudget(replica.host().settings().memoryLimits());
     // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
-    this.nextForwardId = partition.host().settings().incarnation();
+    this.nextForwardId = replica.host().settings().incarnation();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */
@@ -97,7 +97,7 @@ final class PendingCalls {
     if (!call.watchingKey) {
       call.watchingKey = true;
       watchersByKey.computeIfAbsent(call.getKey(), _ -> new LinkedHashSet<>()).add(call);
-      appender.expediteImports();
+      commitLog.expediteImports();
     }
   }
 
@@ -133,7 +133,7 @@ final class PendingCalls {
   /** Routes {@code call} again once everything ordered so far, and one later entry, is applied. */
   void awaitBarrier(Call call) {
     suspend(call);
-    appender.addBarrier(
+    commitLog.addBarrier(
         () -> {
           call.confirmByBarrier();
           resume(call);
@@ -146,13 +146,13 @@ final class PendingCalls {
       return;
     }
     suspend(call);
-    long startNanos = partition.host().getNanos();
-    partition
+    long startNanos = replica.host().getNanos();
+    replica
         .store()
         .load(
             call.getKey(),
             () -> {
-              loadLimiter.finishLoad(partition.host().getNanos() - startNanos);
+              loadLimiter.finishLoad(replica.host().getNanos() - startNanos);
               resume(call);
             });
   }
@@ -192,7 +192,7 @@ final class PendingCalls {
 
   void replyWithRecord(Call call, long handle) {
     if (finishCall(call)) {
-      partition.records().respond(handle, call.request.requestId(), call.responder);
+      replica.records().respond(handle, call.request.requestId(), call.responder);
     }
   }
 
@@ -206,7 +206,7 @@ final class PendingCalls {
 
   /** After a step of the wall clock the sender may have time left, so it is told to retry. */
   void failExpired(Call call) {
-    boolean hasJumped = partition.host().scheduler().getDeadlineClock().hasJumpedRecently();
+    boolean hasJumped = replica.host().scheduler().getDeadlineClock().hasJumpedRecently();
     fail(call, hasJumped ? Status.NOT_LEADER : Status.DEADLINE_EXCEEDED);
   }
 

@@ -1,7 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.log.SendPacer;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 
 /**
  * Answers waiting reads. One commit can release thousands of them, so large records are sent in
@@ -10,21 +10,21 @@ import io.lineal.core.partition.Partition;
 final class RecordReplier {
   private static final int MAX_UNPACED_BYTES = 16 << 10;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final PendingCalls calls;
   private final SendPacer pacer;
   private final CallQueue queue;
 
-  RecordReplier(Partition partition, PendingCalls calls) {
-    this.partition = partition;
+  RecordReplier(ReplicaView replica, PendingCalls calls) {
+    this.replica = replica;
     this.calls = calls;
-    this.pacer = new SendPacer(partition.host().scheduler(), this::resumeCalls);
-    this.queue = new CallQueue(partition.host(), calls, pacer::isOpen);
+    this.pacer = new SendPacer(replica.host().scheduler(), this::resumeCalls);
+    this.queue = new CallQueue(replica.host(), calls, pacer::isOpen);
   }
 
   /** Replies with the record at {@code handle}, or has {@code call} routed again later. */
   void replyWithRecord(Call call, long handle) {
-    int length = partition.records().getLength(handle);
+    int length = replica.records().getLength(handle);
     if (length <= MAX_UNPACED_BYTES) {
       calls.replyWithRecord(call, handle);
     } else if (queue.admitOrEnqueue(call)) {

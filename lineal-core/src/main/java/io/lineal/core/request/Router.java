@@ -1,19 +1,19 @@
 package io.lineal.core.request;
 
 import io.lineal.core.catchup.CopySource;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.RemoteCommit;
-import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
@@ -33,11 +33,11 @@ import io.lineal.protocol.WriteRequest;
  * particular event, or have timed out: see {@link CallState}.
  */
 public final class Router {
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final Records records;
 
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Lease lease;
   private final Replication replication;
   private final CopySource copySource;
@@ -48,30 +48,30 @@ public final class Router {
   private boolean renewingLease;
 
   public Router(
-      Partition partition,
+      ReplicaView replica,
       long epoch,
-      Appender appender,
+      CommitLog commitLog,
       Lease lease,
       Replication replication,
       CopySource copySource) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.records = partition.records();
+    this.replica = replica;
+    this.host = replica.host();
+    this.records = replica.records();
 
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
     this.copySource = copySource;
-    this.calls = new PendingCalls(partition, appender, this::routeCall);
-    this.replier = new RecordReplier(partition, calls);
-    this.sequencer = new Sequencer(partition, appender, replication, calls);
-    this.forwarder = new Forwarder(host, epoch, appender, lease, replication, calls);
+    this.calls = new PendingCalls(replica, commitLog, this::routeCall);
+    this.replier = new RecordReplier(replica, calls);
+    this.sequencer = new Sequencer(replica, commitLog, replication, calls);
+    this.forwarder = new Forwarder(host, epoch, commitLog, lease, replication, calls);
   }
 
   public void handleRequest(Request request, Responder responder) {
     if (request instanceof ReadRequest read && read.level() != ReadLevel.LATEST) {
-      long handle = partition.store().find(read.key());
-      if (handle != RecordStore.NOT_CACHED
+      long handle = replica.store().find(read.key());
+      if (handle != RecordReader.NOT_CACHED
           && hasReadableVersion(read, handle)
           && isLevelMet(read)) {
         records.respond(handle, read.requestId(), responder);
@@ -87,8 +87,8 @@ public final class Router {
   }
 
   public void handleForward(int node, Forward forward) {
-    Responder responder = new ForwardResponder(partition, replication, copySource, node, forward);
-    if (forward.receiverEpoch() != replication.getEpoch() || !partition.state().isServing()) {
+    Responder responder = new ForwardResponder(replica, replication, copySource, node, forward);
+    if (forward.receiverEpoch() != replication.getEpoch() || !replica.state().isServing()) {
       // T2: the deadline is on another process's clock. A new log may have its epoch (F8).
       responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       return;
@@ -150,14 +150,14 @@ public final class Router {
     if (host.isExpired(call.request.deadlineNanos())) {
       calls.failExpired(call); // T2
     }
-    if (!calls.tryStartRouting(call) || !partition.state().isServing()) {
+    if (!calls.tryStartRouting(call) || !replica.state().isServing()) {
       return;
     }
-    long handle = partition.store().find(call.getKey());
-    if (handle == RecordStore.NOT_CACHED) {
+    long handle = replica.store().find(call.getKey());
+    if (handle == RecordReader.NOT_CACHED) {
       handle = findOutline(call);
     }
-    if (handle == RecordStore.NOT_CACHED) {
+    if (handle == RecordReader.NOT_CACHED) {
       loadRecord(call);
       return;
     }
@@ -178,7 +178,7 @@ public final class Router {
         || write.operation().readsField()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
         || write.siteCount() > 1) {
-      return RecordStore.NOT_CACHED;
+      return RecordReader.NOT_CACHED;
     }
     boolean isUpdate = write.operation() == Operation.UPDATE;
     return records.findOutline(
@@ -238,12 +238,12 @@ public final class Router {
   }
 
   private boolean hasReadableVersion(ReadRequest read, long handle) {
-    if (read.minVersion() == 0 && partition.state().isServingAllKeys()) {
+    if (read.minVersion() == 0 && replica.state().isServingAllKeys()) {
       return true;
     }
     byte[] header = records.peekHeader(handle);
     return RecordFormat.getVersion(header, 0) >= read.minVersion()
-        && (partition.state().isServingAllKeys() || partition.state().isMaster(header));
+        && (replica.state().isServingAllKeys() || replica.state().isMaster(header));
   }
 
   /** Renews the lease before it expires, so that steady reads never wait for a commit. */
@@ -254,7 +254,7 @@ public final class Router {
     long remainingNanos = lease.getRemainingNanos();
     if (lease.needsRenewal(remainingNanos) && lease.isActive() && !renewingLease) {
       renewingLease = true;
-      appender.addBarrier(() -> renewingLease = false);
+      commitLog.addBarrier(() -> renewingLease = false);
     }
     return remainingNanos > 0;
   }
@@ -292,7 +292,7 @@ public final class Router {
       return false;
     }
     if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
-      return partition.state().isMaster(header); // B6: otherwise it waits for earlier inserts.
+      return replica.state().isMaster(header); // B6: otherwise it waits for earlier inserts.
     }
     if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);

@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.RecordReader;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayDeque;
@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 public final class ScanQueue {
   private static final int MAX_RUNNING_COUNT = 8;
 
-  private final RecordStore store;
+  private final RecordReader store;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private int runningCount;
 
-  public ScanQueue(RecordStore store) {
+  public ScanQueue(RecordReader store) {
     this.store = store;
   }
 

@@ -2,17 +2,17 @@ package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.HotKeyLimiter;
-import io.lineal.core.partition.Partition;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
-import io.lineal.core.spi.RecordStore;
+import io.lineal.core.spi.RecordReader;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -31,9 +31,9 @@ final class Sequencer {
   // Bounds the search for a pending duplicate, and the write IDs of a move.
   private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Replication replication;
   private final PendingCalls calls;
   private final MovePolicy movePolicy;
@@ -46,14 +46,14 @@ final class Sequencer {
   private final long maxOrderedBytes;
   private long orderedBytes;
 
-  Sequencer(Partition partition, Appender appender, Replication replication, PendingCalls calls) {
-    this.partition = partition;
-    this.host = partition.host();
-    this.appender = appender;
+  Sequencer(ReplicaView replica, CommitLog commitLog, Replication replication, PendingCalls calls) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
     this.replication = replication;
     this.calls = calls;
     this.movePolicy = new MovePolicy(host, replication);
-    this.hotKeyLimiter = partition.state().getHotKeyLimiter();
+    this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(host);
     this.waitingWrites = new CallQueue(host, calls, this::hasCapacity);
     this.maxOrderedBytes = host.settings().memoryLimits().getOrderedBytes();
@@ -82,7 +82,7 @@ final class Sequencer {
   }
 
   private boolean hasCapacity() {
-    return orderedBytes < maxOrderedBytes && appender.hasWriteCapacity() && logSpace.hasCapacity();
+    return orderedBytes < maxOrderedBytes && commitLog.hasWriteCapacity() && logSpace.hasCapacity();
   }
 
   /** O6: a key that holds half of the capacity waits in a queue of its own, and delays no other. */
@@ -100,9 +100,9 @@ final class Sequencer {
 
   /** Handles a write whose committed record, at {@code handle}, names this site as the master. */
   void handleWrite(Call call, WriteRequest write, long handle) {
-    RecentWrite duplicate = partition.state().getRecentWrites().find(write.key(), write.writeId());
+    RecentWrite duplicate = replica.state().getRecentWrites().find(write.key(), write.writeId());
     if (duplicate != null) {
-      acknowledgeDuplicate(call, write, duplicate, partition.records().peekHeader(handle));
+      acknowledgeDuplicate(call, write, duplicate, replica.records().peekHeader(handle));
       return;
     }
     byte[] pending = overlay.findRecord(write.key());
@@ -117,7 +117,7 @@ final class Sequencer {
       calls.awaitBarrier(call);
       return;
     }
-    byte[] header = pending == null ? partition.records().peekHeader(handle) : pending;
+    byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
     if (WriteEffect.isConditionMet(write, header)
         && (!admitOrAwaitNewMaster(call, write)
             || (pending != null && !admitOrEnqueueForKey(call))
@@ -157,15 +157,15 @@ final class Sequencer {
   /** An update merges into a new array, so it needs no copy of the committed record. */
   private byte[] peekCommitted(WriteRequest write, long handle) {
     return write.operation().isPartial()
-        ? partition.records().peekRecord(handle)
+        ? replica.records().peekRecord(handle)
         : copyCommitted(write, handle);
   }
 
   /** Returns the committed record, or only its header if {@code write} does not need its fields. */
   private byte[] copyCommitted(WriteRequest write, long handle) {
-    byte[] header = partition.records().peekHeader(handle);
+    byte[] header = replica.records().peekHeader(handle);
     return WriteEffect.needsFields(write, header)
-        ? partition.records().copyRecord(handle)
+        ? replica.records().copyRecord(handle)
         : header.clone();
   }
 
@@ -174,7 +174,7 @@ final class Sequencer {
     if (pending != null) {
       return RecordFormat.getMasterSite(pending, 0) != host.getSite();
     }
-    return handle == RecordStore.ABSENT && isInsertRecordMoving();
+    return handle == RecordReader.ABSENT && isInsertRecordMoving();
   }
 
   private boolean isInsertRecordMoving() {
@@ -246,7 +246,7 @@ final class Sequencer {
             : RecordFormat.getVersion(previous, 0) + 1;
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(
-        record, host.getSite(), appender.getAppended().get(host.getSite()) + 1);
+        record, host.getSite(), commitLog.getAppended().get(host.getSite()) + 1);
     RecordFormat.setWriter(
         record,
         call.clientSite,
@@ -266,7 +266,7 @@ final class Sequencer {
     orderedBytes += heldBytes;
     logSpace.countBytes(mutation.getLength());
     LocalCommit result = LocalCommit.create(write, record, effect.result());
-    appender.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
+    commitLog.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
   }
 
   private static boolean isInsert(byte[] previous) {
@@ -274,7 +274,7 @@ final class Sequencer {
   }
 
   private @Nullable List<RecentWrite> collectRecentWrites(Key key) {
-    List<RecentWrite> committed = partition.state().getRecentWrites().collect(key);
+    List<RecentWrite> committed = replica.state().getRecentWrites().collect(key);
     movePolicy.recordMove(
         key, committed == null ? Change.MAX_RECENT_WRITE_COUNT : committed.size());
     if (committed == null) {

@@ -1,7 +1,7 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Partition;
-import io.lineal.core.spi.RecordStore;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
@@ -11,28 +11,28 @@ import io.lineal.protocol.Status;
 public final class StaleReader {
   private static final int MAX_PENDING_LOADS = 10_000;
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private int pendingLoadCount;
 
-  public StaleReader(Partition partition) {
-    this.partition = partition;
+  public StaleReader(ReplicaView replica) {
+    this.replica = replica;
   }
 
   public void handleRead(ReadRequest read, Responder responder) {
-    long handle = partition.store().find(read.key());
-    if (handle != RecordStore.NOT_CACHED) {
-      if (partition.records().getVersion(handle) >= read.minVersion()) {
-        partition.records().respond(handle, read.requestId(), responder);
+    long handle = replica.store().find(read.key());
+    if (handle != RecordReader.NOT_CACHED) {
+      if (replica.records().getVersion(handle) >= read.minVersion()) {
+        replica.records().respond(handle, read.requestId(), responder);
       } else {
         responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       }
-    } else if (partition.host().isExpired(read.deadlineNanos())) {
+    } else if (replica.host().isExpired(read.deadlineNanos())) {
       responder.respond(read.requestId(), Status.DEADLINE_EXCEEDED, 0, Bytes.EMPTY, 0);
     } else if (pendingLoadCount == MAX_PENDING_LOADS) {
       responder.respond(read.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
     } else {
       pendingLoadCount++;
-      partition
+      replica
           .store()
           .load(
               read.key(),

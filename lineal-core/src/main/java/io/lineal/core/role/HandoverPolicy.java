@@ -4,7 +4,7 @@ import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ final class HandoverPolicy {
   // Lets a returning node warm its cache before it takes its partitions back.
   private static final long DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final Host host;
   private final ReplicaHealth health;
   private final Standbys standbys;
@@ -22,9 +22,9 @@ final class HandoverPolicy {
   private long balancedNanos;
 
   HandoverPolicy(
-      Partition partition, ReplicaHealth health, Standbys standbys, long recoveredPosition) {
-    this.partition = partition;
-    this.host = partition.host();
+      ReplicaView replica, ReplicaHealth health, Standbys standbys, long recoveredPosition) {
+    this.replica = replica;
+    this.host = replica.host();
     this.health = health;
     this.standbys = standbys;
     this.recoveredPosition = recoveredPosition;
@@ -33,7 +33,7 @@ final class HandoverPolicy {
 
   /** Returns the standby that should lead now, or null. Runs once per tick. */
   @Nullable Integer selectSuccessor() {
-    long missingCount = partition.state().getProgress().countMissingImports();
+    long missingCount = replica.state().getProgress().countMissingImports();
     // B5: that standby can serve records for which this replica would have to wait.
     Integer moreComplete = standbys.findSuccessor(feed -> isFit(feed, missingCount - 1));
     if (moreComplete != null) {

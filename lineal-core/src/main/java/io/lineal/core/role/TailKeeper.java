@@ -2,9 +2,9 @@ package io.lineal.core.role;
 
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.RunClock;
-import io.lineal.core.log.Appender;
+import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Standbys;
-import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 
 /**
@@ -18,36 +18,36 @@ final class TailKeeper {
   private static final long MAX_SILENCE_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Partition partition;
+  private final ReplicaView replica;
   private final ReplicaHealth health;
-  private final Appender appender;
+  private final CommitLog commitLog;
   private final Standbys standbys;
   private long position;
   private long requestCount;
   private long requestNanos;
 
-  TailKeeper(Partition partition, ReplicaHealth health, Appender appender, Standbys standbys) {
-    this.partition = partition;
+  TailKeeper(ReplicaView replica, ReplicaHealth health, CommitLog commitLog, Standbys standbys) {
+    this.replica = replica;
     this.health = health;
-    this.appender = appender;
+    this.commitLog = commitLog;
     this.standbys = standbys;
-    this.requestCount = partition.host().metrics().requests;
+    this.requestCount = replica.host().metrics().requests;
     this.requestNanos = health.getClock().getNanos() - REQUEST_TIMEOUT_NANOS;
   }
 
   /** Runs once per tick while the lease is active. */
   void tick() {
-    if (requestCount != partition.host().metrics().requests) {
-      requestCount = partition.host().metrics().requests;
+    if (requestCount != replica.host().metrics().requests) {
+      requestCount = replica.host().metrics().requests;
       requestNanos = health.getClock().getNanos();
     }
-    boolean isIdle = position == partition.state().getPosition() && appender.isIdle();
-    position = partition.state().getPosition();
+    boolean isIdle = position == replica.state().getPosition() && commitLog.isIdle();
+    position = replica.state().getPosition();
     if (isIdle
         && standbys.isAnySilent(MIN_SILENCE_NANOS, MAX_SILENCE_NANOS)
         && !health.isImpaired()
         && isReached()) {
-      appender.addBarrier(() -> {});
+      commitLog.addBarrier(() -> {});
     }
   }
 

@@ -1,8 +1,6 @@
 package io.lineal.core.spi;
 
 import io.lineal.protocol.Key;
-import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.ScanPosition;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,19 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A store never returns a damaged or rolled-back value. For a record that it cannot read, it
  * returns a {@linkplain io.lineal.protocol.RecordFormat#createDamaged stand-in}.
  */
-public interface RecordStore {
-  /** The result of {@link #find} for a key that was never stored. */
-  long ABSENT = -1;
-
-  /** The result of {@link #find} if the answer needs {@link #load}. */
-  long NOT_CACHED = -2;
-
-  /**
-   * Returns {@link #ABSENT}, {@link #NOT_CACHED} or a non-negative handle. A handle is valid until
-   * the next {@link #put} or the end of the current task.
-   */
-  long find(Key key);
-
+public interface RecordStore extends RecordReader {
   /** Hints that these keys are about to be used, so that their CPU cache misses can overlap. */
   default void prefetch(List<Key> keys) {}
 
@@ -65,18 +51,10 @@ public interface RecordStore {
   void putDelta(Key key, byte[] source, int sourceOffset, int length);
 
   /**
-   * Caches {@code key} or its absence. While {@code onCached} runs, {@link #find} knows the key.
-   */
-  void load(Key key, Runnable onCached);
-
-  /**
    * Returns true while unflushed values fill the cache. The caller then postpones further changes,
    * and the store writes values back by itself until this is false.
    */
   boolean isFull();
-
-  /** Returns true if a scan needs no disk read. */
-  boolean isFullyCached();
 
   /** Returns true while the disk fails writes, or is very late with an operation. */
   default boolean isDiskStalled() {
@@ -88,30 +66,6 @@ public interface RecordStore {
    * {@link #find} can return one that was loaded, and must not use the store.
    */
   void setDamageListener(Consumer<Key> listener);
-
-  /**
-   * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each
-   * key in the page's range that exists now is tested with its current or a later value.
-   */
-  default void scan(
-      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
-    scan(from, /* minAddress= */ 0, maxBytes, filter, onPage);
-  }
-
-  /** Like the other {@code scan}, without the keys that are stored below {@code minAddress}. */
-  void scan(
-      ScanPosition from,
-      long minAddress,
-      int maxBytes,
-      MutationFilter filter,
-      Consumer<ScanPage> onPage);
-
-  /**
-   * Returns the current values of the next keys by their address in the files, which takes few disk
-   * reads. A key's address only grows, so a key may be returned again. The scan may finish at any
-   * address, and does so before a damaged record: {@link #scan} has the remaining keys.
-   */
-  void scanFiles(FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage);
 
   /**
    * Makes every earlier change durable, spreading the work over about {@code durationNanos}. At
@@ -127,10 +81,4 @@ public interface RecordStore {
 
   /** Returns the metadata that the store held when it was opened, or null if it had none. */
   byte @Nullable [] getInitialMetadata();
-
-  /** Selects records by the mutation that produced them. It may be called on any thread. */
-  @FunctionalInterface
-  interface MutationFilter {
-    boolean accepts(int origin, long sequence);
-  }
 }

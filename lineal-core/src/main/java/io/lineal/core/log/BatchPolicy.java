@@ -1,0 +1,78 @@
+package io.lineal.core.log;
+
+import io.lineal.core.partition.Host;
+import java.time.Duration;
+
+/**
+ * Decides when the {@link Appender}'s open entry ends, and how many entries may be uncommitted.
+ *
+ * <p>The queue's CPU cost follows the number of entries, so the pause between entries grows with
+ * the load, from none for a lone request to the configured append interval. Imports that no request
+ * waits for are postponed further, so that most join an entry that is needed anyway
+ * (journal/fixed-cost.md).
+ */
+final class BatchPolicy {
+  private static final int TARGET_ENTRY_BYTES = 512 << 10;
+  private static final int MAX_UNCOMMITTED_ENTRIES = 8;
+  private static final int MAX_UNCOMMITTED_BYTES = 3 << 20;
+
+  /** Adds at most this to the replication lag, whose limit is 100 ms. */
+  private static final long IMPORT_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** From this size on, an entry's fixed cost is small, and a backlog must not be slowed. */
+  private static final int MAX_POSTPONED_IMPORT_BYTES = 32 << 10;
+
+  private final Host host;
+  private final AppendPause pause;
+  private long lastSealNanos;
+
+  BatchPolicy(Host host) {
+    this.host = host;
+    this.pause = new AppendPause(host.settings().appendInterval());
+    this.lastSealNanos = host.getNanos();
+  }
+
+  static boolean isEntryFull(int entryBytes) {
+    return entryBytes >= TARGET_ENTRY_BYTES;
+  }
+
+  static boolean mayPostponeImports(int importBytes) {
+    return importBytes <= MAX_POSTPONED_IMPORT_BYTES;
+  }
+
+  static boolean hasAppendCapacity(int uncommittedCount, long uncommittedBytes) {
+    return uncommittedCount < MAX_UNCOMMITTED_ENTRIES && uncommittedBytes < MAX_UNCOMMITTED_BYTES;
+  }
+
+  /** Records that a request awaits the open entry. */
+  void recordRequest() {
+    pause.recordRequest(host.getNanos());
+  }
+
+  void recordSeal(int itemCount) {
+    pause.recordEntry(itemCount);
+    lastSealNanos = host.getNanos();
+  }
+
+  /** The longer wait begins only after the usual one, so a busy leader sets one timer per entry. */
+  long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
+    long intervalNanos = host.settings().appendInterval().toNanos();
+    long dueNanos =
+        intervalNanos == 0 || (!hasUncommittedEntry && pause.getNanos() < intervalNanos)
+            ? lastSealNanos + pause.getNanos()
+            : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
+    return isAwaited || !host.hasReached(dueNanos)
+        ? dueNanos
+        : lastSealNanos + IMPORT_INTERVAL_NANOS;
+  }
+
+  /**
+   * Makes the busy leaders of one machine and site append together, so that a queue node syncs once
+   * for several of them. Sites that share a machine take turns.
+   */
+  private long roundToSitePhase(long nanos, long periodNanos) {
+    long phaseNanos = periodNanos * host.getSite() / host.settings().siteCount();
+    long latestNanos = nanos + periodNanos / 2;
+    return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
+  }
+}

@@ -1,0 +1,59 @@
+package io.lineal.core.spi;
+
+import io.lineal.protocol.Key;
+import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
+import java.util.function.Consumer;
+
+/** The operations of a {@link RecordStore} that find records and change none. */
+public interface RecordReader {
+  /** The result of {@link #find} for a key that was never stored. */
+  long ABSENT = -1;
+
+  /** The result of {@link #find} if the answer needs {@link #load}. */
+  long NOT_CACHED = -2;
+
+  /**
+   * Returns {@link #ABSENT}, {@link #NOT_CACHED} or a non-negative handle. A handle is valid until
+   * the next {@link RecordStore#put} or the end of the current task.
+   */
+  long find(Key key);
+
+  /**
+   * Caches {@code key} or its absence. While {@code onCached} runs, {@link #find} knows the key.
+   */
+  void load(Key key, Runnable onCached);
+
+  /** Returns true if a scan needs no disk read. */
+  boolean isFullyCached();
+
+  /**
+   * Returns the next records in key order, about {@code maxBytes} at most, after bounded work. Each
+   * key in the page's range that exists now is tested with its current or a later value.
+   */
+  default void scan(
+      ScanPosition from, int maxBytes, MutationFilter filter, Consumer<ScanPage> onPage) {
+    scan(from, /* minAddress= */ 0, maxBytes, filter, onPage);
+  }
+
+  /** Like the other {@code scan}, without the keys that are stored below {@code minAddress}. */
+  void scan(
+      ScanPosition from,
+      long minAddress,
+      int maxBytes,
+      MutationFilter filter,
+      Consumer<ScanPage> onPage);
+
+  /**
+   * Returns the current values of the next keys by their address in the files, which takes few disk
+   * reads. A key's address only grows, so a key may be returned again. The scan may finish at any
+   * address, and does so before a damaged record: {@link #scan} has the remaining keys.
+   */
+  void scanFiles(FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage);
+
+  /** Selects records by the mutation that produced them. It may be called on any thread. */
+  @FunctionalInterface
+  interface MutationFilter {
+    boolean accepts(int origin, long sequence);
+  }
+}
