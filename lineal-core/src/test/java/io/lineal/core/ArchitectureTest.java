@@ -10,6 +10,11 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.lineal.core.format.Membership;
+import io.lineal.core.log.Appender;
+import io.lineal.core.membership.MembershipController;
+import io.lineal.core.partition.Partition;
+import io.lineal.core.spi.RecordStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -71,6 +76,29 @@ class ArchitectureTest {
         .resideOutsideOfPackage(ROOT)
         .should()
         .dependOnClassesThat(belongToAnyOf(Replica.class, PartitionReplica.class))
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheControllerChangesTheMembership() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(MembershipController.class)
+        .should()
+        .callMethod(Appender.class, "setMembership", Membership.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void partsOfALeaderUseOnlyCommitLogAndReplicaView() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            qualifyPackages(LAYERS.subList(LAYERS.indexOf("catchup"), LAYERS.indexOf("role"))))
+        .and()
+        .doNotBelongToAnyOf(MembershipController.class)
+        .should()
+        .dependOnClassesThat(belongToAnyOf(Appender.class, Partition.class, RecordStore.class))
         .check(CLASSES);
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.core.membership;
 
+import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
@@ -13,7 +14,6 @@ import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
-import io.lineal.core.replication.SiteCopier;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ final class Rebuilder {
   private final Host host;
   private final CommitLog commitLog;
   private final MembershipController membership;
-  private final SiteCopier copier;
+  private final SiteCopyCoordinator copier;
   private final MembershipExchange exchange;
   private final List<RemoteSite> sites;
   private final List<RemoteSite> unmergedSites;
@@ -84,7 +84,7 @@ final class Rebuilder {
     this.member = membership.getOwnMember();
     this.reissue =
         new PartitionWalk(
-            replica, () -> isCurrent() && copier.hasCopyCapacity(), this::reissuePage);
+            replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
     this.merged = new SequenceVector(host.settings().siteCount());
   }
 

@@ -1,33 +1,25 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
-import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
-final class Importer implements SiteCopier {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Importer.class);
-
+final class Importer {
   private static final int TURN_BYTES = 64 << 10;
-  private static final int COPY_RANGE_COUNT = 48;
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
-  private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final ReplicaView replica;
   private final Host host;
@@ -35,12 +27,10 @@ final class Importer implements SiteCopier {
   private final Lease lease;
   private final MembershipView membership;
   private final Standbys standbys;
-  private final CopyReceiver copyReceiver;
+  private final SiteCopyCoordinator copier;
   private final List<RemoteSite> sites;
   private final LogTrimmer trimmer;
   private final List<InboundStream> streams;
-  private @Nullable SiteCopy copy;
-  private long copySourceNanos;
   private boolean catchUpTurnScheduled;
 
   Importer(
@@ -58,7 +48,9 @@ final class Importer implements SiteCopier {
     this.lease = lease;
     this.membership = membership;
     this.standbys = standbys;
-    this.copyReceiver = copyReceiver;
+    this.copier =
+        new SiteCopyCoordinator(
+            replica, commitLog, lease, membership, copyReceiver, sites, this::restartStreams);
     this.sites = sites;
     this.trimmer = trimmer;
     this.streams =
@@ -102,7 +94,7 @@ final class Importer implements SiteCopier {
    * others. X7: a backlog or a copy is left to the background.
    */
   void importChanges() {
-    cancelCopyIfDisallowed();
+    copier.cancelCopyIfDisallowed();
     boolean imported = mayImport();
     while (imported && commitLog.hasImportCapacity()) {
       imported = false;
@@ -121,8 +113,8 @@ final class Importer implements SiteCopier {
     if (!hasCatchUpCapacity()) {
       return; // The commit, status or tick that ends this condition schedules the next turn.
     }
-    cancelCopyIfDisallowed();
-    boolean imported = copy != null && !isCopyPaused() && copy.importRecords(TURN_BYTES);
+    copier.cancelCopyIfDisallowed();
+    boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(TURN_BYTES);
     commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
       imported |= stream.importMutations(TURN_BYTES);
@@ -139,7 +131,7 @@ final class Importer implements SiteCopier {
         return true;
       }
     }
-    return copy != null && copy.hasPages();
+    return copier.hasPages();
   }
 
   private boolean mayImport() {
@@ -155,12 +147,6 @@ final class Importer implements SiteCopier {
     return trimmer.isNearlyFull() && hasCurrentSite();
   }
 
-  private void cancelCopyIfDisallowed() {
-    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
-      cancelCopy();
-    }
-  }
-
   /**
    * Returns true if a site can checkpoint this site's mutations, which frees the log (S4). Full
    * sites that all waited for each other would never catch up.
@@ -169,32 +155,12 @@ final class Importer implements SiteCopier {
     return sites.stream().anyMatch(site -> site.isReachable() && !site.getStatus().catchingUp());
   }
 
-  @Override
-  public boolean hasCopyCapacity() {
+  boolean hasCopyCapacity() {
     return mayImport() && !standbys.isAnyBacklogged() && !isCopyPaused();
   }
 
-  @Override
-  public boolean isCopying() {
-    return copy != null;
-  }
-
-  @Override
-  public double getCopyProgress() {
-    return isCopying() ? copyReceiver.getProgress() : 0;
-  }
-
-  @Override
-  public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
-    for (RemoteSite site : sites) {
-      int origin = site.getSite();
-      if (membership
-          .getPending()
-          .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
-        return false;
-      }
-    }
-    return true;
+  SiteCopyCoordinator getCopier() {
+    return copier;
   }
 
   /** X6: a fast copy must not fill the log, which would refuse client writes. */
@@ -211,15 +177,10 @@ final class Importer implements SiteCopier {
       stream.restartIfStalled();
       stream.sampleBacklog();
     }
-    if (copy == null) {
-      findCopySource().ifPresent(this::startCopy);
-    } else if (!copy.getSources().isEmpty()) {
-      copySourceNanos = host.getNanos();
-      if (lease.isActive()) {
-        publishProgress(copy);
-      }
-    } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
-      cancelCopy();
+    if (copier.isCopying()) {
+      copier.tick();
+    } else {
+      findCopySource().ifPresent(copier::startOrResumeCopy);
     }
     importChanges();
   }
@@ -260,7 +221,9 @@ final class Importer implements SiteCopier {
         streams.stream().anyMatch(InboundStream::isSealed)
             ? sites.stream().filter(RemoteSite::isReachable)
             : streams.stream().filter(this::needsCopy).map(InboundStream::getSource);
-    return candidates.filter(site -> isCopyAllowed(base, site.getStatus().cursor())).findFirst();
+    return candidates
+        .filter(site -> copier.isCopyAllowed(base, site.getStatus().cursor()))
+        .findFirst();
   }
 
   /** S1: the source has trimmed the next mutation, or no reachable site has its {@code after}. */
@@ -278,77 +241,7 @@ final class Importer implements SiteCopier {
             && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
   }
 
-  /** S3: lets this or a later leader resume {@code current}, once what it has appended commits. */
-  private void publishProgress(SiteCopy current) {
-    CopyProgress progress =
-        new CopyProgress(current.getBase(), current.getTarget(), copyReceiver.getRemainingSlots());
-    commitLog.addBarrier(
-        () -> {
-          copyReceiver.setCommittedProgress(progress);
-          host.broadcast(host.getSite(), progress);
-        });
-  }
-
-  /** Returns false if no copy was interrupted, or if it has no use or no source any more. */
-  private boolean resumeCopy() {
-    CopyProgress progress = copyReceiver.getCommittedProgress().orElse(null);
-    if (progress == null
-        || commitLog.getAppended().covers(progress.target())
-        || !isCopyAllowed(progress.base(), progress.target())
-        || !replica.state().getProgress().cursor().covers(progress.base())) {
-      return false;
-    }
-    SiteCopy resumed =
-        new SiteCopy(commitLog, sites, progress.base(), progress.target(), this::endCopy);
-    if (resumed.getSources().isEmpty()) {
-      return false;
-    }
-    LOGGER.info(
-        "Partition {} resumes its copy: target {}", host.settings().partition(), progress.target());
-    copy = resumed;
-    copySourceNanos = host.getNanos();
-    copyReceiver.start(resumed, progress.remaining());
-    return true;
-  }
-
-  private void startCopy(RemoteSite source) {
-    if (!resumeCopy()) {
-      startCopy(
-          sites, replica.state().getProgress().cursor(), source.getStatus().cursor(), () -> {});
-    }
-  }
-
-  @Override
-  public void startCopy(
-      List<RemoteSite> sources, SequenceVector base, SequenceVector target, Runnable onFinished) {
-    LOGGER.info(
-        "Partition {} copies from other sites: cursor {}, target {}",
-        host.settings().partition(),
-        base,
-        target);
-    copy =
-        new SiteCopy(
-            commitLog,
-            sources,
-            base,
-            target,
-            () -> {
-              endCopy();
-              onFinished.run();
-            });
-    copySourceNanos = host.getNanos();
-    copyReceiver.start(copy, COPY_RANGE_COUNT);
-  }
-
-  private void cancelCopy() {
-    copyReceiver.cancel();
-    endCopy();
-  }
-
-  private void endCopy() {
-    LOGGER.info(
-        "Partition {} replays from {}", host.settings().partition(), commitLog.getAppended());
-    copy = null;
+  private void restartStreams() {
     streams.forEach(stream -> stream.restart(stream.getSource()));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.catchup.SourceSite;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
@@ -10,7 +11,7 @@ import io.lineal.core.partition.Host;
 import java.time.Duration;
 
 /** What a leader knows of another site's leader, from the last status that it sent. */
-public final class RemoteSite {
+public final class RemoteSite implements SourceSite {
   // Longer than a failover at that site, which requests wait out.
   private static final long REACHABILITY_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long LEADER_SEARCH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
@@ -60,6 +61,7 @@ public final class RemoteSite {
     this.broadcastNanos = statusNanos;
   }
 
+  @Override
   public int getSite() {
     return status.site();
   }
@@ -70,6 +72,7 @@ public final class RemoteSite {
   }
 
   /** F6: returns false once messages have failed for a while in either direction. */
+  @Override
   public boolean isReachable() {
     return !host.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
   }
@@ -127,9 +130,14 @@ public final class RemoteSite {
     return streamFlow;
   }
 
-  /** Returns the flow of the pages that are requested from the site. */
-  BulkFlow getCopyFlow() {
-    return copyFlow;
+  @Override
+  public int reservePage(int maxBytes, long inFlightBytes, int excessBytes) {
+    if (!copyFlow.requestCapacity(inFlightBytes)) {
+      return 0;
+    }
+    int pageBytes = Math.min(copyFlow.getMessageBytes(), maxBytes);
+    copyFlow.recordMessage(pageBytes + (long) excessBytes, inFlightBytes);
+    return pageBytes;
   }
 
   RoundTripMeter getRoundTripMeter() {
@@ -144,11 +152,13 @@ public final class RemoteSite {
     }
   }
 
+  @Override
   public SiteStatus getStatus() {
     return status;
   }
 
-  int getLeaderNode() {
+  @Override
+  public int getLeaderNode() {
     return leaderNode;
   }
 

@@ -2,6 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaStatus.SiteLag;
 import io.lineal.core.catchup.CopyReceiver;
+import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
@@ -116,8 +117,13 @@ public final class Replication {
     return membership;
   }
 
-  public SiteCopier getSiteCopier() {
-    return importer;
+  public SiteCopyCoordinator getSiteCopier() {
+    return importer.getCopier();
+  }
+
+  /** Returns true if a record copy may be appended now. */
+  public boolean hasCopyCapacity() {
+    return importer.hasCopyCapacity();
   }
 
   public WatermarkClock getWatermarkClock() {

@@ -1,6 +1,5 @@
-package io.lineal.core.replication;
+package io.lineal.core.catchup;
 
-import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
@@ -13,7 +12,7 @@ final class SiteCopy implements CopyReceiver.Copy {
   private static final int MAX_PAGE_BYTES = Transport.CATCH_UP_MESSAGE_BYTES * 3 / 2;
 
   private final CommitLog commitLog;
-  private final List<RemoteSite> sites;
+  private final List<? extends SourceSite> sites;
   private final SequenceVector base;
   private final SequenceVector target;
   private final Runnable onFinished;
@@ -23,7 +22,7 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   SiteCopy(
       CommitLog commitLog,
-      List<RemoteSite> sites,
+      List<? extends SourceSite> sites,
       SequenceVector base,
       SequenceVector target,
       Runnable onFinished) {
@@ -49,7 +48,7 @@ final class SiteCopy implements CopyReceiver.Copy {
     return 0;
   }
 
-  List<RemoteSite> getSources() {
+  List<? extends SourceSite> getSources() {
     return sites.stream()
         .filter(site -> site.isReachable() && site.getStatus().cursor().covers(target))
         .toList();
@@ -57,23 +56,16 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public List<Integer> getSourceNodes() {
-    return getSources().stream().map(RemoteSite::getLeaderNode).toList();
+    return getSources().stream().map(SourceSite::getLeaderNode).toList();
   }
 
   @Override
   public int reservePage(int node, long inFlightBytes, int excessBytes) {
-    BulkFlow flow =
-        sites.stream()
-            .filter(site -> site.getLeaderNode() == node)
-            .findAny()
-            .orElseThrow()
-            .getCopyFlow();
-    if (!flow.requestCapacity(inFlightBytes)) {
-      return 0;
-    }
-    int pageBytes = Math.min(flow.getMessageBytes(), MAX_PAGE_BYTES);
-    flow.recordMessage(pageBytes + (long) excessBytes, inFlightBytes);
-    return pageBytes;
+    return sites.stream()
+        .filter(site -> site.getLeaderNode() == node)
+        .findAny()
+        .orElseThrow()
+        .reservePage(MAX_PAGE_BYTES, inFlightBytes, excessBytes);
   }
 
   @Override

@@ -1,0 +1,185 @@
+package io.lineal.core.catchup;
+
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.log.CommitLog;
+import io.lineal.core.log.Lease;
+import io.lineal.core.log.MembershipView;
+import io.lineal.core.message.Message.CopyProgress;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** S2, S3: starts, resumes and cancels a leader's copies from other sites, one at a time. */
+public final class SiteCopyCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteCopyCoordinator.class);
+
+  private static final int COPY_RANGE_COUNT = 48;
+  private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final ReplicaView replica;
+  private final Host host;
+  private final CommitLog commitLog;
+  private final Lease lease;
+  private final MembershipView membership;
+  private final CopyReceiver copyReceiver;
+  private final List<? extends SourceSite> sites;
+  private final Runnable onCopyEnded;
+  private @Nullable SiteCopy copy;
+  private long copySourceNanos;
+
+  /** Runs {@code onCopyEnded} after each copy, whether it has finished or was cancelled. */
+  public SiteCopyCoordinator(
+      ReplicaView replica,
+      CommitLog commitLog,
+      Lease lease,
+      MembershipView membership,
+      CopyReceiver copyReceiver,
+      List<? extends SourceSite> sites,
+      Runnable onCopyEnded) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
+    this.lease = lease;
+    this.membership = membership;
+    this.copyReceiver = copyReceiver;
+    this.sites = sites;
+    this.onCopyEnded = onCopyEnded;
+  }
+
+  public boolean isCopying() {
+    return copy != null;
+  }
+
+  /** Returns the completed fraction of the current copy, or 0. */
+  public double getCopyProgress() {
+    return isCopying() ? copyReceiver.getProgress() : 0;
+  }
+
+  public boolean hasPages() {
+    return copy != null && copy.hasPages();
+  }
+
+  /** Appends about {@code maxBytes} of records at most, and returns true if a page was waiting. */
+  public boolean importRecords(int maxBytes) {
+    return copy != null && copy.importRecords(maxBytes);
+  }
+
+  /**
+   * F8: returns false if the copy could bring a write of another site's replaced incarnation that
+   * its rebuild has not seen. It cannot if {@code target} or {@code base} has reached that site's
+   * new base sequence: the source then hides such writes, or the copy omits them.
+   */
+  public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
+    for (SourceSite site : sites) {
+      int origin = site.getSite();
+      if (membership
+          .getPending()
+          .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public void cancelCopyIfDisallowed() {
+    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
+      cancelCopy();
+    }
+  }
+
+  public void tick() {
+    if (copy == null) {
+      return;
+    }
+    if (!copy.getSources().isEmpty()) {
+      copySourceNanos = host.getNanos();
+      if (lease.isActive()) {
+        publishProgress(copy);
+      }
+    } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
+      cancelCopy();
+    }
+  }
+
+  /** S3: lets this or a later leader resume {@code current}, once what it has appended commits. */
+  private void publishProgress(SiteCopy current) {
+    CopyProgress progress =
+        new CopyProgress(current.getBase(), current.getTarget(), copyReceiver.getRemainingSlots());
+    commitLog.addBarrier(
+        () -> {
+          copyReceiver.setCommittedProgress(progress);
+          host.broadcast(host.getSite(), progress);
+        });
+  }
+
+  /** Returns false if no copy was interrupted, or if it has no use or no source any more. */
+  private boolean resumeCopy() {
+    CopyProgress progress = copyReceiver.getCommittedProgress().orElse(null);
+    if (progress == null
+        || commitLog.getAppended().covers(progress.target())
+        || !isCopyAllowed(progress.base(), progress.target())
+        || !replica.state().getProgress().cursor().covers(progress.base())) {
+      return false;
+    }
+    SiteCopy resumed =
+        new SiteCopy(commitLog, sites, progress.base(), progress.target(), this::endCopy);
+    if (resumed.getSources().isEmpty()) {
+      return false;
+    }
+    LOGGER.info(
+        "Partition {} resumes its copy: target {}", host.settings().partition(), progress.target());
+    copy = resumed;
+    copySourceNanos = host.getNanos();
+    copyReceiver.start(resumed, progress.remaining());
+    return true;
+  }
+
+  /** Resumes an interrupted copy, or else starts one up to the cursor of {@code source}. */
+  public void startOrResumeCopy(SourceSite source) {
+    if (!resumeCopy()) {
+      startCopy(
+          sites, replica.state().getProgress().cursor(), source.getStatus().cursor(), () -> {});
+    }
+  }
+
+  /** Runs {@code onFinished} after appending the end of the copy, and never if it is cancelled. */
+  public void startCopy(
+      List<? extends SourceSite> sources,
+      SequenceVector base,
+      SequenceVector target,
+      Runnable onFinished) {
+    LOGGER.info(
+        "Partition {} copies from other sites: cursor {}, target {}",
+        host.settings().partition(),
+        base,
+        target);
+    copy =
+        new SiteCopy(
+            commitLog,
+            sources,
+            base,
+            target,
+            () -> {
+              endCopy();
+              onFinished.run();
+            });
+    copySourceNanos = host.getNanos();
+    copyReceiver.start(copy, COPY_RANGE_COUNT);
+  }
+
+  private void cancelCopy() {
+    copyReceiver.cancel();
+    endCopy();
+  }
+
+  private void endCopy() {
+    LOGGER.info(
+        "Partition {} replays from {}", host.settings().partition(), commitLog.getAppended());
+    copy = null;
+    onCopyEnded.run();
+  }
+}
