@@ -103,7 +103,7 @@ public final class Backup {
     try (IncrementWriter writer = new IncrementWriter(target, partitionCount)) {
       BoundedFeed bounded = copyEvents(feed, writer, range, skipCounts);
       List<String> missingSites =
-          bounded.listMissingSites().stream().map(client.getSiteNames()::get).toList();
+          bounded.listMissingSites().stream().map(client::getSiteName).toList();
       long watermarkMillis =
           bounded
               .getEndTime()

@@ -8,6 +8,7 @@ import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.SiteNames;
 import io.lineal.transfer.WriteWindow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -181,7 +182,13 @@ public final class Restore {
   /** A record keeps its master site if the cluster has a site of that name. */
   private int selectMasterSite(VersionedRecord record) {
     List<String> siteNames = client.getSiteNames();
-    int site = siteNames.indexOf(point.getManifest().siteNames().get(record.getMasterSite()));
-    return site >= 0 ? site : record.getMasterSite() % siteNames.size();
+    int site =
+        siteNames.indexOf(
+            SiteNames.getName(point.getManifest().siteNames(), record.getMasterSite()));
+    if (site >= 0) {
+      return site;
+    }
+    List<Integer> sites = SiteNames.listIds(siteNames);
+    return sites.get(record.getMasterSite() % sites.size());
   }
 }

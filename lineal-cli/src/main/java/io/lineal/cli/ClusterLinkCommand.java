@@ -108,8 +108,8 @@ final class ClusterLinkCommand implements Callable<Integer> {
     return String.format(
         Locale.ROOT,
         "%s -> %s: %s, delay %.1f ms, bandwidth %s, %,d bytes forwarded",
-        config.sites().get(link.from()).name(),
-        config.sites().get(link.to()).name(),
+        config.getSite(link.from()).name(),
+        config.getSite(link.to()).name(),
         link.cut() ? "cut" : "up",
         link.delayMicros() / 1000.0,
         link.bytesPerSecond() == 0 ? "unlimited" : Units.formatSize(link.bytesPerSecond()) + "/s",

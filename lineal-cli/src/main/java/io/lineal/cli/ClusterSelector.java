@@ -7,8 +7,8 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.SiteNames;
 import io.lineal.security.SecurityDirectory;
-import io.lineal.transfer.Sites;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,9 +89,11 @@ final class ClusterSelector {
       }
       return addresses;
     }
-    List<SiteConfig> sites = readSites();
-    List<String> siteNames = sites.stream().map(SiteConfig::name).toList();
-    return getSeeds(sites.get(siteName == null ? 0 : Sites.findSite(siteNames, siteName)));
+    ClusterConfig config = readConfig().orElseThrow();
+    return getSeeds(
+        siteName == null
+            ? config.sites().getFirst()
+            : config.getSite(SiteNames.findSite(config.getSiteNames(), siteName)));
   }
 
   /** Returns false if the options leave the site to the default. */

@@ -1,6 +1,7 @@
 package io.lineal.cli;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.Json;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Option;
 
@@ -39,11 +41,11 @@ final class ClusterStatusPrinter {
           .filter(lag -> !lag.isCurrent())
           .forEach(lag -> output.printf("Behind: %s %s%n", site.name(), lag.formatSummary()));
     }
+    Map<Integer, String> siteNames =
+        status.sites().stream().collect(toMap(ClusterStatus.Site::id, ClusterStatus.Site::name));
     for (LinkStatus link : status.links()) {
       if (link.cut()) {
-        output.printf(
-            "Cut: %s -> %s%n",
-            status.sites().get(link.from()).name(), status.sites().get(link.to()).name());
+        output.printf("Cut: %s -> %s%n", siteNames.get(link.from()), siteNames.get(link.to()));
       }
     }
     output.println(

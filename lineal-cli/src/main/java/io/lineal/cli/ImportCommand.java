@@ -3,13 +3,13 @@ package io.lineal.cli;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.SiteNames;
 import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
 import io.lineal.transfer.Importer;
 import io.lineal.transfer.JsonLinesReader;
 import io.lineal.transfer.Row;
 import io.lineal.transfer.RowReader;
-import io.lineal.transfer.Sites;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -78,7 +78,9 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
   @Override
   int runWith(LinealClient client) throws IOException {
     int defaultSite =
-        masterSite == null ? client.getSite() : Sites.findSite(client.getSiteNames(), masterSite);
+        masterSite == null
+            ? client.getSite()
+            : SiteNames.findSite(client.getSiteNames(), masterSite);
     Importer importer =
         new Importer(client, new Importer.Settings(defaultSite, startLine, maxRejectedCount), this);
     boolean complete;

@@ -7,6 +7,7 @@ import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -90,7 +91,9 @@ final class LocateCommand extends ClientCommand {
         VersionedRecord record = admin.getFromNodeAsync(node, key).join();
         copy =
             new Copy(
-                record.getVersion(), record.isPresent(), siteNames.get(record.getMasterSite()));
+                record.getVersion(),
+                record.isPresent(),
+                SiteNames.getName(siteNames, record.getMasterSite()));
       } catch (CompletionException e) {
         error = LinealException.unwrap(e).getMessage();
       }

@@ -1,7 +1,7 @@
 package io.lineal.cli;
 
 import io.lineal.client.Write;
-import io.lineal.transfer.Sites;
+import io.lineal.protocol.SiteNames;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -13,6 +13,6 @@ final class MoveCommand extends WriteCommand {
 
   @Override
   Write createWrite(List<String> siteNames) {
-    return Write.move(Sites.findSite(siteNames, masterSite));
+    return Write.move(SiteNames.findSite(siteNames, masterSite));
   }
 }

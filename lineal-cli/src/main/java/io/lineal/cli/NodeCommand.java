@@ -183,7 +183,8 @@ final class NodeCommand {
 
   private static List<Address> readSeeds(ClusterSelector cluster, List<NodeConfig> nodes)
       throws IOException {
-    return ClusterSelector.getSeeds(cluster.readSites().get(nodes.getFirst().site()));
+    return ClusterSelector.getSeeds(
+        cluster.readConfig().orElseThrow().getSite(nodes.getFirst().site()));
   }
 
   /** Returns a change that applies {@code step} to each node, and then waits for the moves. */

@@ -99,7 +99,7 @@ final class ServerCommand implements Callable<Integer> {
 
   private static void runQueueNode(ClusterConfig config, QueueNodeConfig self)
       throws IOException, InterruptedException {
-    SiteConfig site = config.sites().get(self.site());
+    SiteConfig site = config.getSite(self.site());
     try (SecurityLoader security = new SecurityLoader()) {
       QueueNode node =
           QueueNode.start(

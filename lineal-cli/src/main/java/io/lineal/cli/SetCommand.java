@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.Write;
 import io.lineal.protocol.FieldsBuilder;
-import io.lineal.transfer.Sites;
+import io.lineal.protocol.SiteNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +44,8 @@ final class SetCommand extends WriteCommand {
     }
     removedNames.forEach(name -> fields.remove(name.getBytes(UTF_8)));
     Write write = replace ? Write.replace(fields.build()) : Write.update(fields.build());
-    return masterSite == null ? write : write.withMasterSite(Sites.findSite(siteNames, masterSite));
+    return masterSite == null
+        ? write
+        : write.withMasterSite(SiteNames.findSite(siteNames, masterSite));
   }
 }

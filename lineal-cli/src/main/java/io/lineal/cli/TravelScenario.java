@@ -93,7 +93,7 @@ final class TravelScenario implements AutoCloseable {
     Session session = openSession(site);
     long startNanos = System.nanoTime();
     WriteResult result = session.update(KEY, Map.of(name, value));
-    String master = config.sites().get(result.masterSite()).name();
+    String master = config.getSite(result.masterSite()).name();
     printStep(
         site, startNanos, result.version(), "set %s=%s; master %s".formatted(name, value, master));
     token = session.getToken().encode();

@@ -57,7 +57,7 @@ final class WatchCommand extends ClientCommand {
     ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
     savePosition(feed);
     endPartialLine();
-    EventPrinter printer = new EventPrinter(output, client.getSiteNames());
+    EventPrinter printer = new EventPrinter(output, client::getSiteNames);
     while (!untilCurrent) {
       printBatch(feed.nextBatch(), printer, feed);
     }
@@ -67,7 +67,7 @@ final class WatchCommand extends ClientCommand {
     }
     savePosition(feed);
     List<String> missingSites =
-        bounded.listMissingSites().stream().map(client.getSiteNames()::get).toList();
+        bounded.listMissingSites().stream().map(client::getSiteName).toList();
     if (!missingSites.isEmpty()) {
       throw new IOException(
           "a site is unreachable or lagging; the output lacks the recent writes of "

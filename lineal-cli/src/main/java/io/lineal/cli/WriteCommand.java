@@ -52,7 +52,7 @@ abstract class WriteCommand extends KeyCommand {
     Write write = addCondition(createWrite(client.getSiteNames()));
     WriteResult result =
         session.write(key, siteCount == null ? write : write.withSiteCount(siteCount));
-    String masterSite = client.getSiteNames().get(result.masterSite());
+    String masterSite = client.getSiteName(result.masterSite());
     printResult(
         new Report(
             keyText,

@@ -2,6 +2,7 @@ package io.lineal.client;
 
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.SiteNames;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -108,8 +109,13 @@ public interface LinealClient extends RecordOperations, AutoCloseable {
   /** Returns the number of the site that this client is connected to. */
   int getSite();
 
-  /** Returns the names of all sites, indexed by site number. */
+  /** Returns the current names of the sites, indexed by site number. A removed site's is empty. */
   List<String> getSiteNames();
+
+  /** Returns the name of {@code site}, or a text such as {@code #5} for a removed one. */
+  default String getSiteName(int site) {
+    return SiteNames.getName(getSiteNames(), site);
+  }
 
   Admin getAdmin();
 

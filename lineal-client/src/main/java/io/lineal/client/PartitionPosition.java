@@ -24,7 +24,7 @@ record PartitionPosition(long clusterId, long[] sequences, boolean inSnapshot) {
 
   /** Returns the sites of which {@code end} has more mutations than this position. */
   IntStream findSitesBehind(PartitionPosition end) {
-    return IntStream.range(0, sequences.length)
-        .filter(site -> sequences[site] < end.sequences[site]);
+    return IntStream.range(0, end.sequences.length)
+        .filter(site -> (site < sequences.length ? sequences[site] : 0) < end.sequences[site]);
   }
 }

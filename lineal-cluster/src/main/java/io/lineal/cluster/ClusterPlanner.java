@@ -7,19 +7,18 @@ import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.NodeConfig;
-import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class ClusterPlanner {
   static final String HOST = "127.0.0.1";
   static final int DEFAULT_BASE_PORT = 7000;
-  static final int MAX_PORT_COUNT = LocalCluster.MAX_PORT_COUNT;
+  private static final int MAX_ADDED_SITE_COUNT = 2;
+
+  /** Includes the ports of sites that are added later. */
+  static final int MAX_PORT_COUNT =
+      LocalCluster.MAX_PORT_COUNT + MAX_ADDED_SITE_COUNT * SitePlanner.PORT_COUNT;
+
+  private static final Duration ADDED_SITE_ROUND_TRIP = Duration.ofMillis(100);
 
   private static final List<String> SITE_NAMES =
       List.of("us-west", "us-east", "eu-west", "ap-south", "ap-east");
@@ -37,14 +42,8 @@ final class ClusterPlanner {
     {}, {60}, {85, 70}, {150, 130, 110}, {120, 140, 95, 75}
   };
 
-  // Site s owns the 100 ports from base + 100 s: storage nodes first, then queue nodes.
-  private static final int PORTS_PER_SITE = MAX_PORT_COUNT / SITE_NAMES.size();
-  private static final int NATIVE_AND_HTTP_PORT_COUNT = 2;
-  private static final int PORTS_PER_QUEUE_NODE = 5;
-  private static final int QUEUE_PORT_OFFSET = 70;
   private static final int PROXY_PORT_OFFSET = 98;
-  private static final int MAX_STORAGE_NODE_COUNT = computeMaxStorageNodeCount(1);
-  private static final int MAX_QUEUE_NODE_COUNT = 5;
+  private static final int MAX_STORAGE_NODE_COUNT = SitePlanner.computeMaxStorageNodeCount(1);
   private static final int MIN_BASE_PORT = 1024;
 
   /** The memory of a JVM beside its heap and its cache; about all of a queue node's. */
@@ -71,16 +70,14 @@ final class ClusterPlanner {
     basePort = requireNonNullElse(options.basePort(), DEFAULT_BASE_PORT);
     Checks.checkRange("--sites", siteCount, 1, SITE_NAMES.size());
     Checks.checkRange("--storage-nodes", storageNodeCount, 1, MAX_STORAGE_NODE_COUNT);
-    Checks.checkRange("--queue-nodes", queueNodeCount, 1, MAX_QUEUE_NODE_COUNT);
+    Checks.checkRange("--queue-nodes", queueNodeCount, 1, SitePlanner.MAX_QUEUE_NODE_COUNT);
     Checks.checkRange("--base-port", basePort, MIN_BASE_PORT, Address.MAX_PORT - MAX_PORT_COUNT);
   }
 
   ClusterConfig createConfig(Machine machine, long freeDiskBytes) {
     Settings settings = createSettings(machine, freeDiskBytes).withOverrides(options.settings());
     int respPortCount =
-        Math.min(
-            settings.storageThreads(),
-            QUEUE_PORT_OFFSET / storageNodeCount - NATIVE_AND_HTTP_PORT_COUNT);
+        Math.min(settings.storageThreads(), SitePlanner.computeMaxRespPortCount(storageNodeCount));
     return new ClusterConfig(
         // Nodes refuse peers of another name, such as a later cluster on the same ports.
         "local-" + UUID.randomUUID().toString().substring(0, 8),
@@ -116,23 +113,22 @@ final class ClusterPlanner {
    */
   static NodeConfig planNode(
       ClusterConfig config, int site, Role role, ClusterDirectory directory) {
-    ClusterPlanner planner =
-        new ClusterPlanner(
-            ClusterOptions.forDirectory(directory.root()).withBasePort(getBasePort(config)),
-            directory);
-    int id =
-        config.getStorageNodes().stream().mapToInt(StorageNodeConfig::id).max().orElseThrow() + 1;
-    int respPortCount = config.getStorageNodes().getFirst().respPortCount();
+    SiteConfig existing = config.getSite(site);
+    SitePlanner planner =
+        createSitePlanner(config, site, existing.name(), getFirstPort(config, existing), directory);
+    int id = findNextNodeId(config);
     int maxCount =
-        role == Role.STORAGE ? computeMaxStorageNodeCount(respPortCount) : MAX_QUEUE_NODE_COUNT;
+        role == Role.STORAGE
+            ? SitePlanner.computeMaxStorageNodeCount(planner.respPortCount())
+            : SitePlanner.MAX_QUEUE_NODE_COUNT;
     List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
-    String host = findLocalHost(config);
+
     return IntStream.range(0, maxCount)
         .<NodeConfig>mapToObj(
             index ->
                 role == Role.STORAGE
-                    ? planner.createStorageNode(id, site, index, host, respPortCount)
-                    : planner.createQueueNode(site, index, host))
+                    ? planner.createStorageNode(id, index)
+                    : planner.createQueueNode(index))
         .filter(node -> !usedNames.contains(node.name()))
         .findFirst()
         .orElseThrow(
@@ -145,6 +141,51 @@ final class ClusterPlanner {
                         role)));
   }
 
+  /** Returns a site with the node counts of the first one, on the first ports that no site has. */
+  static SiteConfig planSite(
+      ClusterConfig config, int id, String name, ClusterDirectory directory) {
+    List<Integer> usedPorts =
+        config.sites().stream().map(site -> getFirstPort(config, site)).toList();
+    int maxSiteCount = MAX_PORT_COUNT / SitePlanner.PORT_COUNT;
+    int firstPort =
+        IntStream.range(0, maxSiteCount)
+            .map(index -> getBasePort(config) + index * SitePlanner.PORT_COUNT)
+            .filter(port -> !usedPorts.contains(port))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ConfigException("a local cluster has at most " + maxSiteCount + " sites"));
+    SiteConfig first = config.sites().getFirst();
+    return createSitePlanner(config, id, name, firstPort, directory)
+        .createSite(
+            findNextNodeId(config),
+            first.storageNodes().size(),
+            first.queueNodes().size(),
+            config.sites().stream()
+                .collect(Collectors.toMap(SiteConfig::name, _ -> ADDED_SITE_ROUND_TRIP)));
+  }
+
+  private static SitePlanner createSitePlanner(
+      ClusterConfig config, int id, String name, int firstPort, ClusterDirectory directory) {
+    return new SitePlanner(
+        id,
+        name,
+        findLocalHost(config),
+        firstPort,
+        config.getStorageNodes().getFirst().respPortCount(),
+        directory);
+  }
+
+  private static int getFirstPort(ClusterConfig config, SiteConfig site) {
+    int port = site.storageNodes().getFirst().nativePort();
+    return port - Math.floorMod(port - getBasePort(config), SitePlanner.PORT_COUNT);
+  }
+
+  private static int findNextNodeId(ClusterConfig config) {
+    return config.getStorageNodes().stream().mapToInt(StorageNodeConfig::id).max().orElseThrow()
+        + 1;
+  }
+
   /** In a cluster of several machines, the others could not reach a loopback address. */
   private static String findLocalHost(ClusterConfig config) {
     return config.getNodes().stream()
@@ -152,10 +193,6 @@ final class ClusterPlanner {
         .map(NodeConfig::host)
         .findFirst()
         .orElseThrow(() -> new ConfigException("the configuration has no node on this machine"));
-  }
-
-  private static int computeMaxStorageNodeCount(int respPortCount) {
-    return QUEUE_PORT_OFFSET / (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
   }
 
   private static int getBasePort(ClusterConfig config) {
@@ -199,54 +236,18 @@ final class ClusterPlanner {
   }
 
   private SiteConfig createSite(int site, int respPortCount) {
-    String siteName = SITE_NAMES.get(site);
-
-    List<StorageNodeConfig> storageNodes = new ArrayList<>();
-    for (int index = 0; index < storageNodeCount; index++) {
-      storageNodes.add(
-          createStorageNode(site * storageNodeCount + index, site, index, HOST, respPortCount));
-    }
-    List<QueueNodeConfig> queueNodes = new ArrayList<>();
-    for (int index = 0; index < queueNodeCount; index++) {
-      queueNodes.add(createQueueNode(site, index, HOST));
-    }
     Map<String, Duration> roundTrips = new HashMap<>();
     for (int other = 0; other < site; other++) {
       roundTrips.put(SITE_NAMES.get(other), Duration.ofMillis(ROUND_TRIP_MILLIS[site][other]));
     }
-    return new SiteConfig(site, siteName, storageNodes, queueNodes, roundTrips);
-  }
-
-  private StorageNodeConfig createStorageNode(
-      int id, int site, int index, String host, int respPortCount) {
-    String name = SITE_NAMES.get(site) + "-storage-" + (index + 1);
-    int port =
-        basePort + site * PORTS_PER_SITE + index * (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
-    return new StorageNodeConfig(
-        id,
-        site,
-        name,
-        host,
-        port,
-        port + 1,
-        port + 2,
-        respPortCount,
-        directory.getDataDirectory(name));
-  }
-
-  private QueueNodeConfig createQueueNode(int site, int index, String host) {
-    String name = SITE_NAMES.get(site) + "-queue-" + (index + 1);
-    int port = basePort + site * PORTS_PER_SITE + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
-    return new QueueNodeConfig(
-        site,
-        name,
-        host,
-        port,
-        port + 1,
-        port + 2,
-        port + 3,
-        port + 4,
-        directory.getDataDirectory(name));
+    return new SitePlanner(
+            site,
+            SITE_NAMES.get(site),
+            HOST,
+            basePort + site * SitePlanner.PORT_COUNT,
+            respPortCount,
+            directory)
+        .createSite(site * storageNodeCount, storageNodeCount, queueNodeCount, roundTrips);
   }
 
   private static long roundDownToMebibytes(long bytes) {

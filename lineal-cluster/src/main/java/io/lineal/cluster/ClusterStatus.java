@@ -20,7 +20,8 @@ public record ClusterStatus(
     @Nullable Long proxyPid,
     List<LinkStatus> links) {
 
-  public record Site(String name, List<Node> nodes, List<Partition> partitions, List<Lag> lags) {}
+  public record Site(
+      int id, String name, List<Node> nodes, List<Partition> partitions, List<Lag> lags) {}
 
   /**
    * How far a site is behind one origin, over the partitions that have a leader.

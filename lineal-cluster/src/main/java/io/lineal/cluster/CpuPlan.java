@@ -44,7 +44,7 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
    * (journal/tail-latency.md).
    */
   List<Integer> getShardCpus(StorageNodeConfig node) {
-    SiteConfig site = config.sites().get(node.site());
+    SiteConfig site = config.getSite(node.site());
     int nodeIndex = site.storageNodes().indexOf(node);
     if (!isPinned() || nodeIndex < 0) {
       return List.of();
@@ -98,13 +98,13 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
   }
 
   private int countShardCpus() {
-    return countShardCpus(config.sites().size());
+    return countShardCpus(ClusterConfig.MAX_SITE_COUNT);
   }
 
-  /** Counts those of the first {@code siteCount} sites. */
-  private int countShardCpus(int siteCount) {
+  /** Counts those of the sites with an ID below {@code endSite}. */
+  private int countShardCpus(int endSite) {
     return config.sites().stream()
-        .limit(siteCount)
+        .filter(site -> site.id() < endSite)
         .mapToInt(site -> site.storageNodes().size() * countLeadingShards(site))
         .sum();
   }

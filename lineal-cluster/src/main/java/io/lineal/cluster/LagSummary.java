@@ -39,6 +39,7 @@ final class LagSummary {
   private static long countMessages(Replica leader, Origin lag, List<Replica> originLeaders) {
     return originLeaders.stream()
         .filter(other -> !lag.reachable() && other.partition() == leader.partition())
+        .filter(other -> lag.site() < Math.min(other.cursor().size(), leader.cursor().size()))
         .mapToLong(other -> other.cursor().get(lag.site()) - leader.cursor().get(lag.site()))
         .reduce(lag.lagMessages(), Math::max);
   }

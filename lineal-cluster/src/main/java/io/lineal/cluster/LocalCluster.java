@@ -28,7 +28,7 @@ public final class LocalCluster implements AutoCloseable {
   /** The name by which the methods for nodes address the WAN proxy. */
   public static final String PROXY_NAME = "wan-proxy";
 
-  /** A cluster uses at most this many ports, from its base port. */
+  /** A cluster uses at most this many ports, from its base port, until a site is added. */
   public static final int MAX_PORT_COUNT = 500;
 
   /** Long enough for 25 JVMs on two cores, and for replaying a full log. */
@@ -147,7 +147,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the name of the queue node that leads the ZooKeeper ensemble of {@code site}. */
   public Optional<String> findZooKeeperLeader(int site) {
-    return config.sites().get(site).queueNodes().stream()
+    return config.getSite(site).queueNodes().stream()
         .filter(node -> isRunning(node.name()) && NodeProbe.isZooKeeperLeader(config, node))
         .map(NodeConfig::name)
         .findFirst();
@@ -195,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
       ClusterConfig current = directory.readConfig();
       node = ClusterPlanner.planNode(current, site, role, directory);
       Ports.checkAvailable(node.name(), node.getAddresses());
-      ClusterConfig changed = current.withSite(current.sites().get(site).withNode(node));
+      ClusterConfig changed = current.withSite(current.getSite(site).withNode(node));
       if (changed.securityDirectory().isPresent()) {
         try (SecurityAdmin security = new SecurityAdmin(changed)) {
           security.createMissingFiles(Duration.ofDays(SecurityAdmin.DEFAULT_VALIDITY_DAYS));
@@ -216,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
     FileTrees.deleteTree(node.dataDirectory());
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
-      saveConfig(current.withSite(current.sites().get(node.site()).withoutNode(node)));
+      saveConfig(current.withSite(current.getSite(node.site()).withoutNode(node)));
     }
   }
 

@@ -99,7 +99,7 @@ final class NodeProbe {
 
   /** Presents the certificate of {@code identity}. */
   static boolean isReady(ClusterConfig config, QueueNodeConfig node, NodeConfig identity) {
-    SiteConfig site = config.sites().get(node.site());
+    SiteConfig site = config.getSite(node.site());
     try {
       return QueueNode.isReady(
           QueueAddresses.listForSite(site).get(site.queueNodes().indexOf(node)),

@@ -25,7 +25,7 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
    * @throws IllegalStateException if a running node has other formats than this build
    */
   public List<String> findProblems() {
-    SiteConfig site = config.sites().get(node.site());
+    SiteConfig site = config.getSite(node.site());
     List<String> problems = new ArrayList<>();
     List<StorageReport> reports = new ArrayList<>();
     for (QueueNodeConfig queueNode : site.queueNodes()) {

@@ -9,6 +9,7 @@ import io.lineal.client.RefusedException;
 import io.lineal.cluster.SiteReport.Loss;
 import io.lineal.cluster.SiteReport.PartitionReport;
 import io.lineal.cluster.SiteReport.State;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -89,14 +90,14 @@ public final class SiteAdmin {
       replicas.addAll(Json.parse(json.getBytes(UTF_8), NodeStatus.class).replicas());
     }
     return new SiteReport(
-        getSiteName(client.getSite()),
+        client.getSiteName(client.getSite()),
         IntStream.range(0, admin.getPartitionCount())
             .mapToObj(partition -> describePartition(partition, replicas))
             .toList());
   }
 
   private void requireOtherSite() throws IOException {
-    if (client.getSiteNames().size() == 1) {
+    if (SiteNames.countSites(client.getSiteNames()) == 1) {
       throw new IOException("the cluster has no other site");
     }
   }
@@ -170,9 +171,9 @@ public final class SiteAdmin {
     return new PartitionReport(
         partition,
         condition.state,
-        condition.state.isServing() ? getSiteName(condition.insertSite) : null,
+        condition.state.isServing() ? client.getSiteName(condition.insertSite) : null,
         condition.progress,
-        condition.awaitedSites.stream().map(this::getSiteName).toList(),
+        condition.awaitedSites.stream().map(client::getSiteName).toList(),
         condition.lostRanges.stream().map(SiteAdmin::describeLoss).toList());
   }
 
@@ -182,9 +183,5 @@ public final class SiteAdmin {
         range.lastCommitMillis == 0
             ? null
             : Instant.ofEpochMilli(range.lastCommitMillis).toString());
-  }
-
-  private String getSiteName(int site) {
-    return client.getSiteNames().get(site);
   }
 }

@@ -14,9 +14,12 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
   /** The states of a replica's {@code site_condition}, and one for a partition with no leader. */
   public enum State {
     JOINING,
+    COPYING,
     SERVING,
     DRAINING,
     DRAINED,
+    LEAVING,
+    REMOVED,
     RESTORING,
     LOST,
     EXHAUSTED,
@@ -26,7 +29,7 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
     LEADERLESS;
 
     boolean isServing() {
-      return this == SERVING || this == DRAINING || this == DRAINED;
+      return this == SERVING || this == DRAINING || this == DRAINED || this == LEAVING;
     }
   }
 
@@ -79,7 +82,7 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
     State state = group.getFirst().state;
     double progress = group.stream().mapToDouble(PartitionReport::progress).average().orElseThrow();
     return String.format(Locale.ROOT, "%d %s", group.size(), state)
-        + (state == State.DRAINING || state == State.REBUILDING
+        + (state == State.COPYING || state == State.DRAINING || state == State.REBUILDING
             ? String.format(Locale.ROOT, " (%d%%)", (int) (100 * progress))
             : "");
   }

@@ -57,7 +57,7 @@ final class StatusCollector {
   }
 
   Optional<String> collectLeader(int site, int partition) {
-    probeNodes(config.sites().get(site).storageNodes());
+    probeNodes(config.getSite(site).storageNodes());
     return findLeader(site, partition).map(Leader::node);
   }
 
@@ -154,6 +154,7 @@ final class StatusCollector {
 
   private ClusterStatus.Site describeSite(SiteConfig site) {
     return new ClusterStatus.Site(
+        site.id(),
         site.name(),
         Stream.<NodeConfig>concat(site.storageNodes().stream(), site.queueNodes().stream())
             .map(this::describeNode)
@@ -224,7 +225,7 @@ final class StatusCollector {
 
   /** A fenced leader may not know it yet, so the highest epoch wins. */
   private Optional<Leader> findLeader(int site, int partition) {
-    return config.sites().get(site).storageNodes().stream()
+    return config.getSite(site).storageNodes().stream()
         .flatMap(node -> streamReplicas(node.name()).map(item -> new Leader(node.name(), item)))
         .filter(leader -> leader.replica().leader() && leader.replica().partition() == partition)
         .max(Comparator.comparingLong(leader -> leader.replica().epoch()));

@@ -1,11 +1,15 @@
 package io.lineal.config;
 
 import io.lineal.files.DurableFiles;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +23,7 @@ import java.util.stream.Stream;
  * @param insecure true if nodes may listen on addresses other than loopback without security
  * @param securityDirectory the certificates and identities; if present, every port requires TLS
  * @param wanProxy the SOCKS5 proxy for connections between sites; the user name is the source site
+ * @param sites in the order of their IDs, which may have gaps
  */
 public record ClusterConfig(
     String name,
@@ -33,14 +38,14 @@ public record ClusterConfig(
   public static final int DEFAULT_REPLICA_COUNT = 2;
   public static final int MAX_REPLICA_COUNT = 5;
   public static final int MAX_PARTITION_COUNT = Slots.COUNT / 16;
-  public static final int MAX_SITE_COUNT = 16;
+  public static final int MAX_SITE_COUNT = Limits.MAX_SITE_COUNT;
 
   public ClusterConfig {
     Checks.checkName(name);
     Checks.checkRange("partitions", partitionCount, 1, MAX_PARTITION_COUNT);
     Checks.checkRange("replicas", replicaCount, 1, MAX_REPLICA_COUNT);
     Checks.checkRange("the number of sites", sites.size(), 1, MAX_SITE_COUNT);
-    sites = List.copyOf(sites);
+    sites = sites.stream().sorted(Comparator.comparingInt(SiteConfig::id)).toList();
     settings.consistency().checkSiteCount(Settings.DEFAULT_SITES, sites.size());
     if (settings.retentionBytes() >= settings.maxLogBytes()) {
       throw new ConfigException(
@@ -96,15 +101,34 @@ public record ClusterConfig(
         sites);
   }
 
-  public SiteConfig getSite(String siteName) {
+  public SiteConfig getSite(int id) {
     return sites.stream()
-        .filter(site -> site.name().equalsIgnoreCase(siteName))
+        .filter(site -> site.id() == id)
         .findFirst()
+        .orElseThrow(() -> new ConfigException("the configuration has no site with id = " + id));
+  }
+
+  /** Returns the names by site ID, as {@link SiteNames} reads them. */
+  public List<String> getSiteNames() {
+    List<String> names =
+        new ArrayList<>(Collections.nCopies(sites.getLast().id() + 1, SiteNames.NONE));
+    sites.forEach(site -> names.set(site.id(), site.name()));
+    return List.copyOf(names);
+  }
+
+  public Optional<SiteConfig> findSite(String siteName) {
+    return sites.stream()
+        .filter(site -> site.name().equalsIgnoreCase(siteName.strip()))
+        .findFirst();
+  }
+
+  public SiteConfig getSite(String siteName) {
+    return findSite(siteName)
         .orElseThrow(
             () -> createUnknownName("site", siteName, sites.stream().map(SiteConfig::name)));
   }
 
-  /** Returns all storage nodes, in the order of the file. */
+  /** Returns all storage nodes, by site. */
   public List<StorageNodeConfig> getStorageNodes() {
     return sites.stream().flatMap(site -> site.storageNodes().stream()).toList();
   }
@@ -129,21 +153,33 @@ public record ClusterConfig(
   /** Returns the replicas of {@code partition} at a new site, the preferred leader first. */
   public List<StorageNodeConfig> getReplicas(int site, int partition) {
     return HostSpread.selectReplicas(
-        sites.get(site).storageNodes(), StorageNodeConfig::host, partition, replicaCount);
+        getSite(site).storageNodes(), StorageNodeConfig::host, partition, replicaCount);
   }
 
-  /** Returns a copy in which {@code site} replaces the site with its ID. */
+  /** Returns a copy with {@code site}, which replaces any site with its ID. */
   public ClusterConfig withSite(SiteConfig site) {
-    List<SiteConfig> next = new ArrayList<>(sites);
-    next.set(site.id(), site);
+    return withSites(
+        Stream.concat(sites.stream().filter(other -> other.id() != site.id()), Stream.of(site))
+            .toList());
+  }
+
+  public ClusterConfig withoutSite(SiteConfig removed) {
+    return withSites(
+        sites.stream()
+            .filter(site -> site.id() != removed.id())
+            .map(site -> site.withoutRoundTrip(removed.name()))
+            .toList());
+  }
+
+  private ClusterConfig withSites(List<SiteConfig> next) {
     return new ClusterConfig(
         name, partitionCount, replicaCount, insecure, securityDirectory, wanProxy, settings, next);
   }
 
   /** Returns the configured round trip between two sites, or zero if there is none. */
   public Duration getRoundTrip(int firstSite, int secondSite) {
-    SiteConfig first = sites.get(firstSite);
-    SiteConfig second = sites.get(secondSite);
+    SiteConfig first = getSite(firstSite);
+    SiteConfig second = getSite(secondSite);
     Duration reverse = second.roundTrips().getOrDefault(first.name(), Duration.ZERO);
     return first.roundTrips().getOrDefault(second.name(), reverse);
   }

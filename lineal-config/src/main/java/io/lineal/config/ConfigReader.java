@@ -28,8 +28,9 @@ final class ConfigReader {
   private final TopologyValidator validator;
   private final List<String> siteNames;
 
-  /** Nodes with an id are not counted, so adding one changes no other node's. */
-  private int nextDefaultId;
+  // Sites and nodes with an id are not counted, so adding one changes no other's.
+  private int nextDefaultSiteId;
+  private int nextDefaultNodeId;
 
   private ConfigReader(Path file, TopologyValidator validator, List<String> siteNames) {
     this.file = file;
@@ -108,13 +109,16 @@ final class ConfigReader {
   }
 
   private SiteConfig readSite(TomlSection section) {
-    section.checkKeys("name", "round_trips", "storage_nodes", "queue_nodes");
-    int id = validator.getSiteCount();
+    section.checkKeys("id", "name", "round_trips", "storage_nodes", "queue_nodes");
+    int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultSiteId++);
     var storageNodes =
-        section.getSections("storage_nodes").stream().map(this::readStorageNode).toList();
-    var queueNodes = section.getSections("queue_nodes").stream().map(this::readQueueNode).toList();
+        section.getSections("storage_nodes").stream()
+            .map(node -> readStorageNode(node, id))
+            .toList();
+    var queueNodes =
+        section.getSections("queue_nodes").stream().map(node -> readQueueNode(node, id)).toList();
     var roundTrips = readRoundTrips(section.getSection("round_trips"));
-    var name = siteNames.get(id);
+    var name = section.getValue("name", Checks::checkName);
     return section.createValidated(
         () -> validator.addSite(new SiteConfig(id, name, storageNodes, queueNodes, roundTrips)));
   }
@@ -129,7 +133,7 @@ final class ConfigReader {
     return roundTrips;
   }
 
-  private StorageNodeConfig readStorageNode(TomlSection section) {
+  private StorageNodeConfig readStorageNode(TomlSection section, int site) {
     section.checkKeys(
         "id",
         "name",
@@ -140,11 +144,11 @@ final class ConfigReader {
         "resp_port",
         "resp_port_count",
         "data_directory");
-    int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultId++);
+    int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultNodeId++);
     StorageNodeConfig node =
         new StorageNodeConfig(
             id,
-            validator.getSiteCount(),
+            site,
             section.getValue("name", Checks::checkName),
             section.getValue("host", Checks::checkHost),
             readPort(section, "native_port"),
@@ -159,7 +163,7 @@ final class ConfigReader {
     return section.createValidated(() -> validator.addNode(node));
   }
 
-  private QueueNodeConfig readQueueNode(TomlSection section) {
+  private QueueNodeConfig readQueueNode(TomlSection section, int site) {
     section.checkKeys(
         "name",
         "host",
@@ -172,7 +176,7 @@ final class ConfigReader {
         "data_directory");
     QueueNodeConfig node =
         new QueueNodeConfig(
-            validator.getSiteCount(),
+            site,
             section.getValue("name", Checks::checkName),
             section.getValue("host", Checks::checkHost),
             readPort(section, "bookie_port"),

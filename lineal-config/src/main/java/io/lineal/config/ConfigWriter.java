@@ -31,6 +31,7 @@ final class ConfigWriter {
 
   private void appendSite(SiteConfig site) {
     text.append("\n[[sites]]\n");
+    appendValue("id", site.id());
     appendString("name", site.name());
     new TreeMap<>(site.roundTrips())
         .forEach(

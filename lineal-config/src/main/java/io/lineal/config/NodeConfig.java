@@ -8,7 +8,7 @@ public sealed interface NodeConfig permits StorageNodeConfig, QueueNodeConfig {
   /** Returns the name, which is unique in the cluster. */
   String name();
 
-  /** Returns the index of the node's site. */
+  /** Returns the ID of the node's site. */
   int site();
 
   /** Returns the host at which other nodes and clients reach the node. */

@@ -1,7 +1,11 @@
 package io.lineal.config;
 
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.protocol.SiteNames;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,13 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one site knows of the storage nodes and replicas of all sites.
  *
- * @param nodesById an index of the nodes of {@code sites}
+ * @param siteNames by site ID, as {@link SiteNames} reads them. It never shrinks, so that no ID is
+ *     used twice
+ * @param sitesById lacks an added site until that has sent its placement
+ * @param nodesById an index of the nodes of all sites
  */
-public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfig> nodesById) {
-
-  public Placement(List<SitePlacement> sites) {
+public record Placement(
+    List<String> siteNames,
+    Map<Integer, SitePlacement> sitesById,
+    Map<Integer, StorageNodeConfig> nodesById) {
+  public Placement(List<String> siteNames, List<SitePlacement> sites) {
     this(
-        List.copyOf(sites),
+        List.copyOf(siteNames),
+        sites.stream().collect(Collectors.toUnmodifiableMap(SitePlacement::site, site -> site)),
         sites.stream()
             .flatMap(site -> site.nodes().stream())
             .collect(
@@ -28,13 +38,21 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
   /** Returns the placement with which a cluster of {@code config} is created. */
   public static Placement createInitial(ClusterConfig config) {
     return new Placement(
+        config.getSiteNames(),
         config.sites().stream()
             .map(site -> SitePlacement.createInitial(config, site.id(), 0))
             .toList());
   }
 
   public SitePlacement getSite(int site) {
-    return sites.get(site);
+    return requireNonNull(sitesById.get(site));
+  }
+
+  /** Returns the sites whose nodes are known, in the order of their IDs. */
+  public List<SitePlacement> listSites() {
+    return sitesById.values().stream()
+        .sorted(Comparator.comparingInt(SitePlacement::site))
+        .toList();
   }
 
   public @Nullable StorageNodeConfig findNode(int id) {
@@ -42,12 +60,12 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
   }
 
   public List<StorageNodeConfig> listNodes() {
-    return sites.stream().flatMap(site -> site.nodes().stream()).toList();
+    return listSites().stream().flatMap(site -> site.nodes().stream()).toList();
   }
 
   /** Returns the nodes of all sites that have a replica of {@code partition}. */
   public List<StorageNodeConfig> listReplicas(int partition) {
-    return sites.stream()
+    return listSites().stream()
         .flatMap(site -> site.partitions().get(partition).listNodes().stream())
         .map(nodesById::get)
         .toList();
@@ -57,8 +75,7 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
    * Returns the shard that owns {@code partition} on {@code node}, or would own a surplus replica.
    */
   public int getShard(StorageNodeConfig node, int partition, int threadCount) {
-    for (Assignment.Replica replica :
-        sites.get(node.site()).partitions().get(partition).replicas()) {
+    for (Assignment.Replica replica : getSite(node.site()).partitions().get(partition).replicas()) {
       if (replica.node() == node.id()) {
         return replica.threadIndex() % threadCount;
       }
@@ -93,13 +110,56 @@ public record Placement(List<SitePlacement> sites, Map<Integer, StorageNodeConfi
     }
   }
 
-  /** Takes {@code site} if it is newer than the one that is known. */
+  /** Takes {@code site} if it is newer than the one that is known, and of a site with a name. */
   public Placement withSite(SitePlacement site) {
-    if (site.version() <= sites.get(site.site()).version()) {
+    SitePlacement known = sitesById.get(site.site());
+    if (!SiteNames.hasSite(siteNames, site.site())
+        || (known != null && site.version() <= known.version())) {
       return this;
     }
-    List<SitePlacement> next = new ArrayList<>(sites);
-    next.set(site.site(), site);
-    return new Placement(next);
+    List<SitePlacement> next = new ArrayList<>(listOtherSites(site.site()));
+    next.add(site);
+    return new Placement(siteNames, next);
+  }
+
+  /**
+   * Names a new site. Throws {@link IllegalArgumentException} if {@code id} or {@code name} is
+   * taken.
+   */
+  public Placement addSite(int id, String name) {
+    if (SiteNames.getName(siteNames, id).equals(name)) {
+      return this;
+    }
+    if (id < siteNames.size()) {
+      throw new IllegalArgumentException(
+          String.format(
+              Locale.ROOT,
+              "site %s has id = %d; expected at least %d, because no ID is used twice",
+              name,
+              id,
+              siteNames.size()));
+    }
+    if (siteNames.stream().anyMatch(name::equalsIgnoreCase)) {
+      throw new IllegalArgumentException(
+          "the cluster has a site %s with another ID".formatted(name));
+    }
+    List<String> names = new ArrayList<>(siteNames);
+    names.addAll(Collections.nCopies(id - names.size(), SiteNames.NONE));
+    names.add(name);
+    return new Placement(names, listSites());
+  }
+
+  /** Drops the name and the nodes of the site {@code id}, if it has any. */
+  public Placement removeSite(int id) {
+    if (!SiteNames.hasSite(siteNames, id)) {
+      return this;
+    }
+    List<String> names = new ArrayList<>(siteNames);
+    names.set(id, SiteNames.NONE);
+    return new Placement(names, listOtherSites(id));
+  }
+
+  private List<SitePlacement> listOtherSites(int id) {
+    return listSites().stream().filter(site -> site.site() != id).toList();
   }
 }

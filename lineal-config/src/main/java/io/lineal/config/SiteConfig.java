@@ -1,6 +1,7 @@
 package io.lineal.config;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * One site.
  *
- * @param id the site's index in the configuration
+ * @param id fixed for the cluster's lifetime, because records and logs store it
  * @param roundTrips the round trip to other sites, by site name; only tools read it
  */
 public record SiteConfig(
@@ -21,6 +22,7 @@ public record SiteConfig(
 
   public SiteConfig {
     Checks.checkName(name);
+    Checks.checkRange("the id of site " + name, id, 0, ClusterConfig.MAX_SITE_COUNT - 1);
     if (queueNodes.isEmpty() || queueNodes.size() == 2) {
       throw new ConfigException(
           String.format(
@@ -60,5 +62,11 @@ public record SiteConfig(
         storageNodes.stream().filter(node -> !removed.equals(node)).toList(),
         queueNodes.stream().filter(node -> !removed.equals(node)).toList(),
         roundTrips);
+  }
+
+  SiteConfig withoutRoundTrip(String siteName) {
+    Map<String, Duration> remaining = new HashMap<>(roundTrips);
+    remaining.remove(siteName);
+    return new SiteConfig(id, name, storageNodes, queueNodes, remaining);
   }
 }

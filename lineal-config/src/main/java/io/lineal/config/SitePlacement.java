@@ -32,7 +32,7 @@ public record SitePlacement(
   }
 
   public static SitePlacement createInitial(ClusterConfig config, int site, long version) {
-    List<StorageNodeConfig> nodes = config.sites().get(site).storageNodes();
+    List<StorageNodeConfig> nodes = config.getSite(site).storageNodes();
     List<Assignment> partitions = new ArrayList<>();
     int leadersPerNode = Math.ceilDiv(config.partitionCount(), nodes.size());
     for (int partition = 0; partition < config.partitionCount(); partition++) {

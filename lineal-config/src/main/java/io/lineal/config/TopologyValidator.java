@@ -10,16 +10,11 @@ final class TopologyValidator {
   private final boolean anyHostAllowed;
   private final boolean secured;
   private final Map<String, String> ownerByResource = new HashMap<>();
-  private int siteCount;
 
   TopologyValidator(int replicaCount, boolean insecure, boolean secured) {
     this.replicaCount = replicaCount;
     this.anyHostAllowed = insecure || secured;
     this.secured = secured;
-  }
-
-  int getSiteCount() {
-    return siteCount;
   }
 
   void addSiteWithNodes(SiteConfig site) {
@@ -30,7 +25,9 @@ final class TopologyValidator {
 
   /** Adds {@code site} after its nodes. */
   SiteConfig addSite(SiteConfig site) {
-    checkIndex("the ID of site " + site.name(), site.id(), siteCount++);
+    claimResource("site id " + site.id(), "site " + site.name());
+    site.storageNodes().forEach(node -> checkSiteOf(node, site));
+    site.queueNodes().forEach(node -> checkSiteOf(node, site));
     claimResource("site name " + site.name().toLowerCase(Locale.ROOT), "another site");
     if (site.storageNodes().size() < replicaCount) {
       throw new ConfigException(
@@ -46,7 +43,6 @@ final class TopologyValidator {
 
   <T extends NodeConfig> T addNode(T node) {
     String owner = "node " + node.name();
-    checkIndex("the site of " + owner, node.site(), siteCount);
     if (node instanceof StorageNodeConfig storageNode) {
       claimResource("id " + storageNode.id(), owner);
     }
@@ -81,10 +77,15 @@ final class TopologyValidator {
     }
   }
 
-  private static void checkIndex(String description, int actual, int expected) {
-    if (actual != expected) {
+  private static void checkSiteOf(NodeConfig node, SiteConfig site) {
+    if (node.site() != site.id()) {
       throw new ConfigException(
-          String.format(Locale.ROOT, "%s must be %d, but is %d", description, expected, actual));
+          String.format(
+              Locale.ROOT,
+              "the site of node %s must be %d, but is %d",
+              node.name(),
+              site.id(),
+              node.site()));
     }
   }
 }

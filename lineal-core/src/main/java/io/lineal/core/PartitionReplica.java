@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +169,7 @@ public final class PartitionReplica implements Replica {
   public void handleCommand(SiteCommand command) {
     if (role instanceof Leader leader) {
       leader.getSiteLifecycle().handleCommand(command);
-    } else if (role instanceof Standby standby && command == SiteCommand.REBUILD) {
+    } else if (role instanceof Standby standby && command instanceof SiteCommand.Rebuild) {
       standby.handleRebuildOrder();
     }
   }
@@ -185,7 +186,9 @@ public final class PartitionReplica implements Replica {
         isHealthy(),
         partition.state().getPosition(),
         partition.checkpointer().getCheckpoint().position(),
-        partition.state().getProgress().cursor().toList(),
+        IntStream.range(0, partition.state().getMembership().members().size())
+            .mapToObj(partition.state().getProgress().cursor()::get)
+            .toList(),
         leader == null ? 0 : leader.getReplication().getLogBytes(),
         leader == null ? 0 : leader.getStandbys().countSynchronized(),
         leader == null ? List.of() : leader.getReplication().getLags(),

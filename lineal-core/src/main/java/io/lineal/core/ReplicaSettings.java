@@ -1,10 +1,12 @@
 package io.lineal.core;
 
+import io.lineal.core.format.SiteSet;
 import java.time.Duration;
 
 /**
  * The identity and tuning of one partition replica. Byte limits are per partition.
  *
+ * @param configuredSites the sites that the node knew when the replica started
  * @param node this node's cluster-wide ID
  * @param incarnation a random number, drawn anew each time the replica starts
  * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1)
@@ -22,7 +24,7 @@ import java.time.Duration;
  */
 public record ReplicaSettings(
     int site,
-    int siteCount,
+    SiteSet configuredSites,
     int node,
     int partition,
     int partitionCount,

@@ -1,13 +1,23 @@
 package io.lineal.core;
 
 /** An operator's order to a site. A replica ignores one that does not apply to its state. */
-public enum SiteCommand {
-  /** Moves the mastership of all records to other sites, and takes none until {@link #UNDRAIN}. */
-  DRAIN,
-  UNDRAIN,
+public sealed interface SiteCommand {
+  /** Moves the mastership of all records to other sites, and takes none until {@link Undrain}. */
+  record Drain() implements SiteCommand {}
+
+  record Undrain() implements SiteCommand {}
+
   /** F8: replaces the site's lost records by those of the other sites. */
-  REBUILD,
+  record Rebuild() implements SiteCommand {}
+
   /** W7: makes all sites refuse every request except the writes of a restore. */
-  START_RESTORE,
-  FINISH_RESTORE
+  record StartRestore() implements SiteCommand {}
+
+  record FinishRestore() implements SiteCommand {}
+
+  /** A1: lets the new site {@code site} join. Any member takes this order. */
+  record Add(int site) implements SiteCommand {}
+
+  /** A4: makes the site leave the cluster, if it is drained or has never served. */
+  record Remove() implements SiteCommand {}
 }

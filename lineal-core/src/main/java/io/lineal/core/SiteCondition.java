@@ -4,6 +4,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.core.format.SiteSet;
 import java.util.List;
 
 /**
@@ -14,6 +15,8 @@ import java.util.List;
  * @param progress the completed fraction of a drain or a rebuild
  * @param awaitedSites the other sites without which the state does not advance
  * @param lostRanges the writes that this site's rebuilds may have lost
+ * @param activeSites the sites that have joined and take part, this one included
+ * @param inactiveSites the former sites
  */
 public record SiteCondition(
     State state,
@@ -21,21 +24,27 @@ public record SiteCondition(
     double progress,
     List<Integer> awaitedSites,
     List<LostRange> lostRanges,
-    RestorePhase restorePhase) {
+    RestorePhase restorePhase,
+    List<Integer> activeSites,
+    List<Integer> inactiveSites) {
 
   /** The condition of a replica that is not running. */
   public static final SiteCondition UNKNOWN =
-      new SiteCondition(State.JOINING, -1, 0, List.of(), List.of(), RestorePhase.NONE);
+      new SiteCondition(
+          State.JOINING, -1, 0, List.of(), List.of(), RestorePhase.NONE, List.of(), List.of());
 
   /** The phases of a {@link Member}, and those that a replica derives from them. */
   public enum State {
     JOINING,
+    COPYING,
     SERVING,
     DRAINING,
     DRAINED,
+    LEAVING,
+    REMOVED,
     /** W7: the cluster has only a part of a backup. */
     RESTORING,
-    /** The log or the records are gone, and only {@link SiteCommand#REBUILD} helps. */
+    /** The log or the records are gone, and only {@link SiteCommand.Rebuild} helps. */
     LOST,
     /** C5: like {@link #LOST}, but the cluster's generation has no versions left for a rebuild. */
     EXHAUSTED,
@@ -50,6 +59,8 @@ public record SiteCondition(
     State state =
         switch (member.phase()) {
           case JOINING -> State.JOINING;
+          case COPYING -> State.COPYING;
+          case REMOVED -> State.REMOVED;
           case SERVING -> getServingState(membership, member);
           case EXPORTING -> State.EXPORTING;
           case REBUILDING -> State.REBUILDING;
@@ -61,32 +72,53 @@ public record SiteCondition(
         0,
         List.of(),
         membership.lostRanges().stream().filter(range -> range.site() == site).toList(),
-        membership.getRestorePhase());
+        membership.getRestorePhase(),
+        membership.getActiveSites(SiteSet.EMPTY).toList(),
+        membership.getInactiveSites().toList());
   }
 
   private static State getServingState(Membership membership, Member member) {
     if (membership.getRestorePhase() == RestorePhase.STARTED) {
       return State.RESTORING;
     }
+    if (member.isLeaving()) {
+      return State.LEAVING;
+    }
     return member.isDrainOrdered() ? State.DRAINING : State.SERVING;
   }
 
   public SiteCondition withState(State newState) {
     return new SiteCondition(
-        newState, insertSite, progress, awaitedSites, lostRanges, restorePhase);
+        newState,
+        insertSite,
+        progress,
+        awaitedSites,
+        lostRanges,
+        restorePhase,
+        activeSites,
+        inactiveSites);
   }
 
   public SiteCondition withProgress(double newProgress, List<Integer> newAwaitedSites) {
     return new SiteCondition(
-        state, insertSite, newProgress, newAwaitedSites, lostRanges, restorePhase);
+        state,
+        insertSite,
+        newProgress,
+        newAwaitedSites,
+        lostRanges,
+        restorePhase,
+        activeSites,
+        inactiveSites);
   }
 
   /** Returns why the partition answers no request at this site, or an empty string. */
   public String describeProblem() {
     return switch (state) {
-      case SERVING, DRAINING, DRAINED -> "";
+      case SERVING, DRAINING, DRAINED, LEAVING -> "";
+      case COPYING -> "copying the records of the other sites";
+      case REMOVED -> "this site was removed";
       case RESTORING -> "a restore has not finished; if it was interrupted, run `restore --resume`";
-      case JOINING -> "waiting for the first contact with every other site";
+      case JOINING -> "waiting for the first contact with every other site, or for `site add`";
       case LOST -> "this site has lost the partition's data; restore it, or run `site rebuild`";
       case EXHAUSTED ->
           "this site has lost the partition's data, and no versions are left for a rebuild";

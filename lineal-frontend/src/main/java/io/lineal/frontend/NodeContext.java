@@ -3,8 +3,10 @@ package io.lineal.frontend;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.SiteNames;
 import io.lineal.security.NodeSecurity;
 import io.lineal.security.NodeTls;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,15 @@ public record NodeContext(
   }
 
   public String getSiteName(int site) {
-    return config.sites().get(site).name();
+    return SiteNames.getName(getSiteNames(), site);
+  }
+
+  /** Returns the current names by site ID, as {@link SiteNames} reads them. */
+  public List<String> getSiteNames() {
+    return view.getPlacement().siteNames();
+  }
+
+  public int countSites() {
+    return SiteNames.countSites(getSiteNames());
   }
 }

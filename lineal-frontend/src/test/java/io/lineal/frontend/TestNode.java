@@ -188,7 +188,14 @@ public final class TestNode implements NodeView, AutoCloseable {
             new ReplicaStatus.Counters(12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 0, 0),
             "",
             new SiteCondition(
-                SiteCondition.State.SERVING, 0, 0, List.of(), List.of(), RestorePhase.NONE));
+                SiteCondition.State.SERVING,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                RestorePhase.NONE,
+                List.of(),
+                List.of()));
     return CompletableFuture.completedFuture(
         new NodeStatus(
             List.of(replica),

@@ -58,7 +58,7 @@ final class WanBridge implements AutoCloseable {
   }
 
   private void relayClient(Channel client, int site, StorageNodeConfig server) {
-    String siteName = config.sites().get(site).name();
+    String siteName = config.getSite(site).name();
     InetSocketAddress proxy = config.wanProxy().orElseThrow().toSocketAddress();
     var _ =
         EventLoops.createBootstrap(eventLoop)

@@ -29,8 +29,8 @@ public final class Slots {
   }
 
   /**
-   * M4: returns the site that masters the keys of {@code partition} that never existed, unless it
-   * is drained.
+   * M4: returns the index, in the order of IDs, of the site that masters the keys of {@code
+   * partition} that never existed, unless it is drained.
    */
   public static int getDefaultInsertSite(int partition, int siteCount) {
     return partition % siteCount;

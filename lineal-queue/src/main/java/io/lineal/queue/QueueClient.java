@@ -93,7 +93,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       value = metadata.read(SiteRecord.PATH, deadline);
     }
     SiteRecord stored = SiteRecord.decode(value.get().data());
-    if (!stored.identity().equals(identity)) {
+    if (!stored.identity().isSameSite(identity)) {
       throw new QueueMismatchException(
           "the queue was created for " + stored.identity() + ", not for " + identity);
     }

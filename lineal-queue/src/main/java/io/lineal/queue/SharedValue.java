@@ -2,6 +2,7 @@ package io.lineal.queue;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -12,14 +13,25 @@ import java.util.function.UnaryOperator;
 public final class SharedValue<T> {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** The versioned stored form of a value. */
-  public record Format<T>(int version, Encoding.Encoder<T> encoder, Encoding.Decoder<T> decoder) {
+  /** The versioned stored form of a value, and the decoders of earlier versions that are read. */
+  public record Format<T>(
+      int version,
+      Encoding.Encoder<T> encoder,
+      Encoding.Decoder<T> decoder,
+      Map<Integer, Encoding.Decoder<T>> earlierDecoders) {
+    public Format(int version, Encoding.Encoder<T> encoder, Encoding.Decoder<T> decoder) {
+      this(version, encoder, decoder, Map.of());
+    }
+
     public byte[] encode(T value) throws IOException {
       return Encoding.encode(version, value, encoder);
     }
 
     public T decode(byte[] bytes) throws IOException {
-      return Encoding.decode(version, bytes, decoder);
+      Encoding.Decoder<T> earlier = bytes.length == 0 ? null : earlierDecoders.get((int) bytes[0]);
+      return earlier == null
+          ? Encoding.decode(version, bytes, decoder)
+          : Encoding.decode(bytes[0], bytes, earlier);
     }
   }
 

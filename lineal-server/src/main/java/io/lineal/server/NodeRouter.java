@@ -91,7 +91,7 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
             config, self, controlShard, new PeerLinks(controlShard, network), this::pushTopology);
     List<PeerLinks> links = shards.stream().map(shard -> new PeerLinks(shard, network)).toList();
     ReplicaLatencies latencies =
-        new ReplicaLatencies(config.sites().get(self.site()).name(), self.name());
+        new ReplicaLatencies(config.getSite(self.site()).name(), self.name());
     this.environment =
         new ReplicaEnvironment(
             config,
@@ -207,8 +207,7 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
   private Message decodeMessage(PeerFrame frame) {
     SlotRange slots = SlotRange.ofPartition(frame.partition(), config.partitionCount());
     try {
-      return new MessageValidator(config.sites().size(), identity.site(), slots)
-          .decodeMessage(frame.message());
+      return new MessageValidator(identity.site(), slots).decodeMessage(frame.message());
     } catch (IllegalArgumentException e) {
       throw new MalformedFrameException(requireNonNull(e.getMessage()));
     }

@@ -33,15 +33,15 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private static final Map<List<String>, SiteCommand> SITE_COMMANDS =
       Map.of(
           List.of("drain-site"),
-          SiteCommand.DRAIN,
+          new SiteCommand.Drain(),
           List.of("undrain-site"),
-          SiteCommand.UNDRAIN,
+          new SiteCommand.Undrain(),
           List.of("rebuild-site"),
-          SiteCommand.REBUILD,
+          new SiteCommand.Rebuild(),
           List.of("start-restore"),
-          SiteCommand.START_RESTORE,
+          new SiteCommand.StartRestore(),
           List.of("finish-restore"),
-          SiteCommand.FINISH_RESTORE);
+          new SiteCommand.FinishRestore());
 
   private final ClusterConfig config;
   private final StorageNodeConfig self;
@@ -89,7 +89,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
    */
   @Override
   public CompletableFuture<String> collectStatusJson() {
-    String siteName = config.sites().get(self.site()).name();
+    String siteName = config.getSite(self.site()).name();
     return replicas
         .collectReports()
         .thenApplyAsync(

@@ -26,6 +26,6 @@ public final class QueueAddresses {
   }
 
   public static SiteIdentity describeSite(ClusterConfig config, int site) {
-    return new SiteIdentity(config.name(), config.sites().get(site).name());
+    return new SiteIdentity(config.name(), config.getSite(site).name());
   }
 }

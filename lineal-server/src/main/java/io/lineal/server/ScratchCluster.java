@@ -126,6 +126,7 @@ final class ScratchCluster implements AutoCloseable {
     ClusterConfig config = router.getEnvironment().config();
     Placement placement =
         new Placement(
+            config.getSiteNames(),
             config.sites().stream()
                 .map(site -> SitePlacement.createInitial(config, site.id(), 1))
                 .toList());

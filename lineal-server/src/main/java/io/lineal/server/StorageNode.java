@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.EventLoops;
 import io.lineal.frontend.Frontend;
@@ -120,10 +119,10 @@ public final class StorageNode implements AutoCloseable {
         resources.add(
             new QueueClient(
                 QueueAddresses.describeSite(config, self.site()),
-                QueueAddresses.listForSite(config.sites().get(self.site())),
+                QueueAddresses.listForSite(config.getSite(self.site())),
                 tls));
     QueueMonitor queueMonitor =
-        resources.add(new QueueMonitor(config.sites().get(self.site()), queue, tls));
+        resources.add(new QueueMonitor(config.getSite(self.site()), queue, tls));
     NodeThreads threads = resources.add(NodeThreads.create(config.settings()));
     WarmUp warmUp = resources.add(new WarmUp(config, self, queue, security));
     NodeRouter router =
@@ -201,7 +200,7 @@ public final class StorageNode implements AutoCloseable {
   private UUID joinQueue(
       QueueClient queue, @Nullable UUID rememberedIncarnation, NodeServices services)
       throws QueueMismatchException, InterruptedException {
-    List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
+    List<String> siteNames = config.getSiteNames();
     ClusterIdentity identity =
         new ClusterIdentity(
             config.name(), siteNames, siteNames.get(self.site()), config.partitionCount());

@@ -1,11 +1,13 @@
 package io.lineal.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.FilePosition;
@@ -17,6 +19,7 @@ import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.lineal.server.net.NodeIdentity;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -53,20 +56,23 @@ class MalformedMessageTest {
     byte[] repair = MessageCodec.encode(new Message.RepairRequest(Key.of("user")));
     byte[] oversized = repair.clone();
     Bytes.putInt(oversized, 2, Integer.MAX_VALUE);
+    Membership membership = Membership.createInitial(0, SiteSet.ofFirst(1));
     return List.of(
         named("empty", Bytes.EMPTY),
         named("unknown version", new byte[] {99, 1}),
         named("unknown type", new byte[] {MessageCodec.FORMAT_VERSION, 99}),
         named("truncated", Arrays.copyOf(repair, repair.length - 1)),
         named("length of 2 GiB", oversized),
-        named("vector of no sites", encodeCopyRequest(0, 0)),
+        named("vector of 17 sites", encodeCopyRequest(17, 0)),
         named("negative slot", encodeCopyRequest(1, -1)),
-        named("unknown site", MessageCodec.encode(new Message.Pong(9))),
+        named("site 16", MessageCodec.encode(new Message.Pong(16))),
         named(
             "truncated log entry", MessageCodec.encode(new Message.Push(1, 1, 0, new byte[] {3}))),
         named(
-            "membership of two sites",
-            MessageCodec.encode(new Message.MembershipReply(0, Membership.createInitial(0, 2)))));
+            "membership of 17 sites",
+            MessageCodec.encode(
+                new Message.MembershipReply(
+                    0, membership.withMember(16, membership.getMember(0))))));
   }
 
   @ParameterizedTest
@@ -88,7 +94,9 @@ class MalformedMessageTest {
   private WireClient connectAsPeer() throws IOException {
     WireClient peer = new WireClient(cluster.getNode(0));
     // The cluster ID and the queue ID are unknown; the site and the target node are 0.
-    byte[] greeting = new byte[2 * Long.BYTES + 2 * Integer.BYTES];
+    int nameOffset = 2 * Long.BYTES + 2 * Integer.BYTES;
+    byte[] name = config.getSite(0).name().getBytes(UTF_8);
+    byte[] greeting = ByteBuffer.allocate(nameOffset + name.length).put(nameOffset, name).array();
     peer.send(
         new HelloFrame(0, PEER_NODE, NodeIdentity.of(config, cluster.getNode(0)).cluster()),
         new PeerFrame(PeerFrame.GREETING, greeting));

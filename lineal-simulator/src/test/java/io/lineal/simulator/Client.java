@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends attempts of an operation until one has a final reply or the deadline passes (T1). */
 final class Client {
+  /** Applies only during random faults. Any other call is retried until its deadline. */
   private static final int MAX_ATTEMPT_COUNT = 16;
 
   private final Cluster cluster;
@@ -85,7 +86,7 @@ final class Client {
 
     /** The next attempt does not wait for this one's reply, so attempts overlap. */
     private void sendAttempt() {
-      if (isDone() || ++attemptCount > MAX_ATTEMPT_COUNT) {
+      if (isDone() || (++attemptCount > MAX_ATTEMPT_COUNT && environment.drawFault(1))) {
         return;
       }
       Node node = selectNode();
@@ -108,8 +109,7 @@ final class Client {
     }
 
     private Node selectNode() {
-      int attemptSite =
-          environment.drawFault(0.1) ? environment.random.nextInt(cluster.getSiteCount()) : site;
+      int attemptSite = environment.drawFault(0.1) ? cluster.drawSite() : site;
       return needsLeader && !environment.drawFault(0.1)
           ? cluster.selectLeader(attemptSite)
           : environment.drawElement(cluster.getNodes(attemptSite));

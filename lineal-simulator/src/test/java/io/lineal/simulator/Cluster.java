@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.SiteSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,12 +20,19 @@ final class Cluster {
   final MessageObserver messageObserver;
   final SimulatedNetwork network;
   final Operator operator;
+  final SiteChanger siteChanger;
   final Prober prober = new Prober(this);
+
+  /** The nodes of the sites that take part in the cluster. */
   final List<Node> nodes = new ArrayList<>();
+
+  private final List<Node> nodesById = new ArrayList<>();
 
   private final List<SimulatedLog> logs = new ArrayList<>();
   private final List<List<Integer>> nodeIdsBySite = new ArrayList<>();
   private final Map<Integer, Long> queueIds = new HashMap<>();
+  private SiteSet sites;
+  private SiteSet surplusSites = SiteSet.EMPTY;
   private Consumer<Node> transitionListener = _ -> {};
 
   Cluster(Environment environment, Configuration configuration) {
@@ -33,20 +41,52 @@ final class Cluster {
     this.timelines = new Timelines(environment, configuration.getSiteCount());
     this.replyChecker = new ReplyChecker(environment, timelines);
     this.messageObserver = new MessageObserver(this);
-    this.network = new SimulatedNetwork(environment, configuration, nodes);
-    int firstId = 0;
-    for (int replicaCount : configuration.replicaCounts()) {
-      int site = logs.size();
-      logs.add(createLog(site));
-      nodeIdsBySite.add(IntStream.range(firstId, firstId + replicaCount).boxed().toList());
-      firstId += replicaCount;
-    }
-    for (int site = 0; site < logs.size(); site++) {
-      for (int id : getNodeIds(site)) {
-        nodes.add(new Node(this, id, site));
-      }
-    }
+    this.network = new SimulatedNetwork(environment, configuration, nodesById);
+    this.sites = SiteSet.ofFirst(configuration.getSiteCount());
+    configuration.replicaCounts().forEach(this::createSite);
+    sites.stream().forEach(this::startNodes);
     this.operator = new Operator(this);
+    this.siteChanger = new SiteChanger(this);
+  }
+
+  /** Starts the nodes of a further site, and returns its ID. */
+  int addSite(int replicaCount) {
+    int site = logs.size();
+    sites = sites.with(site);
+    network.connectSite(site);
+    createSite(replicaCount);
+    startNodes(site);
+    return site;
+  }
+
+  /** Sets whether clients, faults and the checks of liveness include {@code site}. */
+  void setActive(int site, boolean active) {
+    sites = active ? sites.with(site) : sites.without(site);
+    nodes.clear();
+    nodesById.stream().filter(node -> sites.contains(node.site)).forEach(nodes::add);
+  }
+
+  /** Makes nodes that start from now on also list {@code surplus}, which are not in the cluster. */
+  void setSurplusSites(SiteSet surplus) {
+    surplusSites = surplus;
+  }
+
+  SiteSet getConfiguredSites() {
+    return sites.union(surplusSites);
+  }
+
+  private void createSite(int replicaCount) {
+    int firstId = nodeIdsBySite.stream().mapToInt(List::size).sum();
+    logs.add(createLog(logs.size()));
+    nodeIdsBySite.add(IntStream.range(firstId, firstId + replicaCount).boxed().toList());
+  }
+
+  private void startNodes(int site) {
+    for (int id : getNodeIds(site)) {
+      Node node = new Node(this, id, site);
+      nodesById.add(node);
+      nodes.add(node);
+    }
   }
 
   private SimulatedLog createLog(int site) {
@@ -74,8 +114,21 @@ final class Cluster {
     transitionListener.accept(node);
   }
 
+  /** Counts former sites too. */
   int getSiteCount() {
     return logs.size();
+  }
+
+  SiteSet getActiveSites() {
+    return sites;
+  }
+
+  int drawSite() {
+    return environment.drawElement(sites.toList());
+  }
+
+  int drawSiteCount() {
+    return 1 + environment.random.nextInt(sites.size());
   }
 
   SimulatedLog getLog(int site) {
@@ -88,12 +141,12 @@ final class Cluster {
 
   /** Returns the site's node IDs, preferred leader first. */
   List<Integer> getNodeIds(int site) {
-    return nodeIdsBySite.get(site);
+    return site < nodeIdsBySite.size() ? nodeIdsBySite.get(site) : List.of();
   }
 
   List<Node> getNodes(int site) {
     List<Integer> ids = getNodeIds(site);
-    return nodes.subList(ids.getFirst(), ids.getLast() + 1);
+    return List.copyOf(nodesById.subList(ids.getFirst(), ids.getLast() + 1));
   }
 
   /** Returns a node that considers itself the site's leader, perhaps wrongly, or else any node. */
@@ -107,9 +160,9 @@ final class Cluster {
     long sequence = LogEntry.parse(entry).required().get(site);
     // F8: a rebuild has given up, or exported, all mutations of the earlier incarnations.
     Violation.require(
-        getSiteCount() == 1
+        timelines.membershipChecker.wasAlone(site, sequence)
             || timelines.getMembership(site).isRetired(site, sequence)
-            || nodes.stream()
+            || nodesById.stream()
                 .anyMatch(node -> node.site != site && node.hasEverCheckpointed(site, sequence)),
         "trimmed too early",
         "site %d trimmed its sequence %d",

@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.SiteSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -79,12 +80,17 @@ record Configuration(
     return 1_800_000_000_000L + 60_000L * site;
   }
 
-  /** The only partition is 0, so site 0 is the default insert site. */
+  /** The only partition is 0, so the lowest site is the default insert site. */
   ReplicaSettings createSettings(
-      int site, int node, long incarnation, Duration nodeLease, long queueId) {
+      int site,
+      SiteSet configuredSites,
+      int node,
+      long incarnation,
+      Duration nodeLease,
+      long queueId) {
     return new ReplicaSettings(
         site,
-        getSiteCount(),
+        configuredSites,
         node,
         /* partition= */ 0,
         /* partitionCount= */ 1,

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts faults of processes, disks, links and queues, and ends each after a random time. */
@@ -65,7 +64,7 @@ final class FaultInjector {
   }
 
   void injectFault() {
-    int site = environment.random.nextInt(cluster.getSiteCount());
+    int site = cluster.drawSite();
     injectFaultAt(
         environment.drawBoolean(0.6)
             ? cluster.selectLeader(site)
@@ -77,7 +76,7 @@ final class FaultInjector {
       return;
     }
     int site = node.site;
-    int other = environment.random.nextInt(cluster.getSiteCount());
+    int other = cluster.drawSite();
     Fault fault = environment.drawElement(enabledFaults);
     environment.trace("fault %s at %s, other site %d", fault, node, other);
     switch (fault) {
@@ -109,7 +108,7 @@ final class FaultInjector {
 
   /** F8: destroys every disk of {@code site}, often while it or others lag, and rebuilds it. */
   void destroySite(int site) {
-    int other = environment.random.nextInt(cluster.getSiteCount());
+    int other = cluster.drawSite();
     if (environment.drawBoolean(0.7)) {
       boolean sparesOther = environment.random.nextBoolean();
       cutLinks(
@@ -153,13 +152,15 @@ final class FaultInjector {
   /** Only one site at a time can be rebuilt, and none before the cluster has formed. */
   private boolean canLoseSite(int site) {
     int lostSite = cluster.operator.getLostSite();
-    return cluster.getSiteCount() > 1
-        && (lostSite == site
-            || (lostSite == Operator.NO_SITE
-                && IntStream.range(0, cluster.getSiteCount())
-                    .allMatch(
-                        each ->
-                            cluster.timelines.getMembership(each).getMember(each).isServing())));
+    return lostSite == site
+        || (lostSite == Operator.NO_SITE
+            && cluster.timelines.getOwnMember(site).isAdmitted()
+            && cluster.siteChanger.hasRemainingSiteBesides(site)
+            && cluster.getActiveSites().stream()
+                .allMatch(
+                    each ->
+                        each >= cluster.configuration.getSiteCount()
+                            || !cluster.timelines.getOwnMember(each).isNew()));
   }
 
   /** Returns true if some other site can replay the log, whichever of its replicas leads. */
@@ -169,8 +170,8 @@ final class FaultInjector {
     long sequence =
         Math.max(
             firstSequence, cluster.timelines.getMembership(site).getMember(site).getBaseSequence());
-    return IntStream.range(0, cluster.getSiteCount())
-        .filter(other -> other != site)
+    return cluster.getActiveSites().stream()
+        .filter(other -> other != site && cluster.siteChanger.isRemaining(other))
         .anyMatch(
             other ->
                 cluster.getNodes(other).stream()

@@ -121,8 +121,7 @@ final class FeedConsumer {
             null,
             Start.END,
             page -> {
-              SequenceVector end =
-                  FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1).cursor();
+              SequenceVector end = FeedCursor.parse(page.position(), 0, 1).cursor();
               for (Commit commit : commits) {
                 require(
                     end.covers(commit.origin, commit.sequence),
@@ -150,7 +149,7 @@ final class FeedConsumer {
 
   private void sendPull() {
     if (environment.drawBoolean(0.2)) {
-      site = environment.random.nextInt(cluster.getSiteCount());
+      site = cluster.drawSite();
     }
     schedulePull(PULL_TIMEOUT);
     long sentAttempt = attempt;
@@ -190,7 +189,7 @@ final class FeedConsumer {
 
   private void applyPage(Node node, ChangePage page) {
     boolean inSnapshot = position != null && position.snapshot() != null;
-    position = FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1);
+    position = FeedCursor.parse(page.position(), 0, 1);
     environment.trace("%s moves the feed to %s", node, position);
     environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
     current = page.current();

@@ -178,7 +178,7 @@ class FeedScenarioTest extends ScriptedScenario {
 
   @Test
   void everySiteRefusesRequestsFromTheStartOfARestoreToItsEnd() {
-    sendCommand(0, SiteCommand.START_RESTORE);
+    sendCommand(0, new SiteCommand.StartRestore());
     cluster.selectLeader(1).crash();
     environment.loop.runFor(3 * SECOND);
     List<Status> statuses = new ArrayList<>();
@@ -190,8 +190,8 @@ class FeedScenarioTest extends ScriptedScenario {
     assertThat(refusals).hasSize(3).containsOnly(Status.RESTORING);
     assertThat(statuses).containsOnly(Status.RESTORING);
 
-    sendCommand(2, SiteCommand.FINISH_RESTORE);
-    sendCommand(0, SiteCommand.START_RESTORE);
+    sendCommand(2, new SiteCommand.FinishRestore());
+    sendCommand(0, new SiteCommand.StartRestore());
     assertThat(awaitVersion(update(1, KEY, "name"))).isOne();
   }
 
@@ -220,7 +220,7 @@ class FeedScenarioTest extends ScriptedScenario {
   }
 
   private FeedCursor parsePosition(ChangePage page) {
-    return FeedCursor.parse(page.position(), cluster.getSiteCount(), 0, 1);
+    return FeedCursor.parse(page.position(), 0, 1);
   }
 
   private void pullPage(int site, @Nullable FeedCursor position) {

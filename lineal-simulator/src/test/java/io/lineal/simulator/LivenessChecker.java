@@ -21,7 +21,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a cluster recovers once its faults have ended. */
@@ -102,7 +101,7 @@ final class LivenessChecker {
     waitUntil("drain does not end", RECOVERY_TIMEOUT, () -> cluster.operator.isDrained(site));
     Runnable heal = cluster.network.isolateSite(site);
     cluster.timelines.getTimeline(Key.of("inserted while drained"));
-    int otherSite = (site + 1) % cluster.getSiteCount();
+    int otherSite = cluster.getActiveSites().without(site).toList().getFirst();
     checkKeysServed(
         "not writable without a drained site",
         key -> writeKey(otherSite, key, /* siteCount= */ 1),
@@ -112,7 +111,10 @@ final class LivenessChecker {
     waitUntil(
         "insert record does not return",
         RECOVERY_TIMEOUT,
-        () -> cluster.operator.isIdle() && cluster.timelines.getInsertRecord().masterSite() == 0);
+        () ->
+            cluster.operator.isIdle()
+                && cluster.timelines.getInsertRecord().masterSite()
+                    == cluster.getActiveSites().toList().getFirst());
   }
 
   /** F6, B5: each site reads and writes the records that it masters, whatever else it lacks. */
@@ -130,7 +132,7 @@ final class LivenessChecker {
   void checkKeysWritable() {
     checkKeysServed(
         "not writable",
-        key -> writeKey(drawSite(), key, /* siteCount= */ 1 + drawSite()),
+        key -> writeKey(cluster.drawSite(), key, /* siteCount= */ cluster.drawSiteCount()),
         _ -> false);
   }
 
@@ -141,7 +143,7 @@ final class LivenessChecker {
         "log not trimmed",
         MAX_CHECKPOINT_DELAY + RECOVERY_TIMEOUT,
         () ->
-            IntStream.range(0, cluster.getSiteCount())
+            cluster.getActiveSites().stream()
                 .allMatch(site -> computeRetainedBytes(site) <= retentionBytes));
   }
 
@@ -224,13 +226,9 @@ final class LivenessChecker {
     return leader.getStatus().logBytes() >= cluster.configuration.maxLogBytes();
   }
 
-  private int drawSite() {
-    return environment.random.nextInt(cluster.getSiteCount());
-  }
-
   private boolean hasLeaders() {
     return cluster.nodes.stream().allMatch(Node::isRunning)
-        && IntStream.range(0, cluster.getSiteCount())
+        && cluster.getActiveSites().stream()
             .allMatch(site -> cluster.getNodes(site).stream().filter(Node::isLeader).count() == 1);
   }
 

@@ -7,6 +7,7 @@ import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
@@ -74,7 +75,12 @@ final class Node {
     Replica started =
         new PartitionReplica(
             cluster.configuration.createSettings(
-                site, id, environment.random.nextLong(), leaseDuration, cluster.getQueueId(site)),
+                site,
+                cluster.getConfiguredSites().with(site),
+                id,
+                environment.random.nextLong(),
+                leaseDuration,
+                cluster.getQueueId(site)),
             process,
             new NodeTransport(),
             cluster.getLog(site).connect(process),
@@ -117,9 +123,7 @@ final class Node {
 
   /** N6: fails the run if a replica has sent a message that a node would refuse. */
   Message decodeMessage(byte[] bytes) {
-    return new MessageValidator(
-            cluster.configuration.getSiteCount(), site, SlotRange.ofPartition(0, 1))
-        .decodeMessage(bytes);
+    return new MessageValidator(site, SlotRange.ofPartition(0, 1)).decodeMessage(bytes);
   }
 
   void receiveMessage(Node source, byte[] message) {
@@ -175,7 +179,7 @@ final class Node {
   Progress getCheckpoint() {
     byte[] metadata = disk.getMetadata();
     return metadata == null
-        ? Progress.createEmpty(0, cluster.getSiteCount())
+        ? Progress.createEmpty(0, SiteSet.ofFirst(cluster.getSiteCount()))
         : Progress.parseCheckpoint(metadata);
   }
 
@@ -233,7 +237,7 @@ final class Node {
     @Override
     public void send(int node, Lane lane, byte[] message) {
       // The first nodes start before the later ones exist.
-      if (node < cluster.nodes.size()) {
+      if (cluster.network.hasNode(node)) {
         cluster.network.send(Node.this, cluster.network.getNode(node), lane, message);
       }
     }

@@ -8,7 +8,7 @@ import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition.State;
 import io.lineal.core.format.Member;
 import io.lineal.protocol.Key;
-import java.util.stream.IntStream;
+import io.lineal.protocol.Limits;
 
 /** Repeats its orders to the sites, as the {@code site} commands do, and checks their reports. */
 final class Operator {
@@ -25,7 +25,7 @@ final class Operator {
   Operator(Cluster cluster) {
     this.cluster = cluster;
     this.environment = cluster.environment;
-    this.drainOrderCounts = new int[cluster.getSiteCount()];
+    this.drainOrderCounts = new int[Limits.MAX_SITE_COUNT];
   }
 
   /** Drains {@code site} until the returned action runs. */
@@ -54,9 +54,11 @@ final class Operator {
   /** Returns true if every site serves, and knows that no site is drained. */
   boolean isIdle() {
     return lostSite == NO_SITE
-        && IntStream.range(0, cluster.getSiteCount())
+        && cluster.siteChanger.isIdle()
+        && cluster.getActiveSites().stream()
             .boxed()
             .flatMap(site -> cluster.timelines.getMembership(site).members().stream())
+            .filter(Member::isActive)
             .allMatch(member -> member.isServing() && !member.isDrainOrdered());
   }
 
@@ -69,13 +71,15 @@ final class Operator {
 
   private void sendOrders() {
     environment.loop.schedule(INTERVAL, this::sendOrders);
-    if (lostSite != NO_SITE && hasRecovered(lostSite)) {
+    if (lostSite != NO_SITE
+        && (hasRecovered(lostSite) || !cluster.getActiveSites().contains(lostSite))) {
       lostSite = NO_SITE;
     }
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       checkDrain(site);
-      SiteCommand drain = drainOrderCounts[site] > 0 ? SiteCommand.DRAIN : SiteCommand.UNDRAIN;
-      SiteCommand command = site == lostSite ? SiteCommand.REBUILD : drain;
+      SiteCommand drain =
+          drainOrderCounts[site] > 0 ? new SiteCommand.Drain() : new SiteCommand.Undrain();
+      SiteCommand command = site == lostSite ? new SiteCommand.Rebuild() : drain;
       cluster.getNodes(site).forEach(node -> node.run(replica -> replica.handleCommand(command)));
     }
   }

@@ -7,6 +7,7 @@ import io.lineal.core.PartitionReplica;
 import io.lineal.core.Replica;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message.MembershipReply;
 import io.lineal.core.message.Message.MembershipRequest;
 import io.lineal.core.message.MessageCodec;
@@ -88,7 +89,7 @@ final class ReplacedSite {
 
   /** Returns an action that answers each node's latest request as if no rebuild had happened. */
   Runnable prepareMembershipReplies() {
-    Membership membership = Membership.createInitial(0, cluster.configuration.getSiteCount());
+    Membership membership = Membership.createInitial(0, SiteSet.ofFirst(cluster.getSiteCount()));
     int source = cluster.getNodeIds(1).getFirst();
     Map<Integer, MembershipRequest> requests = new TreeMap<>(lastMembershipRequests);
     return () ->
@@ -117,7 +118,12 @@ final class ReplacedSite {
     Replica replica =
         new PartitionReplica(
             configuration.createSettings(
-                0, id, environment.random.nextLong(), configuration.leaseDuration(), queueId),
+                0,
+                cluster.getActiveSites(),
+                id,
+                environment.random.nextLong(),
+                configuration.leaseDuration(),
+                queueId),
             process,
             new OneWayTransport(id),
             log.connect(process),

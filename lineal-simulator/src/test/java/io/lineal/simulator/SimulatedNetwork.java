@@ -5,6 +5,7 @@ import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
 import io.lineal.core.spi.Transport;
+import io.lineal.protocol.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,16 +32,27 @@ final class SimulatedNetwork {
     this.nodes = nodes;
     int siteCount = configuration.getSiteCount();
 
-    this.siteGenerations = new int[siteCount];
-    this.siteLatencies = new long[siteCount][siteCount];
+    this.siteGenerations = new int[Limits.MAX_SITE_COUNT];
+    this.siteLatencies = new long[Limits.MAX_SITE_COUNT][Limits.MAX_SITE_COUNT];
     for (int source = 0; source < siteCount; source++) {
       for (int target = 0; target < siteCount; target++) {
-        siteLatencies[source][target] =
-            source == target
-                ? 50 * MICROSECOND
-                : environment.drawDuration(5 * MILLISECOND, 75 * MILLISECOND);
+        drawLatency(source, target);
       }
     }
+  }
+
+  void connectSite(int site) {
+    for (int other = 0; other <= site; other++) {
+      drawLatency(site, other);
+      drawLatency(other, site);
+    }
+  }
+
+  private void drawLatency(int source, int target) {
+    siteLatencies[source][target] =
+        source == target
+            ? 50 * MICROSECOND
+            : environment.drawDuration(5 * MILLISECOND, 75 * MILLISECOND);
   }
 
   void send(Node source, Node target, Transport.Lane lane, byte[] message) {
@@ -119,6 +131,10 @@ final class SimulatedNetwork {
 
   boolean isCut(Node source, Node target) {
     return cuts.stream().anyMatch(cut -> cut.links.test(source, target));
+  }
+
+  boolean hasNode(int id) {
+    return id < nodes.size();
   }
 
   Node getNode(int id) {

@@ -5,12 +5,14 @@ import static io.lineal.simulator.EventLoop.SECOND;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** One seed's run: operations under faults, then recovery. */
 final class Simulation {
   private static final double SITE_LOSS_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.siteLossProbability", "0.25"));
+
+  private static final double SITE_CHANGE_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.siteChangeProbability", "0.25"));
 
   private final Environment environment;
   private final Cluster cluster;
@@ -44,12 +46,17 @@ final class Simulation {
       environment.loop.schedule(
           environment.random.nextLong(durationNanos - 2 * SECOND), this::raceInsertsWithDrain);
     }
+    boolean changesSites = environment.drawBoolean(SITE_CHANGE_PROBABILITY);
+    if (changesSites) {
+      scheduleSiteChanges(durationNanos);
+    }
     runFaultPhase(durationNanos);
     if (!losesSites
+        && cluster.siteChanger.isIdle()
         && haveSitesJoined()
-        && cluster.getSiteCount() > 1
+        && cluster.getActiveSites().size() > 1
         && environment.drawBoolean(0.5)) {
-      int site = environment.random.nextInt(cluster.getSiteCount());
+      int site = cluster.drawSite();
       environment.trace("faults end, except that site %d is cut off", site);
       Runnable heal = cluster.network.isolateSite(site);
       faults.repairAll();
@@ -61,8 +68,8 @@ final class Simulation {
     faults.repairAll();
     liveness.checkSitesServing();
     liveness.checkConvergence();
-    if (cluster.getSiteCount() > 1 && environment.drawBoolean(0.1)) {
-      liveness.checkDrain(environment.random.nextInt(cluster.getSiteCount()));
+    if (cluster.getActiveSites().size() > 1 && environment.drawBoolean(0.1)) {
+      liveness.checkDrain(cluster.drawSite());
     }
     checkKeysWritable();
     liveness.checkConvergence();
@@ -87,7 +94,7 @@ final class Simulation {
 
   /** F8: a site that has not heard from all others yet serves nothing while one is cut off. */
   private boolean haveSitesJoined() {
-    return IntStream.range(0, cluster.getSiteCount())
+    return cluster.getActiveSites().stream()
         .allMatch(site -> cluster.timelines.getMembership(site).getMember(site).isServing());
   }
 
@@ -99,14 +106,23 @@ final class Simulation {
     workload.scheduleInserts(12, 1500 * MILLISECOND);
   }
 
+  private void scheduleSiteChanges(long durationNanos) {
+    for (int changeCount = environment.random.nextInt(1, 6); changeCount > 0; changeCount--) {
+      environment.loop.schedule(
+          environment.random.nextLong(SECOND, durationNanos - SECOND),
+          () -> {
+            cluster.siteChanger.startRandomChange();
+            workload.scheduleOperations(40, SECOND);
+            workload.scheduleInserts(2, SECOND);
+          });
+    }
+  }
+
   /** Each loss follows a burst of operations, so that it has writes to lose. */
   private void scheduleSiteLosses(long durationNanos) {
-    int firstSite = environment.random.nextInt(cluster.getSiteCount());
+    int firstSite = cluster.drawSite();
     for (int lossCount = environment.random.nextInt(1, 6); lossCount > 0; lossCount--) {
-      int site =
-          environment.random.nextBoolean()
-              ? firstSite
-              : environment.random.nextInt(cluster.getSiteCount());
+      int site = environment.random.nextBoolean() ? firstSite : cluster.drawSite();
       long startNanos = environment.random.nextLong(SECOND, durationNanos - SECOND);
       environment.loop.schedule(
           startNanos - 300 * MILLISECOND, () -> workload.scheduleOperations(60, SECOND));
@@ -120,7 +136,7 @@ final class Simulation {
 
   /** In some runs a leader stays disabled, so that its standby has to take the writes. */
   private void checkKeysWritable() {
-    int site = environment.random.nextInt(cluster.getSiteCount());
+    int site = cluster.drawSite();
     boolean disablesLeader = cluster.getNodes(site).size() > 1 && environment.drawBoolean(0.3);
     Runnable restore = disablesLeader ? faults.disableNode(cluster.selectLeader(site)) : () -> {};
     liveness.checkKeysWritable();

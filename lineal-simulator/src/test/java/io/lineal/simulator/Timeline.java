@@ -90,6 +90,10 @@ final class Timeline {
     reissued = Commit.NEVER_EXISTED;
   }
 
+  void forgetSite(int site) {
+    loggedVersions[site] = 0;
+  }
+
   void recordReissue(long number) {
     if (number > reissued.version.number()) {
       reissued = getCommit(number);

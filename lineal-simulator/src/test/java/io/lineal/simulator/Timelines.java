@@ -11,7 +11,9 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -29,6 +31,8 @@ import java.util.TreeMap;
 
 /** Each key's committed writes in version order, taken from the logs as their entries commit. */
 final class Timelines {
+  final MembershipChecker membershipChecker = new MembershipChecker(this);
+
   private final Environment environment;
   private final int siteCount;
   private final Map<Long, Write> writesById = new HashMap<>();
@@ -40,7 +44,9 @@ final class Timelines {
     this.environment = environment;
     this.siteCount = siteCount;
     this.memberships =
-        new ArrayList<>(Collections.nCopies(siteCount, Membership.createInitial(0, siteCount)));
+        new ArrayList<>(
+            Collections.nCopies(
+                Limits.MAX_SITE_COUNT, Membership.createInitial(0, SiteSet.ofFirst(siteCount))));
   }
 
   Write registerWrite(WriteRequest request) {
@@ -76,6 +82,10 @@ final class Timelines {
     return memberships.get(site);
   }
 
+  Member getOwnMember(int site) {
+    return getMembership(site).getMember(site);
+  }
+
   /** Returns the site that masters {@code key}, or will once a move has reached it. */
   int getMasterSite(Key key) {
     Version latest = getLatest(key);
@@ -90,8 +100,9 @@ final class Timelines {
   }
 
   void replaceLog(int site) {
-    memberships.set(site, Membership.createInitial(0, siteCount));
+    memberships.set(site, Membership.createInitial(0, SiteSet.ofFirst(siteCount)));
     salvagedSites.remove(site);
+    membershipChecker.replaceLog(site);
   }
 
   /** Checks that {@code header} is that of a committed version, and returns that version. */
@@ -132,6 +143,7 @@ final class Timelines {
     for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
       recordChange(site, member, changes.next());
     }
+    membershipChecker.recordEntry(site, previous, entry);
     if (!member.equals(previous)) {
       environment.trace("site %d commits %s", site, member);
     }
@@ -299,6 +311,6 @@ final class Timelines {
   }
 
   Timeline getTimeline(Key key) {
-    return timelines.computeIfAbsent(key, _ -> new Timeline(key, siteCount));
+    return timelines.computeIfAbsent(key, _ -> new Timeline(key, Limits.MAX_SITE_COUNT));
   }
 }

@@ -92,7 +92,7 @@ final class Workload {
 
   private void issueOperationOn(Key key) {
     Version latest = cluster.timelines.getLatest(key);
-    int site = environment.drawBoolean(localProbability) ? latest.masterSite() : drawSite();
+    int site = environment.drawBoolean(localProbability) ? latest.masterSite() : cluster.drawSite();
     long maxTimeout = Limits.MAX_TIMEOUT.toNanos();
     long timeout = Math.min(environment.drawDuration(30 * MILLISECOND, 3 * maxTimeout), maxTimeout);
     // The fastest clock must not read more than the maximum timeout.
@@ -133,8 +133,8 @@ final class Workload {
         environment.drawBoolean(0.3)
             ? environment.drawElement(conditions)
             : WriteRequest.UNCONDITIONAL,
-        environment.drawBoolean(multiSiteProbability) ? 1 + drawSite() : 1,
-        namesMaster ? drawSite() : WriteRequest.AUTOMATIC_MASTER);
+        environment.drawBoolean(multiSiteProbability) ? cluster.drawSiteCount() : 1,
+        namesMaster ? cluster.drawSite() : WriteRequest.AUTOMATIC_MASTER);
   }
 
   /** Most values have the same length, which lets the core patch a stored record. */
@@ -162,9 +162,5 @@ final class Workload {
 
   private long drawVersionNear(Version latest) {
     return Math.max(latest.number() + environment.random.nextInt(-2, 2), 0);
-  }
-
-  private int drawSite() {
-    return environment.random.nextInt(cluster.getSiteCount());
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class CsvFormatter implements RowFormatter {
     Row row = Row.fromRecord(selection, siteNames, Encoding.selectFor(selection));
     List<String> cells = new ArrayList<>();
     cells.add(escapeCell(row.key()));
-    cells.add(siteNames.get(record.getMasterSite()));
+    cells.add(SiteNames.getName(siteNames, record.getMasterSite()));
     cells.add(formatEncoding(row));
     for (String name : fieldNames) {
       String value = row.fields().get(name);

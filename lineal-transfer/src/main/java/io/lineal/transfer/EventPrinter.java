@@ -10,15 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Writes the events of a change feed as JSON Lines, with the members of an export's rows. */
 public final class EventPrinter {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final OutputStream output;
-  private final List<String> siteNames;
+  private final Supplier<List<String>> siteNames;
 
-  public EventPrinter(OutputStream output, List<String> siteNames) {
+  public EventPrinter(OutputStream output, Supplier<List<String>> siteNames) {
     this.output = new BufferedOutputStream(output, BUFFER_BYTES);
     this.siteNames = siteNames;
   }
@@ -41,7 +42,8 @@ public final class EventPrinter {
     Encoding encoding =
         Encoding.selectFor(new VersionedRecord(event.getKey(), event.entry().record()));
     Map<String, Object> json = createObject(event.getType().name().toLowerCase(Locale.ROOT));
-    json.putAll(Row.fromRecord(event.getRecord(), siteNames, encoding).toJson(event.getVersion()));
+    json.putAll(
+        Row.fromRecord(event.getRecord(), siteNames.get(), encoding).toJson(event.getVersion()));
     if (event.getType() == ChangeEvent.Type.UPDATE) {
       json.put(
           "removed",

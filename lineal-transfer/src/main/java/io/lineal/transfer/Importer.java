@@ -3,6 +3,7 @@ package io.lineal.transfer;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 
 /**
@@ -96,7 +97,7 @@ public final class Importer {
     int masterSite =
         siteName == null
             ? settings.defaultMasterSite()
-            : Sites.findSite(client.getSiteNames(), siteName);
+            : SiteNames.findSite(client.getSiteNames(), siteName);
     Write write = Write.replace(fields).ifVersion(0).withMasterSite(masterSite);
     window.submit(key, write, fields.length, lineNumber);
   }

@@ -4,6 +4,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.SiteNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ public record Row(
     return new Row(
         encoding.encode(record.getKey().getBytes()),
         fields,
-        siteNames.get(record.getMasterSite()),
+        SiteNames.getName(siteNames, record.getMasterSite()),
         encoding);
   }
 

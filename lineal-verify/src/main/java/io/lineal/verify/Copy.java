@@ -19,7 +19,7 @@ record Copy(Replica replica, List<Long> cursor, RecordDigest digest) {
     }
     return digest.version() == other.digest.version()
         ? !digest.equals(other.digest)
-        : hasSkipped(other.digest) || other.hasSkipped(digest);
+        : hasSkipped(other) || other.hasSkipped(this);
   }
 
   /**
@@ -35,18 +35,24 @@ record Copy(Replica replica, List<Long> cursor, RecordDigest digest) {
     boolean isReissue =
         other.digest.origin() == origin && other.digest.sequence() % SEQUENCES_PER_INCARNATION == 0;
     long otherSequence =
-        Math.max(other.cursor.get(origin), isReissue ? other.digest.sequence() : 0);
+        Math.max(other.getSequence(origin), isReissue ? other.digest.sequence() : 0);
     return otherSequence / SEQUENCES_PER_INCARNATION
-        > cursor.get(origin) / SEQUENCES_PER_INCARNATION;
+        > getSequence(origin) / SEQUENCES_PER_INCARNATION;
   }
 
   private boolean isValidOrigin(int origin) {
     return origin >= 0 && origin < cursor.size();
   }
 
+  /** The cursor ends before a site that was added after it was read. */
+  private long getSequence(int origin) {
+    return origin < cursor.size() ? cursor.get(origin) : 0;
+  }
+
   /** Returns true if the replica had applied the mutation of {@code later}, yet is older. */
-  private boolean hasSkipped(RecordDigest later) {
-    return digest.version() < later.version()
-        && (!isValidOrigin(later.origin()) || cursor.get(later.origin()) >= later.sequence());
+  private boolean hasSkipped(Copy later) {
+    int origin = later.digest.origin();
+    return digest.version() < later.digest.version()
+        && (!later.isValidOrigin(origin) || getSequence(origin) >= later.digest.sequence());
   }
 }

@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's digests in key order, a page ahead. After a failure it yields no copies. */
@@ -55,7 +56,7 @@ final class ReplicaReader {
         key.equals(peekKey())
             ? RecordDigest.decode(entries.remove().record())
             : RecordDigest.ABSENT;
-    return failure == null ? Optional.of(new Copy(replica, cursor, digest)) : Optional.empty();
+    return failure == null ? Optional.of(createCopy(digest)) : Optional.empty();
   }
 
   /** Starts to read {@code key} again. The supplier waits for the result. */
@@ -64,7 +65,7 @@ final class ReplicaReader {
       return Optional::empty;
     }
     CompletableFuture<RecordDigest> request = replica.fetchDigest(key);
-    return () -> waitForResult(request).map(digest -> new Copy(replica, cursor, digest));
+    return () -> waitForResult(request).map(this::createCopy);
   }
 
   private void addPage(ScanPage page) {
@@ -80,5 +81,17 @@ final class ReplicaReader {
       failure = String.valueOf(LinealException.unwrap(e).getMessage());
       return Optional.empty();
     }
+  }
+
+  /** An origin beyond the cursor is either damage, or a site that was added after it was read. */
+  private Copy createCopy(RecordDigest digest) {
+    if (digest.origin() >= cursor.size()) {
+      int siteCount = waitForResult(replica.fetchCursor()).map(List::size).orElse(0);
+      cursor =
+          Stream.concat(cursor.stream(), Stream.generate(() -> 0L))
+              .limit(Math.max(siteCount, cursor.size()))
+              .toList();
+    }
+    return new Copy(replica, cursor, digest);
   }
 }

@@ -234,7 +234,7 @@ public final class LinealDriver implements Driver {
   private ClientBuilder createBuilder(int site) {
     return ClientCredentials.createBuilder(config)
         .seeds(
-            config.sites().get(site).storageNodes().stream()
+            config.getSite(site).storageNodes().stream()
                 .map(node -> node.getNativeAddress().toString())
                 .toList());
   }

@@ -2,35 +2,51 @@ package io.lineal.cluster.wan;
 
 import io.lineal.cluster.Json;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.files.DurableFiles;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** All links of a cluster. Changes are saved, so that they survive a restart of the proxy. */
 final class LinkTable {
-  private final int siteCount;
+  private record Direction(int from, int to) {}
+
   private final Path stateFile;
-  private final List<Link> links = new ArrayList<>();
+  private final Map<Direction, Link> links = new LinkedHashMap<>();
 
   LinkTable(ClusterConfig config, Path stateFile) throws IOException {
-    this.siteCount = config.sites().size();
     this.stateFile = stateFile;
-    for (int from = 0; from < siteCount; from++) {
-      for (int to = 0; to < siteCount; to++) {
-        links.add(new Link(from, to, config.getRoundTrip(from, to).dividedBy(2)));
-      }
-    }
+    updateSites(config);
     if (Files.exists(stateFile)) {
       LinkReport saved = Json.parse(Files.readAllBytes(stateFile), LinkReport.class);
       saved.links().stream().map(LinkChange::fromStatus).forEach(this::applyChange);
     }
   }
 
-  Link getLink(int from, int to) {
-    return links.get(from * siteCount + to);
+  /** Creates the links of added sites, and drops those of removed ones. */
+  synchronized void updateSites(ClusterConfig config) {
+    List<Integer> sites = config.sites().stream().map(SiteConfig::id).toList();
+    links.keySet().removeIf(link -> !sites.contains(link.from()) || !sites.contains(link.to()));
+    for (int from : sites) {
+      for (int to : sites) {
+        links.putIfAbsent(
+            new Direction(from, to),
+            new Link(from, to, config.getRoundTrip(from, to).dividedBy(2)));
+      }
+    }
+  }
+
+  synchronized Link getLink(int from, int to) throws ProtocolException {
+    Link link = links.get(new Direction(from, to));
+    if (link == null) {
+      throw new ProtocolException("site " + from + " or " + to + " has been removed");
+    }
+    return link;
   }
 
   synchronized LinkReport applyChanges(List<LinkChange> changes) throws IOException {
@@ -38,7 +54,10 @@ final class LinkTable {
     LinkReport report =
         new LinkReport(
             LinkReport.FORMAT_VERSION,
-            links.stream().map(Link::getStatus).filter(link -> link.from() != link.to()).toList());
+            links.values().stream()
+                .map(Link::getStatus)
+                .filter(link -> link.from() != link.to())
+                .toList());
     if (!changes.isEmpty()) {
       DurableFiles.writeString(stateFile, Json.format(report));
     }
@@ -46,6 +65,6 @@ final class LinkTable {
   }
 
   private void applyChange(LinkChange change) {
-    links.forEach(link -> link.applyIfMatching(change));
+    links.values().forEach(link -> link.applyIfMatching(change));
   }
 }

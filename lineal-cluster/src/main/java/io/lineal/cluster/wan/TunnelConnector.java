@@ -2,6 +2,7 @@ package io.lineal.cluster.wan;
 
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.ProtocolException;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up a connection between two sites, as slowly as a TCP handshake over their link. */
@@ -25,20 +27,32 @@ final class TunnelConnector {
 
   private record Target(int site, Address address) {}
 
-  private final Map<String, Integer> siteByName = new HashMap<>();
+  private record Routes(Map<String, Integer> siteByName, Map<Endpoint, Target> targets) {}
+
   private final Supplier<ClusterConfig> configSource;
   private final LinkTable links;
   private final List<RelayLoop> loops;
 
-  private volatile Map<Endpoint, Target> targets;
+  private volatile Routes routes;
 
   TunnelConnector(Supplier<ClusterConfig> configSource, LinkTable links, List<RelayLoop> loops) {
-    ClusterConfig config = configSource.get();
     this.configSource = configSource;
     this.links = links;
     this.loops = loops;
-    config.sites().forEach(site -> siteByName.put(site.name(), site.id()));
-    targets = indexTargets(config);
+    this.routes = readRoutes();
+  }
+
+  private Routes readRoutes() {
+    ClusterConfig config = configSource.get();
+    links.updateSites(config);
+    return new Routes(
+        config.sites().stream().collect(Collectors.toMap(SiteConfig::name, SiteConfig::id)),
+        indexTargets(config));
+  }
+
+  /** Follows a change of the configuration's sites or nodes. */
+  synchronized void reloadConfig() {
+    routes = readRoutes();
   }
 
   private static Map<Endpoint, Target> indexTargets(ClusterConfig config) {
@@ -58,10 +72,10 @@ final class TunnelConnector {
 
   /** Reads the configuration again for an unknown endpoint, which may be that of a new node. */
   private @Nullable Target findTarget(Endpoint endpoint) {
-    if (!targets.containsKey(endpoint)) {
-      targets = indexTargets(configSource.get());
+    if (!routes.targets().containsKey(endpoint)) {
+      reloadConfig();
     }
-    return targets.get(endpoint);
+    return routes.targets().get(endpoint);
   }
 
   /** Hands {@code client} to a relay loop, which calls {@code closeListener} at the end. */
@@ -69,7 +83,7 @@ final class TunnelConnector {
       throws IOException, InterruptedException {
     SocksHandshake handshake = new SocksHandshake(client.socket());
     SocksHandshake.Request request = handshake.readRequest();
-    Integer sourceSite = siteByName.get(request.userName());
+    Integer sourceSite = routes.siteByName().get(request.userName());
     Target target = findTarget(new Endpoint(request.host(), request.port()));
     if (sourceSite == null || target == null || sourceSite == target.site()) {
       handshake.writeReply(SocksHandshake.NOT_ALLOWED);

@@ -11,7 +11,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 
-/** The client of a {@link WanProxy}'s control port. Sites are identified by index. */
+/** The client of a {@link WanProxy}'s control port. Sites are identified by ID. */
 public final class WanControl {
   private final Address address;
 
@@ -58,7 +58,17 @@ public final class WanControl {
 
   /** Applies {@code changes} in order, and returns the resulting state of all links. */
   public List<LinkStatus> applyChanges(List<LinkChange> changes) throws IOException {
-    String request = Json.format(new ControlRequest(LinkReport.FORMAT_VERSION, changes));
+    return sendRequest(changes, /* reload= */ false);
+  }
+
+  /** Makes the proxy follow the sites that its configuration file has now. */
+  public void reloadConfig() throws IOException {
+    var _ = sendRequest(List.of(), /* reload= */ true);
+  }
+
+  private List<LinkStatus> sendRequest(List<LinkChange> changes, boolean reload)
+      throws IOException {
+    String request = Json.format(new ControlRequest(LinkReport.FORMAT_VERSION, changes, reload));
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(address.toSocketAddress(), ControlRequest.TIMEOUT_MILLIS);
       socket.setSoTimeout(ControlRequest.TIMEOUT_MILLIS);

@@ -6,6 +6,7 @@ import io.lineal.cluster.Json;
 import io.lineal.cluster.ThreadScheduling;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
 import io.lineal.config.Units;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -123,8 +124,11 @@ public final class WanProxy implements AutoCloseable {
     for (int index = 0; index < loopCount; index++) {
       startLoop(loops.get(index), loopCpus.isEmpty() ? List.of() : List.of(loopCpus.get(index)));
     }
-    startListener(address, new TunnelConnector(configSource, links, loops)::connectClient);
-    startListener(getControlAddress(address), this::serveControlRequest);
+    TunnelConnector connector = new TunnelConnector(configSource, links, loops);
+    startListener(address, connector::connectClient);
+    startListener(
+        getControlAddress(address),
+        (channel, closeListener) -> serveControlRequest(channel, closeListener, connector));
     LOG.info("Listening at {} with {} relay threads", address, loopCount);
   }
 
@@ -180,16 +184,20 @@ public final class WanProxy implements AutoCloseable {
     }
   }
 
-  private void serveControlRequest(SocketChannel channel, Runnable closeListener)
-      throws IOException {
+  private void serveControlRequest(
+      SocketChannel channel, Runnable closeListener, TunnelConnector connector) throws IOException {
     try (channel) {
       channel.socket().setSoTimeout(ControlRequest.TIMEOUT_MILLIS);
       byte[] bytes = channel.socket().getInputStream().readNBytes(ControlRequest.MAX_BYTES);
-      List<LinkChange> changes = Json.parse(bytes, ControlRequest.class).changes();
+      ControlRequest request = Json.parse(bytes, ControlRequest.class);
+      if (request.reload()) {
+        connector.reloadConfig();
+      }
+      List<LinkChange> changes = request.changes();
       changes.forEach(change -> LOG.info("Applying {}", change));
       String reply = Json.format(links.applyChanges(changes));
       channel.socket().getOutputStream().write(reply.getBytes(UTF_8));
-    } catch (IOException e) {
+    } catch (IOException | ConfigException e) {
       LOG.warn("A control request failed with {}", e.getClass().getName());
     }
     closeListener.run();

@@ -74,11 +74,11 @@ public final class SiteCopyCoordinator {
    * new base sequence: the source then hides such writes, or the copy omits them.
    */
   public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
-    for (SourceSite site : sites) {
-      int origin = site.getSite();
-      if (membership
-          .getPending()
-          .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
+    for (int origin = 0; origin < membership.getPending().members().size(); origin++) {
+      if (origin != host.getSite()
+          && membership
+              .getPending()
+              .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
         return false;
       }
     }

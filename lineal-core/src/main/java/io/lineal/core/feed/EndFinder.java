@@ -1,6 +1,7 @@
 package io.lineal.core.feed;
 
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.EndReply;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * W6: finds a cursor that covers every write that any site has acknowledged, by asking each site's
@@ -96,7 +96,8 @@ final class EndFinder {
 
   /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
   private boolean canConfirmEnd() {
-    return lease.isActive() && replica.state().isServing();
+    return lease.isActive()
+        && replica.state().getMembership().getMember(host.getSite()).isAdmitted();
   }
 
   /** R4: the commit of a barrier proves that no successor had ordered anything by now. */
@@ -126,19 +127,18 @@ final class EndFinder {
   }
 
   private ChangePage createPage(Map<Integer, EndReply> replies) {
-    SequenceVector end = new SequenceVector(host.settings().siteCount());
+    SequenceVector end = new SequenceVector();
     long earliestMillis = Long.MAX_VALUE;
+    SiteSet sites = SiteSet.EMPTY;
     for (EndReply reply : replies.values()) {
       end.raiseTo(reply.end());
+      sites = sites.union(host.getOtherSites(reply.membership()));
       earliestMillis = Math.min(earliestMillis, reply.wallMillis());
     }
     // A drained site writes again only after a site that knows of its undrain has moved a record
     // to it. So it may be left out if all the others have replied, and none knows of that.
     List<Integer> silentSites =
-        IntStream.range(0, host.settings().siteCount())
-            .filter(site -> !replies.containsKey(site))
-            .boxed()
-            .toList();
+        sites.stream().filter(site -> !replies.containsKey(site)).boxed().toList();
     boolean isKnown = silentSites.stream().allMatch(site -> isDrainedInAll(replies.values(), site));
     if (!isKnown) {
       silentSites.forEach(site -> end.set(site, PullRequest.UNKNOWN_SEQUENCE));

@@ -29,16 +29,16 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
    *
    * @throws IllegalArgumentException if it is malformed, or is that of another partition
    */
-  public static FeedCursor parse(byte[] bytes, int siteCount, int partition, int partitionCount) {
+  public static FeedCursor parse(byte[] bytes, int partition, int partitionCount) {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     try {
       requireValid(input.get() == FORMAT_VERSION, "its format version is unsupported");
       long clusterId = input.getLong();
-      SequenceVector cursor = readVector(input, siteCount);
+      SequenceVector cursor = readVector(input);
       if (!input.hasRemaining()) {
         return new FeedCursor(clusterId, cursor, null);
       }
-      SequenceVector base = readVector(input, siteCount);
+      SequenceVector base = readVector(input);
       int slot = Short.toUnsignedInt(input.getShort());
       requireValid(
           Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
@@ -62,10 +62,11 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
     return output.finish();
   }
 
-  private static SequenceVector readVector(ByteBuffer input, int siteCount) {
-    requireValid(input.slice().get() == siteCount, "it has another site count");
+  private static SequenceVector readVector(ByteBuffer input) {
+    requireValid(
+        Byte.toUnsignedInt(input.slice().get()) <= Limits.MAX_SITE_COUNT, "it has too many sites");
     SequenceVector vector = SequenceVector.read(input);
-    requireValid(vector.covers(new SequenceVector(siteCount)), "it has a negative sequence");
+    requireValid(vector.covers(new SequenceVector()), "it has a negative sequence");
     return vector;
   }
 

@@ -112,7 +112,7 @@ public final class FeedSource {
   }
 
   private void startFeed(Pull pull) {
-    SequenceVector empty = new SequenceVector(host.settings().siteCount());
+    SequenceVector empty = new SequenceVector();
     switch (pull.start()) {
       case CURRENT -> startAtCursor(pull, empty, /* base= */ null, /* skipped= */ false);
       case SNAPSHOT -> startAtCursor(pull, empty, empty, /* skipped= */ false);
@@ -238,8 +238,9 @@ public final class FeedSource {
         return;
       }
       Mark mark = getMark();
-      awaitedRunCount = host.settings().siteCount();
-      for (int origin = 0; origin < host.settings().siteCount(); origin++) {
+      int originCount = state.getMembership().members().size();
+      awaitedRunCount = originCount;
+      for (int origin = 0; origin < originCount; origin++) {
         if (from.cursor().covers(origin, mark.cursor().get(origin))) {
           addRun(Bytes.EMPTY, mark);
         } else {

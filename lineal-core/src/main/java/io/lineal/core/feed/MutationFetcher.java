@@ -3,6 +3,7 @@ package io.lineal.core.feed;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Member;
 import io.lineal.core.log.LogReplay;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
@@ -120,8 +121,10 @@ final class MutationFetcher {
 
   private void askOrigin(
       RemoteSite origin, long firstSequence, Consumer<byte @Nullable []> callback) {
-    boolean isDrained = replica.state().getMembership().getMember(origin.getSite()).isDrained();
-    if (origin.getSilenceNanos() > MAX_SILENCE_NANOS || (isDrained && !origin.isReachable())) {
+    Member member = replica.state().getMembership().getMember(origin.getSite());
+    if (origin.getSilenceNanos() > MAX_SILENCE_NANOS
+        || !member.isActive()
+        || (member.isDrained() && !origin.isReachable())) {
       callback.accept(null);
     } else if (origin.getEpoch() == 0 || !origin.isReachable()) {
       callback.accept(Bytes.EMPTY);

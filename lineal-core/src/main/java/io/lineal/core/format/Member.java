@@ -38,7 +38,11 @@ public record Member(
     /** The site merges the records of all other sites. */
     REBUILDING,
     /** The log is that of an incarnation that a rebuild has replaced. */
-    RETIRED
+    RETIRED,
+    /** Every other site has logged the new log's ID. The site catches up with their records. */
+    COPYING,
+    /** The site has left the cluster for good, and the other sites have all its mutations. */
+    REMOVED
   }
 
   /** M6: the progress of a drain. The ordinals are stored in logs. */
@@ -46,7 +50,9 @@ public record Member(
     NONE,
     STARTED,
     /** The site masters nothing, and every other site has all its mutations. */
-    FINISHED
+    FINISHED,
+    /** Like {@link #FINISHED}, and the site is removed once no other one depends on its disks. */
+    LEAVING
   }
 
   static Member read(ByteBuffer input) {
@@ -85,7 +91,26 @@ public record Member(
 
   /** W6: returns true if the site commits nothing until another one has moved a record to it. */
   public boolean isDrained() {
-    return isServing() && drain == Drain.FINISHED;
+    return isServing() && (drain == Drain.FINISHED || isLeaving());
+  }
+
+  public boolean isLeaving() {
+    return isServing() && drain == Drain.LEAVING;
+  }
+
+  /** Returns false if the other sites no longer wait for this one. */
+  public boolean isActive() {
+    return phase != Phase.REMOVED;
+  }
+
+  /** Returns true until the site first serves. It has then ordered and confirmed no write. */
+  public boolean isNew() {
+    return incarnation == 0 && (phase == Phase.JOINING || phase == Phase.COPYING);
+  }
+
+  /** F8: returns true if all sites accept this log, which has all that the site has ordered. */
+  public boolean isAdmitted() {
+    return isServing() || phase == Phase.COPYING;
   }
 
   /** Returns true from the order to rebuild the site until it serves again. */

@@ -1,12 +1,10 @@
 package io.lineal.core.format;
 
 import io.lineal.protocol.Generations;
-import io.lineal.protocol.Slots;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +13,7 @@ import java.util.stream.Stream;
  * two values merge in any order.
  *
  * @param clusterId F9: a random number that names the cluster for its lifetime, or 0 until known
- * @param members indexed by site
+ * @param members indexed by site ID. Sites beyond its end are unknown
  * @param leaseNanos F3: no leader of this log holds a longer lease. It is never merged
  */
 public record Membership(
@@ -34,12 +32,12 @@ public record Membership(
   /** C5: rebuilds may use half of a generation's versions. The rest is for each record's writes. */
   private static final long MAX_FIRST_VERSION = Generations.VERSIONS_PER_GENERATION / 2;
 
-  public static Membership createInitial(int partition, int siteCount) {
+  public static Membership createInitial(int partition, SiteSet sites) {
+    int siteCount = sites.toList().getLast() + 1;
     return new Membership(
         /* clusterId= */ 0,
         Collections.nCopies(siteCount, Member.UNKNOWN),
-        new InsertRecord(
-            0, Slots.getDefaultInsertSite(partition, siteCount), new SequenceVector(siteCount)),
+        new InsertRecord(0, sites.selectInsertSite(partition), new SequenceVector(siteCount)),
         List.of(),
         /* leaseNanos= */ 0);
   }
@@ -69,7 +67,24 @@ public record Membership(
   }
 
   public Member getMember(int site) {
-    return members.get(site);
+    return site < members.size() ? members.get(site) : Member.UNKNOWN;
+  }
+
+  /**
+   * Returns the sites that take part in the cluster. {@code configured} counts only until the
+   * cluster's ID is known, because a membership with that ID has all of the first sites.
+   */
+  public SiteSet getActiveSites(SiteSet configured) {
+    return SiteSet.select(
+        site ->
+            getMember(site).isKnown()
+                ? getMember(site).isActive()
+                : clusterId == 0 && configured.contains(site));
+  }
+
+  /** Returns the former sites. They remain the origins of their mutations. */
+  public SiteSet getInactiveSites() {
+    return SiteSet.select(site -> !getMember(site).isActive());
   }
 
   /** W7: returns the latest phase that any site has logged. */
@@ -118,30 +133,46 @@ public record Membership(
 
   /** Returns true if {@code other} has anything newer, apart from the entry of {@code ownSite}. */
   public boolean isBehind(Membership other, int ownSite) {
-    for (int site = 0; site < members.size(); site++) {
+    for (int site = 0; site < other.members.size(); site++) {
       if (adoptsMember(other, site, ownSite)) {
         return true;
       }
     }
-    return (clusterId == 0 && other.clusterId != 0)
+    return learnsClusterId(other)
         || other.insertRecord.version() > insertRecord.version()
         || !lostRanges.containsAll(other.lostRanges);
   }
 
-  /** Returns the newer of each part, and keeps the entry of {@code ownSite}. */
+  /**
+   * Returns the newer of each part, and keeps the entry of {@code ownSite}. With the cluster's ID,
+   * a new log also adopts what it had derived from a configuration that may list other sites.
+   */
   public Membership merge(Membership other, int ownSite) {
+    List<Member> merged = new ArrayList<>();
+    for (int site = 0; site < Math.max(members.size(), other.members.size()); site++) {
+      merged.add((adoptsMember(other, site, ownSite) ? other : this).getMember(site));
+    }
+    while (!merged.isEmpty() && !merged.getLast().isKnown()) {
+      merged.removeLast();
+    }
     return new Membership(
         clusterId == 0 ? other.clusterId : clusterId,
-        IntStream.range(0, members.size())
-            .mapToObj(site -> (adoptsMember(other, site, ownSite) ? other : this).getMember(site))
-            .toList(),
-        other.insertRecord.version() > insertRecord.version() ? other.insertRecord : insertRecord,
+        List.copyOf(merged),
+        learnsClusterId(other) || other.insertRecord.version() > insertRecord.version()
+            ? other.insertRecord
+            : insertRecord,
         Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
         leaseNanos);
   }
 
   private boolean adoptsMember(Membership other, int site, int ownSite) {
-    return site != ownSite && other.getMember(site).supersedes(getMember(site));
+    return site != ownSite
+        && (other.getMember(site).supersedes(getMember(site))
+            || (learnsClusterId(other) && getMember(site).isNew()));
+  }
+
+  private boolean learnsClusterId(Membership other) {
+    return clusterId == 0 && other.clusterId != 0;
   }
 
   public Membership withClusterId(long newClusterId) {
@@ -150,12 +181,18 @@ public record Membership(
 
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
+    changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
     return new Membership(clusterId, List.copyOf(changed), insertRecord, lostRanges, leaseNanos);
   }
 
   public Membership withInsertRecord(InsertRecord moved) {
     return new Membership(clusterId, members, moved, lostRanges, leaseNanos);
+  }
+
+  /** Replaces the parts that belong to no single member. */
+  public Membership withSharedStateOf(Membership other) {
+    return new Membership(clusterId, members, other.insertRecord, other.lostRanges, leaseNanos);
   }
 
   public Membership withLostRange(LostRange range) {

@@ -23,14 +23,16 @@ public record Progress(
   /** Version 3 added values to a byte of {@link Member}, and 4 widened the stored results. */
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
 
-  public static Progress createEmpty(int partition, int siteCount) {
+  public static Progress createEmpty(int partition, SiteSet sites) {
+    Membership membership = Membership.createInitial(partition, sites);
+    int siteCount = membership.members().size();
     return new Progress(
         0,
         0,
         new SequenceVector(siteCount),
         new SequenceVector(siteCount),
         new SequenceVector(siteCount),
-        Membership.createInitial(partition, siteCount));
+        membership);
   }
 
   public static Progress parseCheckpoint(byte[] metadata) {

@@ -5,9 +5,16 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** One sequence number per origin site. A vector is never modified once it has been shared. */
+/**
+ * One sequence number per origin site. It is 0 beyond the length of the vector, so a vector stays
+ * valid when a site is added. A vector is never modified once it has been shared.
+ */
 public final class SequenceVector {
-  private final long[] sequences;
+  private long[] sequences;
+
+  public SequenceVector() {
+    this(0);
+  }
 
   public SequenceVector(int siteCount) {
     this(new long[siteCount]);
@@ -41,29 +48,37 @@ public final class SequenceVector {
   }
 
   public long get(int origin) {
-    return sequences[origin];
+    return origin < sequences.length ? sequences[origin] : 0;
   }
 
   public void set(int origin, long sequence) {
+    extendTo(origin + 1);
     sequences[origin] = sequence;
+  }
+
+  private void extendTo(int siteCount) {
+    if (sequences.length < siteCount) {
+      sequences = Arrays.copyOf(sequences, siteCount);
+    }
   }
 
   /** Raises each element to at least that of {@code other}. */
   public void raiseTo(SequenceVector other) {
-    for (int origin = 0; origin < sequences.length; origin++) {
+    extendTo(other.sequences.length);
+    for (int origin = 0; origin < other.sequences.length; origin++) {
       sequences[origin] = Math.max(sequences[origin], other.sequences[origin]);
     }
   }
 
   public boolean covers(int origin, long sequence) {
-    return sequences[origin] >= sequence;
+    return get(origin) >= sequence;
   }
 
   /** Returns the number of sequences that {@code other} covers and this vector does not. */
   public long countUncovered(SequenceVector other) {
     long count = 0;
-    for (int origin = 0; origin < sequences.length; origin++) {
-      count += Math.max(other.sequences[origin] - sequences[origin], 0);
+    for (int origin = 0; origin < other.sequences.length; origin++) {
+      count += Math.max(other.sequences[origin] - get(origin), 0);
     }
     return count;
   }
@@ -74,7 +89,7 @@ public final class SequenceVector {
   }
 
   public boolean covers(SequenceVector other) {
-    for (int origin = 0; origin < sequences.length; origin++) {
+    for (int origin = 0; origin < other.sequences.length; origin++) {
       if (!covers(origin, other.sequences[origin])) {
         return false;
       }
@@ -87,7 +102,7 @@ public final class SequenceVector {
    * covered.
    */
   public boolean isReadyFor(Change mutation) {
-    return mutation.getSequence() == sequences[mutation.getOrigin()] + 1
+    return mutation.getSequence() == get(mutation.getOrigin()) + 1
         && covers(mutation.getAfterOrigin(), mutation.getAfterSequence());
   }
 

@@ -2,6 +2,7 @@ package io.lineal.core.health;
 
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
+import io.lineal.protocol.Limits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -40,10 +41,11 @@ public final class SiteContacts {
   SiteContacts(Host host, RunClock clock) {
     this.host = host;
     this.clock = clock;
-    this.pongNanos = new long[host.settings().siteCount()];
-    this.freshUntilNanos = new long[host.settings().siteCount()];
-    this.contactStartNanos = new long[host.settings().siteCount()];
-    Arrays.fill(pongNanos, CONNECT_NANOS);
+    this.pongNanos = new long[Limits.MAX_SITE_COUNT];
+    this.freshUntilNanos = new long[Limits.MAX_SITE_COUNT];
+    this.contactStartNanos = new long[Limits.MAX_SITE_COUNT];
+    Arrays.fill(pongNanos, -TIMEOUT_NANOS);
+    host.settings().configuredSites().stream().forEach(site -> pongNanos[site] = CONNECT_NANOS);
     Arrays.fill(freshUntilNanos, host.getNanos());
   }
 

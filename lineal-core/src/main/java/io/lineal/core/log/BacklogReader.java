@@ -3,7 +3,6 @@ package io.lineal.core.log;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
-import io.lineal.core.spi.RecordReader;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ final class BacklogReader {
   private static final long FAILURE_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Host host;
-  private final RecordReader store;
+  private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final Runnable onRead;
   private List<byte[]> entries = List.of();
@@ -30,7 +29,7 @@ final class BacklogReader {
 
   BacklogReader(ReplicaView replica, PartitionLog.Writer log, Runnable onRead) {
     this.host = replica.host();
-    this.store = replica.store();
+    this.replica = replica;
     this.log = log;
     this.onRead = onRead;
     this.resumeNanos = host.getNanos();
@@ -40,9 +39,10 @@ final class BacklogReader {
    * Returns the oldest position that can be read. A standby that is further behind takes a copy.
    */
   long getFirstPosition() {
-    boolean hasAllPayloads = host.settings().importsByValue() || host.settings().siteCount() == 1;
+    boolean hasAllPayloads =
+        host.settings().importsByValue() || replica.state().getMembership().members().size() == 1;
     // A copy from memory is cheap too, and sends a record once however often it has changed.
-    return hasAllPayloads && !store.isFullyCached() && host.hasReached(resumeNanos)
+    return hasAllPayloads && !replica.store().isFullyCached() && host.hasReached(resumeNanos)
         ? log.getFirstPosition()
         : Long.MAX_VALUE;
   }

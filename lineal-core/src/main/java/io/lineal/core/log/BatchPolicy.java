@@ -71,7 +71,7 @@ final class BatchPolicy {
    * for several of them. Sites that share a machine take turns.
    */
   private long roundToSitePhase(long nanos, long periodNanos) {
-    long phaseNanos = periodNanos * host.getSite() / host.settings().siteCount();
+    long phaseNanos = periodNanos * host.getSite() / host.settings().configuredSites().size();
     long latestNanos = nanos + periodNanos / 2;
     return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
   }

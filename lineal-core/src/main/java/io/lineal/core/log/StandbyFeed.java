@@ -156,6 +156,10 @@ public final class StandbyFeed {
     return status == null ? 0 : status.checkpointPosition();
   }
 
+  public long getCheckpointedSequence(int origin) {
+    return status == null ? 0 : status.checkpointed().get(origin);
+  }
+
   void handleStatus(StandbyStatus latest) {
     StandbyStatus previous = status;
     boolean restarted = previous == null || previous.incarnation() != latest.incarnation();

@@ -3,6 +3,7 @@ package io.lineal.core.membership;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.Host;
@@ -17,7 +18,6 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.HashMap;
@@ -106,7 +106,7 @@ final class Drainer {
   private void moveInsertRecord() {
     InsertRecord record = membership.getPending().insertRecord();
     int index = host.settings().partition();
-    int defaultSite = Slots.getDefaultInsertSite(index, host.settings().siteCount());
+    int defaultSite = membership.getPending().getActiveSites(SiteSet.EMPTY).selectInsertSite(index);
     if (record.masterSite() != host.getSite() || (defaultSite == host.getSite() && drain == null)) {
       return;
     }

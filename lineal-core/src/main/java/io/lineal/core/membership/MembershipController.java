@@ -17,6 +17,7 @@ public final class MembershipController implements MembershipView {
   private final ReplicaView replica;
   private final Host host;
   private final Appender appender;
+  private Runnable changeListener = () -> {};
 
   public MembershipController(ReplicaView replica, Appender appender) {
     this.replica = replica;
@@ -37,6 +38,10 @@ public final class MembershipController implements MembershipView {
   /** F3: tells a later leader how long to wait for this one's lease. */
   public void setLeaseNanos(long leaseNanos) {
     update(pending -> pending.withLeaseNanos(leaseNanos));
+  }
+
+  void setChangeListener(Runnable listener) {
+    changeListener = listener;
   }
 
   /** Returns this site's entry in the pending membership. */
@@ -60,6 +65,7 @@ public final class MembershipController implements MembershipView {
     Membership changed = change.apply(getPending());
     if (!changed.equals(getPending())) {
       appender.setMembership(changed);
+      changeListener.run();
     }
   }
 }

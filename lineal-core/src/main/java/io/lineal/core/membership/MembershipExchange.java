@@ -6,6 +6,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
@@ -17,7 +18,9 @@ import java.util.function.Predicate;
  * F8: logs what the other sites say of themselves, and changes this site's own {@link Member}.
  *
  * <pre>
- * JOINING    --all have logged this log's ID; F9-->           SERVING
+ * JOINING    --all have logged this log's ID; F9-->           COPYING
+ * COPYING    --it has caught up; A2-->                        SERVING    (SiteAddition)
+ * SERVING    --drained and checkpointed elsewhere; A4-->      REMOVED    (SiteRemoval)
  * JOINING    --one has another ID; the operator's order-->    REBUILDING
  * SERVING    --no replica can replay; the operator's order--> EXPORTING  (LogSalvage)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
@@ -30,6 +33,7 @@ final class MembershipExchange {
   private final Host host;
   private final MembershipController membership;
   private final List<RemoteSite> sites;
+  private SiteSet admittedSites = SiteSet.EMPTY;
 
   MembershipExchange(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
@@ -38,20 +42,34 @@ final class MembershipExchange {
     this.sites = sites;
   }
 
-  /** Returns false if {@code status} is from another log than its site's current one. */
+  /** Returns false unless {@code status} is from the current log of one of the cluster's sites. */
   boolean acceptStatus(SiteStatus status) {
     Membership pending = membership.getPending();
     Member sender = status.membership().getMember(status.site());
     Member known = pending.getMember(status.site());
     if (!pending.isSameCluster(status.membership())
         || !sender.isKnown()
-        || !(sender.isSameIncarnation(known) || sender.supersedes(known))) {
+        || !(sender.supersedes(known)
+            || (sender.isSameIncarnation(known) && known.phase() != Phase.REMOVED))
+        || !(known.isKnown() || mayJoin(status))) {
       return false;
     }
-    if (pending.isBehind(status.membership(), host.getSite())) {
+    if (sender.phase() == Phase.JOINING) {
+      // A1: what it knows of other sites may come from a log that they have since replaced.
+      if (sender.supersedes(known)) {
+        membership.update(current -> current.withMember(status.site(), sender));
+      }
+    } else if (pending.isBehind(status.membership(), host.getSite())) {
       membership.update(current -> current.merge(status.membership(), host.getSite()));
     }
     return true;
+  }
+
+  /** A1: once the cluster has an ID, a further site needs an order, here or at another site. */
+  private boolean mayJoin(SiteStatus status) {
+    return membership.getPending().clusterId() == 0
+        || admittedSites.contains(status.site())
+        || status.membership().clusterId() != 0;
   }
 
   void tick() {
@@ -63,7 +81,7 @@ final class MembershipExchange {
     switch (own.phase()) {
       case JOINING -> {
         if (own.incarnation() == 0 && listUninformedSites().isEmpty()) {
-          joinNewCluster(own);
+          joinCluster(own);
         }
       }
 
@@ -79,37 +97,52 @@ final class MembershipExchange {
           membership.setOwnMember(own.withPhase(Phase.JOINING));
         }
       }
-      case SERVING, RETIRED -> {}
+      case COPYING, SERVING, RETIRED, REMOVED -> {}
     }
   }
 
-  /** F9: site 0 names the cluster. It does so once, because only its first log gets here. */
-  private void joinNewCluster(Member own) {
-    if (host.getSite() == 0) {
-      membership.update(pending -> pending.withClusterId(host.settings().queueId()));
-    }
+  /** F9: the first site names the cluster. Only its first log gets here without an ID. */
+  private void joinCluster(Member own) {
     if (membership.getPending().clusterId() != 0) {
-      membership.setOwnMember(own.withPhase(Phase.SERVING));
+      adoptAgreedState();
+    } else if (sites.stream().allMatch(site -> site.getSite() > host.getSite())) {
+      membership.update(pending -> pending.withClusterId(host.settings().queueId()));
+    } else {
+      return;
     }
+    membership.setOwnMember(own.withPhase(Phase.COPYING));
+  }
+
+  /** A1: discards what a new log has learned only from logs that are no longer current. */
+  private void adoptAgreedState() {
+    sites.stream()
+        .filter(site -> site.getMember().phase() != Phase.JOINING)
+        .map(RemoteSite::getMembership)
+        .reduce((first, second) -> first.merge(second, host.getSite()))
+        .ifPresent(agreed -> membership.update(pending -> pending.withSharedStateOf(agreed)));
   }
 
   void handleCommand(SiteCommand command) {
-    Member own = membership.getOwnMember();
     switch (command) {
-      case DRAIN, UNDRAIN -> {
-        boolean isDrain = command == SiteCommand.DRAIN;
-        if (own.isServing() && own.isDrainOrdered() != isDrain && !sites.isEmpty()) {
-          membership.setOwnMember(
-              own.withDrain(isDrain ? Member.Drain.STARTED : Member.Drain.NONE));
-        }
-      }
-      case START_RESTORE -> advanceRestore(RestorePhase.NONE, RestorePhase.STARTED);
-      case FINISH_RESTORE -> advanceRestore(RestorePhase.STARTED, RestorePhase.FINISHED);
-      case REBUILD -> {
-        if (isLost()) {
-          startRebuild();
-        }
-      }
+      case SiteCommand.Drain _ -> setDrain(Member.Drain.STARTED);
+      case SiteCommand.Undrain _ -> setDrain(Member.Drain.NONE);
+      case SiteCommand.StartRestore _ -> advanceRestore(RestorePhase.NONE, RestorePhase.STARTED);
+      case SiteCommand.FinishRestore _ ->
+          advanceRestore(RestorePhase.STARTED, RestorePhase.FINISHED);
+      case SiteCommand.Rebuild _ when isLost() -> startRebuild();
+      case SiteCommand.Add(int site) -> admittedSites = admittedSites.with(site);
+      default -> {}
+    }
+  }
+
+  private void setDrain(Member.Drain drain) {
+    Member own = membership.getOwnMember();
+    boolean applies =
+        drain == Member.Drain.NONE
+            ? own.isDrainOrdered()
+            : !own.isDrainOrdered() && !sites.isEmpty();
+    if (own.isServing() && applies) {
+      membership.setOwnMember(own.withDrain(drain));
     }
   }
 
@@ -145,12 +178,34 @@ final class MembershipExchange {
 
   /** Returns the sites that have not reported a commit of this site's current incarnation. */
   List<Integer> listUninformedSites() {
-    return listSites(site -> !getViewAt(site).isSameIncarnation(membership.getOwnMember()));
+    return listSites(
+        site -> !isCurrent(site) || !getViewAt(site).isSameIncarnation(membership.getOwnMember()));
+  }
+
+  /** Returns false if the site's last status is of a replaced log, or precedes the cluster's ID. */
+  private boolean isCurrent(RemoteSite site) {
+    Membership pending = membership.getPending();
+    return site.getMember().isSameIncarnation(pending.getMember(site.getSite()))
+        && site.getMembership().clusterId() == pending.clusterId();
+  }
+
+  /** Returns the sites that have served. */
+  private List<RemoteSite> listEstablishedSites() {
+    return sites.stream().filter(site -> !isNew(site)).toList();
+  }
+
+  private boolean isNew(RemoteSite site) {
+    return membership.getPending().getMember(site.getSite()).isNew();
   }
 
   /** Returns the sites that are silent, or have no complete records of their own. */
   List<Integer> listUnavailableSites() {
-    return listSites(site -> !site.isReceiving() || !site.getMember().isServing());
+    boolean hasSource = !listEstablishedSites().isEmpty();
+    return listSites(
+        site ->
+            !site.isReceiving()
+                || !isCurrent(site)
+                || !(site.getMember().isServing() || (isNew(site) && hasSource)));
   }
 
   private List<Integer> listSites(Predicate<RemoteSite> filter) {
@@ -180,7 +235,7 @@ final class MembershipExchange {
 
   void retireIfBefore(int incarnation) {
     Member own = membership.getOwnMember();
-    if ((own.isServing() || own.phase() == Phase.EXPORTING) && own.incarnation() < incarnation) {
+    if ((own.isAdmitted() || own.phase() == Phase.EXPORTING) && own.incarnation() < incarnation) {
       membership.setOwnMember(own.withPhase(Phase.RETIRED));
     }
   }
@@ -190,14 +245,18 @@ final class MembershipExchange {
     int origin = host.getSite();
     long lastSequence = replica.state().getProgress().required().get(origin);
     long baseSequence = membership.getOwnMember().getBaseSequence();
-    return sites.stream()
+    List<RemoteSite> importers = listEstablishedSites();
+    return importers.stream()
             .anyMatch(site -> site.getStatus().checkpointed().covers(origin, lastSequence))
-        || sites.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
+        || importers.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
   }
 
   /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
   private void startRebuild() {
     if (listUnavailableSites().isEmpty() && hasVersionsLeft()) {
+      if (membership.getOwnMember().isNew()) {
+        adoptAgreedState();
+      }
       membership.setOwnMember(createNextIncarnation());
     }
   }

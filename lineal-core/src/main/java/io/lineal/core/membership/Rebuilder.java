@@ -37,7 +37,7 @@ final class Rebuilder {
   private final SiteCopyCoordinator copier;
   private final MembershipExchange exchange;
   private final List<RemoteSite> sites;
-  private final List<RemoteSite> unmergedSites;
+  private final List<RemoteSite> unmergedSites = new ArrayList<>();
   private final Member member;
   private final PartitionWalk reissue;
   private Phase phase = Phase.SEALING;
@@ -80,12 +80,12 @@ final class Rebuilder {
     this.copier = replication.getSiteCopier();
     this.exchange = exchange;
     this.sites = replication.getSites();
-    this.unmergedSites = new ArrayList<>(sites);
+
     this.member = membership.getOwnMember();
     this.reissue =
         new PartitionWalk(
             replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
-    this.merged = new SequenceVector(host.settings().siteCount());
+    this.merged = new SequenceVector();
   }
 
   /** Returns false once the rebuild has ended, or its incarnation was refused. */
@@ -126,7 +126,8 @@ final class Rebuilder {
   /** The checkpoint lets this replica restart, even if it has skipped a trimmed log. */
   private void awaitSeal() {
     if (exchange.listUninformedSites().isEmpty()) {
-      phase = sites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
+      unmergedSites.addAll(sites);
+      phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
       retryExpiryNanos =
           host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
       commitLog.addBarrier(
@@ -138,9 +139,15 @@ final class Rebuilder {
   }
 
   private void startNextCopy() {
+    if (unmergedSites.retainAll(sites) && unmergedSites.isEmpty() && phase == Phase.MERGING) {
+      phase = Phase.REISSUING;
+    }
     Optional<RemoteSite> source =
         unmergedSites.stream()
-            .filter(site -> site.isReachable() && site.getMember().isServing())
+            .filter(
+                site ->
+                    site.isReachable()
+                        && (site.getMember().isServing() || site.getMember().isNew()))
             .filter(site -> copier.isCopyAllowed(merged, site.getStatus().cursor()))
             .findFirst();
     if (source.isPresent()) {
@@ -235,7 +242,7 @@ final class Rebuilder {
         host.settings().partition(),
         member.incarnation(),
         range.lastSequence());
-    SequenceVector base = new SequenceVector(host.settings().siteCount());
+    SequenceVector base = new SequenceVector();
     SequenceVector target = base.copy();
     target.set(host.getSite(), range.endSequence());
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);

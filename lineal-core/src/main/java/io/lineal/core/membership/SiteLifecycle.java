@@ -19,6 +19,8 @@ public final class SiteLifecycle {
   private final Replication replication;
   private final MembershipExchange exchange;
   private final Drainer drainer;
+  private final SiteAddition addition;
+  private final SiteRemoval removal;
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
@@ -37,6 +39,9 @@ public final class SiteLifecycle {
     this.exchange = new MembershipExchange(replica, membership, replication.getSites());
     this.drainer =
         new Drainer(replica, epoch, commitLog, lease, membership, replication, moveSubmitter);
+    this.addition = new SiteAddition(replica, membership, replication.getSites());
+    this.removal = new SiteRemoval(replica, membership, replication.getSites());
+    membership.setChangeListener(replication::updateSites);
   }
 
   /** Merges the sender's membership. Returns false if {@code status} must be ignored. */
@@ -45,6 +50,9 @@ public final class SiteLifecycle {
   }
 
   public void handleCommand(SiteCommand command) {
+    if (command instanceof SiteCommand.Remove) {
+      removal.handleOrder();
+    }
     exchange.handleCommand(command);
   }
 
@@ -55,13 +63,22 @@ public final class SiteLifecycle {
 
   public SiteCondition getCondition() {
     SiteCondition condition = exchange.getCondition();
-    return rebuilder == null
-        ? drainer.addProgress(condition)
-        : condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
+    if (rebuilder != null) {
+      return condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
+    }
+    return switch (condition.state()) {
+      case COPYING ->
+          condition.withProgress(
+              replication.getSiteCopier().getCopyProgress(), addition.listAwaitedSites());
+      case LEAVING -> condition.withProgress(1, removal.listAwaitedSites());
+      default -> drainer.addProgress(condition);
+    };
   }
 
   public void tick() {
     exchange.tick();
+    addition.tick();
+    removal.tick();
     tickRebuilder();
     drainer.tick();
   }

@@ -43,6 +43,7 @@ public sealed interface Message {
    * Standby to leader.
    *
    * @param generation raised to make the leader push again from {@code receivedPosition + 1}
+   * @param checkpointed the cursor at {@code checkpointPosition}
    * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
    * @param warm true if its process is prepared to run a leader's code, and its disk has passed a
@@ -59,6 +60,7 @@ public sealed interface Message {
       long receivedPosition,
       long appliedPosition,
       long checkpointPosition,
+      SequenceVector checkpointed,
       boolean copying,
       boolean promotable,
       boolean warm,
@@ -120,6 +122,8 @@ public sealed interface Message {
    * @param predecessors W1: {@link Progress#predecessors} of {@code cursor}
    * @param appended the sequences that the sender has imported, committed or not
    * @param received O4: the sequences that have arrived at the sender, imported or not
+   * @param durableSequence A4: the receiver's sequence in the lowest checkpoint of the sender's
+   *     site
    * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
@@ -139,6 +143,7 @@ public sealed interface Message {
       SequenceVector appended,
       SequenceVector received,
       SequenceVector checkpointed,
+      long durableSequence,
       SequenceVector generations,
       boolean catchingUp,
       boolean needsCheckpoint,

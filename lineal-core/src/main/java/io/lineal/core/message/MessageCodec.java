@@ -227,7 +227,7 @@ public final class MessageCodec {
   private static void writeStandbyStatus(ByteSink output, StandbyStatus status) {
     output.putLong(status.epoch()).putLong(status.incarnation()).putLong(status.generation());
     output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
-    output.putLong(status.checkpointPosition());
+    status.checkpointed().write(output.putLong(status.checkpointPosition()));
     output.putBoolean(status.copying()).putBoolean(status.promotable()).putBoolean(status.warm());
     output.putLong(status.missingImportCount()).putByte(status.impairment().ordinal());
     output.putBoolean(status.storeImpaired()).putBoolean(status.onProbation());
@@ -242,6 +242,7 @@ public final class MessageCodec {
         input.getLong(),
         input.getLong(),
         input.getLong(),
+        SequenceVector.read(input),
         readBoolean(input),
         readBoolean(input),
         readBoolean(input),
@@ -260,7 +261,7 @@ public final class MessageCodec {
     status.appended().write(output);
     status.received().write(output);
     status.checkpointed().write(output);
-    status.generations().write(output);
+    status.generations().write(output.putLong(status.durableSequence()));
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
     output.putBoolean(status.needsWatermark());
     status.membership().write(output);
@@ -281,6 +282,7 @@ public final class MessageCodec {
         SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),
+        input.getLong(),
         SequenceVector.read(input),
         readBoolean(input),
         readBoolean(input),

@@ -19,7 +19,7 @@ import io.lineal.protocol.WriteRequest;
  * N6: checks what a message to one partition must satisfy in every state of its replica: lengths,
  * indexes and nested encodings. Thread-safe.
  */
-public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
+public record MessageValidator(int ownSite, SlotRange slots) {
   /** The source allocates a page of the requested size. */
   private static final int MAX_COPY_PAGE_BYTES = 4 << 20;
 
@@ -63,7 +63,7 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
         checkRemoteSite(forward.clientSite());
         checkSlot(forward.request().key().getSlot());
         if (forward.request() instanceof WriteRequest write) {
-          write.validate(siteCount);
+          write.validate(Limits.MAX_SITE_COUNT);
         }
       }
       case Message.ForwardReply reply -> checkForwardReply(reply);
@@ -99,8 +99,8 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
           checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
-      case Message.StandbyStatus _,
-          Message.KeepAlive _,
+      case Message.StandbyStatus status -> checkVectors(status.checkpointed());
+      case Message.KeepAlive _,
           Message.Ping _,
           Message.MembershipRequest _,
           Message.Candidacy _,
@@ -155,7 +155,7 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
   }
 
   private void checkMembership(Membership membership) {
-    checkRange("the member count", membership.members().size(), siteCount, siteCount);
+    checkRange("the member count", membership.members().size(), 0, Limits.MAX_SITE_COUNT);
     checkSite(membership.insertRecord().masterSite());
     checkVectors(membership.insertRecord().after());
     membership.lostRanges().forEach(range -> checkSite(range.site()));
@@ -163,7 +163,7 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
 
   private void checkVectors(SequenceVector... vectors) {
     for (SequenceVector vector : vectors) {
-      checkRange("the length of a vector", vector.getSiteCount(), siteCount, siteCount);
+      checkRange("the length of a vector", vector.getSiteCount(), 0, Limits.MAX_SITE_COUNT);
     }
   }
 
@@ -183,7 +183,8 @@ public record MessageValidator(int siteCount, int ownSite, SlotRange slots) {
     }
   }
 
+  /** The sender may know of a site that the receiver has not logged yet. */
   private void checkSite(int site) {
-    checkRange("site", site, 0, siteCount - 1);
+    checkRange("site", site, 0, Limits.MAX_SITE_COUNT - 1);
   }
 }

@@ -1,11 +1,13 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * C4: persists the records, then the progress that they cover, so that the log can be trimmed.
@@ -88,7 +90,7 @@ public final class Checkpointer {
 
   public void tick() {
     long elapsedNanos = host.getNanos() - startedNanos;
-    boolean overdue = requested || isSizeReached();
+    boolean overdue = requested || isSizeReached() || isAwaitedByLeavingSite();
     if (awaitingWriteExpiry) {
       saveIfPossible(overdue);
     } else if (inProgress) {
@@ -103,6 +105,17 @@ public final class Checkpointer {
     } else {
       requested = false;
     }
+  }
+
+  /** A4: a replay could not fetch that site's imports again once it is removed. */
+  private boolean isAwaitedByLeavingSite() {
+    Membership membership = state.getMembership();
+    return IntStream.range(0, membership.members().size())
+        .anyMatch(
+            site ->
+                site != host.getSite()
+                    && membership.getMember(site).isLeaving()
+                    && !checkpoint.cursor().covers(site, state.getProgress().cursor().get(site)));
   }
 
   private boolean hasChanges() {
@@ -130,7 +143,9 @@ public final class Checkpointer {
         || state.getProgress().loggedBytes() - checkpoint.loggedBytes() >= extendedBytes * 3 / 4
         || loggedBytes - copiedBytes >= retentionBytes / 2
         || appliedBytes - copiedBytes
-            >= retentionBytes * Math.max(host.settings().siteCount(), 2) / 3;
+            >= retentionBytes
+                * Math.max(host.getOtherSites(state.getMembership()).size() + 1, 2)
+                / 3;
   }
 
   private void startCheckpoint(long durationNanos) {

@@ -2,6 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
+import io.lineal.protocol.Limits;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,9 @@ public final class History {
   private final SpanIndex entries = new SpanIndex();
   private final List<SpanIndex> runsByOrigin;
 
-  History(int siteCount, long maxBytes) {
+  History(long maxBytes) {
     this.bytes = new ByteRing(maxBytes);
-    this.runsByOrigin = Stream.generate(SpanIndex::new).limit(siteCount).toList();
+    this.runsByOrigin = Stream.generate(SpanIndex::new).limit(Limits.MAX_SITE_COUNT).toList();
   }
 
   /** Indexes a mutation of the entry that {@link #addEntry} receives next. */

@@ -1,6 +1,8 @@
 package io.lineal.core.partition;
 
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
@@ -18,6 +20,22 @@ public record Host(
 
   public int getSite() {
     return settings.site();
+  }
+
+  /** Returns the active sites of {@code membership}, except this one. */
+  public SiteSet getOtherSites(Membership membership) {
+    return membership.getActiveSites(settings.configuredSites()).without(getSite());
+  }
+
+  /**
+   * Like {@link #getOtherSites}, for a {@code membership} from before sites may have been added.
+   */
+  public SiteSet getPossibleSites(Membership membership) {
+    return SiteSet.select(
+        site ->
+            site != getSite()
+                && membership.getMember(site).isActive()
+                && !transport.getReplicaNodes(site).isEmpty());
   }
 
   public SlotRange getSlots() {

@@ -20,7 +20,7 @@ public record Partition(
     byte[] metadata = store.getInitialMetadata();
     Progress checkpoint =
         metadata == null
-            ? Progress.createEmpty(host.settings().partition(), host.settings().siteCount())
+            ? Progress.createEmpty(host.settings().partition(), host.settings().configuredSites())
             : Progress.parseCheckpoint(metadata);
     RecordRepairer repairer = new RecordRepairer(host, store);
     Records records = new Records(store, repairer, checkpoint.membership().insertRecord());

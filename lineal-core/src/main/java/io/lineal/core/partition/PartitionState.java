@@ -8,6 +8,7 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
@@ -34,17 +35,17 @@ public final class PartitionState {
   private long multiSiteCount;
 
   PartitionState(Host host, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
-    int siteCount = host.settings().siteCount();
+
     this.host = host;
     this.records = records;
     this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(host::getNanos);
     this.writeExpiry = new WriteExpiry(host);
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
-    this.history = new History(siteCount, host.settings().historyBytes());
+    this.history = new History(host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.predecessors = checkpoint.predecessors();
-    this.lastCommitTimeMillis = new long[siteCount];
+    this.lastCommitTimeMillis = new long[Limits.MAX_SITE_COUNT];
     this.progress = checkpoint;
     deriveFromProgress();
   }

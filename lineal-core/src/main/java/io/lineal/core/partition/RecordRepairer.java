@@ -7,6 +7,7 @@ import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,9 +183,9 @@ public final class RecordRepairer {
   /** Returns the partition's other replicas, those of this site first. */
   private List<Integer> listPeers() {
     List<Integer> peers = new ArrayList<>();
-    int siteCount = host.settings().siteCount();
-    for (int offset = 0; offset < siteCount; offset++) {
-      peers.addAll(host.transport().getReplicaNodes((host.getSite() + offset) % siteCount));
+    for (int offset = 0; offset < Limits.MAX_SITE_COUNT; offset++) {
+      peers.addAll(
+          host.transport().getReplicaNodes((host.getSite() + offset) % Limits.MAX_SITE_COUNT));
     }
     peers.removeIf(node -> node == host.settings().node());
     return peers;

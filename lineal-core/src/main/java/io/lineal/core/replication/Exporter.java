@@ -3,6 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
+import io.lineal.protocol.Limits;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -30,7 +31,7 @@ final class Exporter {
   /** Follows the subscriptions and acknowledgements in the subscriber's last status. */
   void updateStreams() {
     SiteStatus status = subscriber.getStatus();
-    for (int origin = 0; origin < replica.host().settings().siteCount(); origin++) {
+    for (int origin = 0; origin < Limits.MAX_SITE_COUNT; origin++) {
       OutboundStream stream = streamsByOrigin.get(origin);
       if (stream != null && stream.isCurrent()) {
         stream.acknowledge(status.received().get(origin), status.appended().get(origin));
@@ -54,5 +55,6 @@ final class Exporter {
 
   void close() {
     streamsByOrigin.values().forEach(OutboundStream::close);
+    streamsByOrigin.clear();
   }
 }

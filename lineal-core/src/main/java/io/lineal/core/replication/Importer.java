@@ -3,6 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
@@ -11,6 +12,7 @@ import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +32,9 @@ final class Importer {
   private final SiteCopyCoordinator copier;
   private final List<RemoteSite> sites;
   private final LogTrimmer trimmer;
-  private final List<InboundStream> streams;
+  private final List<RemoteSite> origins;
+  private final List<InboundStream> streams = new ArrayList<>();
+
   private boolean catchUpTurnScheduled;
 
   Importer(
@@ -40,7 +44,7 @@ final class Importer {
       MembershipView membership,
       Standbys standbys,
       CopyReceiver copyReceiver,
-      List<RemoteSite> sites,
+      RemoteSites sites,
       LogTrimmer trimmer) {
     this.replica = replica;
     this.host = replica.host();
@@ -50,16 +54,29 @@ final class Importer {
     this.standbys = standbys;
     this.copier =
         new SiteCopyCoordinator(
-            replica, commitLog, lease, membership, copyReceiver, sites, this::restartStreams);
-    this.sites = sites;
+            replica,
+            commitLog,
+            lease,
+            membership,
+            copyReceiver,
+            sites.getActiveSites(),
+            this::restartStreams);
+    this.sites = sites.getActiveSites();
+    this.origins = sites.getOrigins();
     this.trimmer = trimmer;
-    this.streams =
-        sites.stream().map(site -> new InboundStream(host, commitLog, membership, site)).toList();
+    addMissingStreams();
+  }
+
+  /** A former site keeps its stream, which another site then relays. */
+  void addMissingStreams() {
+    while (streams.size() < origins.size()) {
+      streams.add(new InboundStream(host, commitLog, membership, origins.get(streams.size())));
+    }
   }
 
   /** Returns the generation of each origin's subscription at {@code source}, or 0 for none. */
   SequenceVector getGenerations(RemoteSite source) {
-    SequenceVector generations = new SequenceVector(host.settings().siteCount());
+    SequenceVector generations = new SequenceVector();
     for (InboundStream stream : streams) {
       if (stream.getSource().equals(source)) {
         generations.set(stream.getOrigin().getSite(), stream.getGeneration());
@@ -70,14 +87,15 @@ final class Importer {
 
   /** Returns the last sequence of each origin that has arrived in its current subscription. */
   SequenceVector getReceived() {
-    SequenceVector received = new SequenceVector(host.settings().siteCount());
+    SequenceVector received = new SequenceVector();
     streams.forEach(
         stream -> received.set(stream.getOrigin().getSite(), stream.getReceivedSequence()));
     return received;
   }
 
-  boolean isBehind(int streamIndex) {
-    return streams.get(streamIndex).isBehind();
+  boolean isBehind(RemoteSite origin) {
+    int index = origins.indexOf(origin);
+    return index >= 0 && streams.get(index).isBehind();
   }
 
   void handleBatch(StreamBatch batch) {
@@ -135,7 +153,12 @@ final class Importer {
   }
 
   private boolean mayImport() {
-    return lease.isActive() && !isCheckpointBehind();
+    return lease.isActive() && !isCheckpointBehind() && !isJoining();
+  }
+
+  /** A1: until all sites have logged this one, they could seal an origin without it. */
+  private boolean isJoining() {
+    return membership.getPending().getMember(host.getSite()).phase() == Member.Phase.JOINING;
   }
 
   /** X7: outrunning a standby would leave the site without one, until that had copied too. */
@@ -213,7 +236,7 @@ final class Importer {
    * of its rebuild, because a replica may skip the entries that hold the pages of another one.
    */
   private Optional<RemoteSite> findCopySource() {
-    if (membership.getPending().getMember(host.getSite()).isRecovering()) {
+    if (membership.getPending().getMember(host.getSite()).isRecovering() || isJoining()) {
       return Optional.empty();
     }
     SequenceVector base = replica.state().getProgress().cursor();
@@ -236,7 +259,7 @@ final class Importer {
     Change blocked = stream.findBlockedMutation();
     return stream.isUnavailable()
         || (blocked != null
-            && sites.stream()
+            && origins.stream()
                 .anyMatch(site -> site.getSite() == blocked.getAfterOrigin() && !site.isReachable())
             && findHolder(blocked.getAfterOrigin(), blocked.getAfterSequence()).isEmpty());
   }

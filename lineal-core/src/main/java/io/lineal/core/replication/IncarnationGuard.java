@@ -1,6 +1,8 @@
 package io.lineal.core.replication;
 
+import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
@@ -29,6 +31,7 @@ public final class IncarnationGuard {
   private final Host host;
   private final RunClock clock;
   private int reportedIncarnation;
+  private int removedIncarnation = -1;
   private boolean awaitingAnswer;
   private long pauseCount;
   private long waitStartNanos;
@@ -58,6 +61,9 @@ public final class IncarnationGuard {
 
   /** Returns why {@link #mayAnswer} is false, or an empty string. */
   public String describeProblem() {
+    if (isRemoved()) {
+      return "another site knows that this site was removed";
+    }
     if (isReplaced()) {
       return "another site knows of a later rebuild of this site";
     }
@@ -77,10 +83,8 @@ public final class IncarnationGuard {
     }
     if (clock.getNanosSince(nextQueryNanos) >= 0 && !isReplaced()) {
       nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
-      for (int site = 0; site < host.settings().siteCount(); site++) {
-        if (site != host.getSite()) {
-          host.broadcast(site, new Message.MembershipRequest(pauseCount));
-        }
+      for (int site : getPossibleSites().toList()) {
+        host.broadcast(site, new Message.MembershipRequest(pauseCount));
       }
     }
   }
@@ -98,8 +102,11 @@ public final class IncarnationGuard {
     if (!replica.state().getMembership().isSameCluster(remote)) {
       return;
     }
-    reportedIncarnation =
-        Math.max(reportedIncarnation, remote.getMember(host.getSite()).incarnation());
+    Member view = remote.getMember(host.getSite());
+    reportedIncarnation = Math.max(reportedIncarnation, view.incarnation());
+    if (view.phase() == Member.Phase.REMOVED) {
+      removedIncarnation = Math.max(removedIncarnation, view.incarnation());
+    }
     if (isCurrent) {
       awaitingAnswer = false;
       nextQueryNanos = clock.getNanos() + SILENCE_NANOS;
@@ -107,13 +114,24 @@ public final class IncarnationGuard {
   }
 
   private void startWait() {
-    awaitingAnswer = host.settings().siteCount() > 1;
+    awaitingAnswer = !getPossibleSites().isEmpty();
     waitStartNanos = clock.getNanos();
     nextQueryNanos = waitStartNanos;
   }
 
   private boolean isReplaced() {
-    return reportedIncarnation
-        > replica.state().getMembership().getMember(host.getSite()).incarnation();
+    return reportedIncarnation > getOwnIncarnation() || isRemoved();
+  }
+
+  private boolean isRemoved() {
+    return removedIncarnation >= getOwnIncarnation();
+  }
+
+  private int getOwnIncarnation() {
+    return replica.state().getMembership().getMember(host.getSite()).incarnation();
+  }
+
+  private SiteSet getPossibleSites() {
+    return host.getPossibleSites(replica.state().getMembership());
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.core.replication;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
@@ -11,7 +12,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,15 +119,12 @@ final class LogTrimmer {
         requiredPosition = Math.min(requiredPosition, feed.getCheckpointPosition());
       }
     }
-    LongSummaryStatistics sequences =
-        sites.stream()
-            .mapToLong(site -> site.getStatus().checkpointed().get(host.getSite()))
-            .summaryStatistics();
+    Membership membership = replica.state().getMembership();
+    OptionalLong durableSequence =
+        listCheckpointingSites(membership).stream().mapToLong(this::getCheckpointedSequence).max();
     // F8: during a rebuild, the log has none of this site's mutations that the others could import.
-    boolean isRebuilding =
-        replica.state().getMembership().getMember(host.getSite()).phase()
-            == Member.Phase.REBUILDING;
-    long requiredSequence = sites.isEmpty() || isRebuilding ? Long.MAX_VALUE : sequences.getMax();
+    boolean isRebuilding = membership.getMember(host.getSite()).phase() == Member.Phase.REBUILDING;
+    long requiredSequence = isRebuilding ? Long.MAX_VALUE : durableSequence.orElse(Long.MAX_VALUE);
     // S7: a standby's checkpoint can already be a whole retention old when it stops.
     boolean awaitsStandby =
         !replica.store().isFullyCached()
@@ -144,9 +142,25 @@ final class LogTrimmer {
         requiredPosition,
         retainedPosition,
         requiredSequence,
-        sequences.getMin(),
+        sites.stream().mapToLong(this::getCheckpointedSequence).min().orElse(Long.MAX_VALUE),
         expiredBytes,
         FeedRetention.compute(replica));
+  }
+
+  /**
+   * A3: a new site can be removed at once, and its first copy may take hours. So the log waits for
+   * one only if there is no other site, and it is cut off.
+   */
+  private List<RemoteSite> listCheckpointingSites(Membership membership) {
+    List<RemoteSite> established =
+        sites.stream().filter(site -> !membership.getMember(site.getSite()).isNew()).toList();
+    return established.isEmpty() && sites.stream().noneMatch(RemoteSite::isReachable)
+        ? sites
+        : established;
+  }
+
+  private long getCheckpointedSequence(RemoteSite site) {
+    return site.getStatus().checkpointed().get(host.getSite());
   }
 
   /** S2: the replay that follows a copy needs the log too, or another copy would follow. */

@@ -71,7 +71,10 @@ final class OutboundStream {
     this.subscriber = subscriber;
     this.origin = origin;
     this.window =
-        new SendWindow(host.settings().memoryLimits().getStreamBytes(host.settings().siteCount()));
+        new SendWindow(
+            host.settings()
+                .memoryLimits()
+                .getStreamBytes(host.getOtherSites(state.getMembership()).size() + 1));
     this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
     this.liveShare = new LiveShare(host);
     this.subscriberEpoch = subscriber.getEpoch();

@@ -30,8 +30,9 @@ public final class RemoteSite implements SourceSite {
   private long contactNanos;
   private long broadcastNanos;
 
-  RemoteSite(Host host, int site) {
-    SequenceVector zero = new SequenceVector(host.settings().siteCount());
+  /** Only an {@code active} site counts as reachable before its first status. */
+  RemoteSite(Host host, int site, boolean active) {
+    SequenceVector zero = new SequenceVector();
     this.host = host;
     this.window = new CongestionWindow(host::getNanos, host.settings().partitionCount());
     this.roundTripMeter = new RoundTripMeter(host, window);
@@ -49,14 +50,16 @@ public final class RemoteSite implements SourceSite {
             zero,
             zero,
             zero,
+            0,
             zero,
             false,
             false,
             false,
-            Membership.createInitial(host.settings().partition(), host.settings().siteCount()),
+            Membership.createInitial(
+                host.settings().partition(), host.settings().configuredSites()),
             0,
             new RoundTripProbe(0, 0, 0));
-    this.statusNanos = host.getNanos();
+    this.statusNanos = host.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;
   }
@@ -79,6 +82,11 @@ public final class RemoteSite implements SourceSite {
 
   public boolean hasApplied(int origin, long sequence) {
     return status.cursor().covers(origin, sequence);
+  }
+
+  /** T5: returns false if a rebuild could not rely on what the site has applied. */
+  public boolean confirmsWrites() {
+    return !getMember().isNew() && !getMember().isLeaving() && getMember().isActive();
   }
 
   /** Returns the last sequence that the site has reported of itself. */

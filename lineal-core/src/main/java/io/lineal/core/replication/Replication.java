@@ -17,7 +17,6 @@ import io.lineal.core.spi.PartitionLog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
 public final class Replication {
@@ -25,10 +24,12 @@ public final class Replication {
   private final Host host;
   private final long logEpoch;
   private final CommitLog commitLog;
+  private final Standbys standbys;
   private final CopyReceiver copyReceiver;
+  private final RemoteSites remoteSites;
   private final List<RemoteSite> sites;
-  private final List<Exporter> exporters;
-  private final List<LagMeter> lagMeters;
+  private final List<Exporter> exportersBySite;
+  private final List<LagMeter> lagMetersBySite;
   private final Importer importer;
   private final LogTrimmer trimmer;
   private final MembershipView membership;
@@ -47,21 +48,25 @@ public final class Replication {
     this.host = replica.host();
     this.logEpoch = log.getEpoch();
     this.commitLog = commitLog;
+    this.standbys = standbys;
     this.copyReceiver = copyReceiver;
-    this.sites =
-        IntStream.range(0, host.settings().siteCount())
-            .filter(site -> site != host.getSite())
-            .mapToObj(site -> new RemoteSite(host, site))
-            .toList();
+    this.remoteSites = new RemoteSites(host, membership.getPending());
+    this.sites = remoteSites.getActiveSites();
     Runnable onReadFailure = () -> probeLog(commitLog, lease);
-    this.exporters =
-        sites.stream().map(site -> new Exporter(replica, log, onReadFailure, site)).toList();
-    this.lagMeters = sites.stream().map(site -> new LagMeter(replica, site, sites)).toList();
+    this.exportersBySite =
+        remoteSites.getSitesById().stream()
+            .map(site -> new Exporter(replica, log, onReadFailure, site))
+            .toList();
+    this.lagMetersBySite =
+        remoteSites.getSitesById().stream()
+            .map(site -> new LagMeter(replica, site, sites))
+            .toList();
     this.membership = membership;
     this.watermarkClock = new WatermarkClock(replica, commitLog, lease, sites);
     this.trimmer = new LogTrimmer(replica, log, onReadFailure, standbys, sites);
     this.importer =
-        new Importer(replica, commitLog, lease, membership, standbys, copyReceiver, sites, trimmer);
+        new Importer(
+            replica, commitLog, lease, membership, standbys, copyReceiver, remoteSites, trimmer);
   }
 
   /**
@@ -88,29 +93,37 @@ public final class Replication {
     return membership.getCommitted().getMember(host.getSite()).qualifyEpoch(logEpoch);
   }
 
-  /** Returns every site except this one. */
+  /** Follows a change of the pending membership. */
+  public void updateSites() {
+    remoteSites.update(membership.getPending());
+    importer.addMissingStreams();
+  }
+
+  /** Returns a live list of the other sites that take part in the cluster. */
   public List<RemoteSite> getSites() {
     return sites;
   }
 
   public RemoteSite getSite(int site) {
-    return sites.get(getIndex(site));
+    return remoteSites.getSitesById().get(site);
   }
 
   /** M5, S6: returns true if a mutation committed now would not reach {@code site} promptly. */
   public boolean isLagging(int site) {
-    return !getSite(site).isReachable() || exporters.get(getIndex(site)).isLagging();
+    return !getSite(site).isReachable()
+        || membership.getPending().getMember(site).isNew()
+        || exportersBySite.get(site).isLagging();
   }
 
   /** S6: returns true if this site's import of the mutations of {@code site} is backlogged. */
   public boolean isBehind(int site) {
-    return importer.isBehind(getIndex(site));
+    return importer.isBehind(getSite(site));
   }
 
   /** M6, F8: returns false if no record may move to {@code site}. */
   public boolean acceptsRecords(int site) {
     Member member = membership.getPending().getMember(site);
-    return !member.isDrainOrdered() && !member.isRecovering();
+    return member.isActive() && !member.isDrainOrdered() && !member.isRecovering();
   }
 
   public MembershipView getMembership() {
@@ -135,7 +148,9 @@ public final class Replication {
   }
 
   public List<SiteLag> getLags() {
-    return lagMeters.stream().map(meter -> meter.getLag(copyReceiver)).toList();
+    return sites.stream()
+        .map(site -> lagMetersBySite.get(site.getSite()).getLag(copyReceiver))
+        .toList();
   }
 
   public void tick() {
@@ -143,8 +158,14 @@ public final class Replication {
     importer.tick();
     trimmer.tick();
     watermarkClock.tick();
-    lagMeters.forEach(LagMeter::tick);
-    sites.forEach(this::sendStatus);
+    sites.forEach(site -> lagMetersBySite.get(site.getSite()).tick());
+    for (RemoteSite site : remoteSites.getOrigins()) {
+      if (membership.getPending().getMember(site.getSite()).phase() == Member.Phase.REMOVED) {
+        exportersBySite.get(site.getSite()).close();
+      } else {
+        sendStatus(site);
+      }
+    }
   }
 
   /** Returns true if the accepted {@code status} is the first from a new leader of its site. */
@@ -153,7 +174,7 @@ public final class Replication {
     boolean newLeader = status.epoch() > site.getEpoch();
     if (site.update(node, status)) {
       site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
-      exporters.get(getIndex(status.site())).updateStreams();
+      exportersBySite.get(status.site()).updateStreams();
       if (isCheckpointAwaited(site)) {
         replica.requestCheckpoint();
       }
@@ -188,7 +209,7 @@ public final class Replication {
 
   /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
   public void handleEntryApplied() {
-    exporters.forEach(Exporter::sendMutations);
+    sites.forEach(site -> exportersBySite.get(site.getSite()).sendMutations());
     if (confirmedMultiSiteCount != replica.state().getMultiSiteCount()) {
       confirmedMultiSiteCount = replica.state().getMultiSiteCount();
       sites.forEach(this::sendStatus);
@@ -197,7 +218,7 @@ public final class Replication {
   }
 
   public void close() {
-    exporters.forEach(Exporter::close);
+    exportersBySite.forEach(Exporter::close);
     trimmer.close();
     copyReceiver.cancel();
   }
@@ -215,6 +236,7 @@ public final class Replication {
             commitLog.getAppended(),
             importer.getReceived(),
             replica.getCheckpoint().cursor(),
+            findDurableSequence(site.getSite()),
             importer.getGenerations(site),
             copyReceiver.isActive() || !replica.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
@@ -222,6 +244,15 @@ public final class Replication {
             membership.getCommitted(),
             replica.state().getLastCommitTimeMillis(site.getSite()),
             site.getRoundTripMeter().createProbe()));
+  }
+
+  /**
+   * A4: returns the sequence of {@code origin} that all replicas of this site have checkpointed.
+   */
+  private long findDurableSequence(int origin) {
+    return standbys.getFeeds().stream()
+        .mapToLong(feed -> feed.getCheckpointedSequence(origin))
+        .reduce(replica.getCheckpoint().cursor().get(origin), Math::min);
   }
 
   /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */
@@ -234,9 +265,5 @@ public final class Replication {
                 site -> Math.min(site.getStatus().cursor().get(host.getSite()), sequence)))
         .filter(candidate::equals)
         .isPresent();
-  }
-
-  private int getIndex(int site) {
-    return site < host.getSite() ? site : site - 1;
   }
 }

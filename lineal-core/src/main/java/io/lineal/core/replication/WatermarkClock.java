@@ -54,7 +54,7 @@ public final class WatermarkClock {
     if (isRequested()
         && host.hasReached(nextBarrierNanos)
         && lease.isActive()
-        && replica.state().isServing()) {
+        && replica.state().getMembership().getMember(host.getSite()).isAdmitted()) {
       nextBarrierNanos = host.getNanos() + BARRIER_INTERVAL_NANOS;
       long wallMillis = host.scheduler().getWallMillis();
       commitLog.addBarrier(() -> confirmedMillis = wallMillis);

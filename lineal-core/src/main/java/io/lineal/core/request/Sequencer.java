@@ -8,7 +8,6 @@ import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaView;
-import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
@@ -220,7 +219,10 @@ final class Sequencer {
 
   private boolean hasReachableSites(int siteCount) {
     return siteCount <= 1
-        || replication.getSites().stream().filter(RemoteSite::isReachable).count() >= siteCount - 1;
+        || replication.getSites().stream()
+                .filter(site -> site.isReachable() && !site.getMember().isLeaving())
+                .count()
+            >= siteCount - 1;
   }
 
   private void orderWrite(
@@ -344,7 +346,7 @@ final class Sequencer {
     long siteCount =
         1
             + replication.getSites().stream()
-                .filter(site -> site.hasApplied(origin, sequence))
+                .filter(site -> site.confirmsWrites() && site.hasApplied(origin, sequence))
                 .count();
     if (siteCount >= write.siteCount()) {
       calls.acknowledge(call, committed.affectedCount(), committed.record());

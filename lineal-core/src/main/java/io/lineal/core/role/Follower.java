@@ -145,6 +145,7 @@ final class Follower {
             getReceivedPosition(),
             copy == null ? partition.state().getPosition() : copy.target.position(),
             partition.checkpointer().getCheckpoint().position(),
+            partition.checkpointer().getCheckpoint().cursor(),
             isCopying(),
             context.eligibility().isPromotable(),
             context.eligibility().isWarm() && context.health().isDiskVerified(),

@@ -51,7 +51,7 @@ final class LogSalvage implements Role, PartitionLog.Listener {
     LogEntry last = LogEntry.parse(lastEntries.getFirst());
     Member own = last.membership().getMember(host.getSite());
     Membership membership =
-        own.isServing()
+        own.isAdmitted()
             ? last.membership().withMember(host.getSite(), own.withPhase(Member.Phase.EXPORTING))
             : last.membership();
     Progress end =

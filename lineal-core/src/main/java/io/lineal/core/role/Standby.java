@@ -155,7 +155,8 @@ public final class Standby implements Role {
 
   /** F8: gives up waiting for a replica that can replay the log. */
   public void handleRebuildOrder() {
-    rebuildOrdered = logTrimmed && host.settings().siteCount() > 1;
+    rebuildOrdered =
+        logTrimmed && !host.getPossibleSites(context.partition().state().getMembership()).isEmpty();
   }
 
   private boolean expectsHandover() {

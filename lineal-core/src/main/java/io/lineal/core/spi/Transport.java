@@ -34,7 +34,10 @@ public interface Transport {
   /** O1: returns false while so much is unsent that more load should be refused, not dropped. */
   boolean hasCapacity(int node, Lane lane);
 
-  /** Returns the nodes that should hold this partition at {@code site}, preferred leader first. */
+  /**
+   * Returns the nodes that should hold this partition at {@code site}, preferred leader first. A
+   * site that is unknown or removed has none.
+   */
   List<Integer> getReplicaNodes(int site);
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.format.SequenceVector;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
@@ -45,17 +46,19 @@ class FeedCursorTest {
   }
 
   @Test
-  void refusesPositionOfAnotherPartitionOrSiteCount() {
+  void refusesPositionOfAnotherPartitionOrTooManySites() {
     byte[] encoding = createPosition(7, ScanPosition.atSlot(5)).encode();
 
-    assertThatThrownBy(() -> FeedCursor.parse(encoding, SITE_COUNT, 1, PARTITION_COUNT))
+    assertThatThrownBy(() -> FeedCursor.parse(encoding, 1, PARTITION_COUNT))
         .hasMessageContaining("another partition");
-    assertThatThrownBy(() -> FeedCursor.parse(encoding, SITE_COUNT + 1, 0, PARTITION_COUNT))
-        .hasMessageContaining("another site count");
+    byte[] oversized =
+        new FeedCursor(1, new SequenceVector(Limits.MAX_SITE_COUNT + 1), null).encode();
+    assertThatThrownBy(() -> FeedCursor.parse(oversized, 0, PARTITION_COUNT))
+        .hasMessageContaining("too many sites");
   }
 
   private static FeedCursor parseCursor(byte[] encoding) {
-    return FeedCursor.parse(encoding, SITE_COUNT, 0, PARTITION_COUNT);
+    return FeedCursor.parse(encoding, 0, PARTITION_COUNT);
   }
 
   private static FeedCursor createPosition(long sequence, ScanPosition next) {

@@ -53,7 +53,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3957860115L);
+        .isEqualTo(3512952016L);
   }
 
   private List<Message> createMessages() {
@@ -76,6 +76,7 @@ class MessageCodecTest {
             drawLong(),
             drawLong(),
             drawLong(),
+            drawVector(),
             random.nextBoolean(),
             random.nextBoolean(),
             random.nextBoolean(),
@@ -109,6 +110,7 @@ class MessageCodecTest {
             drawVector(),
             drawVector(),
             drawVector(),
+            drawLong(),
             drawVector(),
             random.nextBoolean(),
             random.nextBoolean(),

@@ -8,13 +8,14 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class MessageValidatorTest {
   private static final MessageValidator VALIDATOR =
-      new MessageValidator(/* siteCount= */ 2, /* ownSite= */ 1, SlotRange.ofPartition(0, 1));
+      new MessageValidator(/* ownSite= */ 1, SlotRange.ofPartition(0, 1));
   private static final byte[] MUTATION =
       Change.createDelta(
               Key.of("user"),
@@ -50,9 +51,9 @@ class MessageValidatorTest {
 
   private static void assertReadable(Change change) {
     assertThat(change.getKey().getBytes()).isNotEmpty();
-    assertThat(change.getOrigin()).isBetween(0, 1);
-    assertThat(change.getAfterOrigin()).isBetween(0, 1);
-    assertThat(change.getNextMasterSite()).isBetween(0, 1);
+    assertThat(change.getOrigin()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
+    assertThat(change.getAfterOrigin()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
+    assertThat(change.getNextMasterSite()).isBetween(0, Limits.MAX_SITE_COUNT - 1);
     FieldCursor field =
         new FieldCursor(change.bytes(), change.getRecordOffset() + RecordFormat.HEADER_BYTES);
     while (field.next()) {

@@ -16,7 +16,7 @@ class HistoryTest {
   private static final int CAPACITY_BYTES = 1 << 20;
   private static final int ENTRY_COUNT = 10_000;
 
-  private final History history = new History(2, CAPACITY_BYTES);
+  private final History history = new History(CAPACITY_BYTES);
   private final List<byte[]> entries = new ArrayList<>();
 
   @Test

@@ -14,7 +14,6 @@ import io.lineal.client.LinealException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
-import io.lineal.config.ConfigException;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Bytes;
@@ -22,6 +21,7 @@ import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.SiteNames;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,8 +129,8 @@ record RecordEndpoints(NodeContext node, RecordService records) {
       throw Parameters.createProblem("parameter site is missing; expected the new master site");
     }
     try {
-      return node.config().getSite(name).id();
-    } catch (ConfigException exception) {
+      return SiteNames.findSite(node.getSiteNames(), name);
+    } catch (IllegalArgumentException exception) {
       throw Parameters.createProblem(String.valueOf(exception.getMessage()));
     }
   }
@@ -149,9 +149,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
             .applyTo(change)
             .withTimeout(parameters.getTimeout());
     if (parameters.getText("sites") != null) {
-      write =
-          write.withSiteCount(
-              (int) parameters.getNumber("sites", 1, 1, node.config().sites().size()));
+      write = write.withSiteCount((int) parameters.getNumber("sites", 1, 1, node.countSites()));
     }
     return records
         .write(request.caller(), key, write, request.session())

@@ -11,6 +11,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -47,7 +48,12 @@ public final class ClusterMonitor {
       cluster.put("name", config.name()).put("partition_count", config.partitionCount());
       cluster.put("time_millis", System.currentTimeMillis());
       ArrayNode siteNames = cluster.putArray("sites");
-      config.sites().forEach(site -> siteNames.add(site.name()));
+      ArrayNode siteIds = cluster.putArray("site_ids");
+      List<String> names = placement.get().siteNames();
+      for (int site : SiteNames.listIds(names)) {
+        siteNames.add(names.get(site));
+        siteIds.add(site);
+      }
       cachedStatusNanos = now;
       cachedStatus =
           queryNodes(placement.get().listNodes(), "/v1/status")
@@ -99,7 +105,7 @@ public final class ClusterMonitor {
             answer ->
                 answer
                     .put("node", node.name())
-                    .put("site", config.sites().get(node.site()).name()));
+                    .put("site", SiteNames.getName(placement.get().siteNames(), node.site())));
   }
 
   private static ObjectNode parseObject(String json) {

@@ -99,7 +99,7 @@ public final class PeerClient {
   private void addHandlers(
       Channel channel, StorageNodeConfig peer, CompletableFuture<String> body) {
     if (peer.site() != self.site() && wanProxy.isPresent()) {
-      String siteName = config.sites().get(self.site()).name();
+      String siteName = config.getSite(self.site()).name();
       channel.pipeline().addLast(new Socks5ProxyHandler(wanProxy.get(), siteName, siteName));
     }
     if (tls != null) {

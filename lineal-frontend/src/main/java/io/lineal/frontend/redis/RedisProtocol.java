@@ -26,7 +26,7 @@ public final class RedisProtocol implements Listener.Protocol {
     this.records = records;
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
-    new WriteCommands(records, node.config().sites().size()).addTo(commands);
+    new WriteCommands(records, node::countSites).addTo(commands);
     new ScanCommand(records, slots).addTo(commands);
     new ClusterCommands(node, slots).addTo(commands);
     new ConnectionCommands(connectionCount).addTo(commands);

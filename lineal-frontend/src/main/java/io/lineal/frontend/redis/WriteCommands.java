@@ -16,9 +16,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 
 /** The commands that write. */
-record WriteCommands(RecordService records, int siteCount) {
+record WriteCommands(RecordService records, IntSupplier siteCounter) {
   void addTo(CommandTable table) {
     table.addWrite(
         "HSET",
@@ -94,6 +95,7 @@ record WriteCommands(RecordService records, int siteCount) {
 
   private int parseSiteCount(Call call, int index) {
     long count = call.getInteger(index);
+    int siteCount = siteCounter.getAsInt();
     if (count < 1 || count > siteCount) {
       throw new IllegalArgumentException(
           String.format(Locale.ROOT, "SITES is %d; expected 1 to %d", count, siteCount));

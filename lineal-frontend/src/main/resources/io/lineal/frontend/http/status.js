@@ -13,13 +13,13 @@
  *   journal: {size_bytes: number, disk_free_bytes: number} | null}} QueueNode
  * @typedef {{node: string, site: string, error?: string, ready?: boolean, replicas?: Replica[],
  *   latencies?: Histogram[], queue_nodes?: QueueNode[]}} StorageNode
- * @typedef {{name: string, time_millis: number, partition_count: number, sites: string[],
+ * @typedef {{name: string, time_millis: number, partition_count: number, sites: string[], site_ids: number[],
  *   nodes: StorageNode[]}} Cluster
  * @typedef {{node: string, site: string, error?: string, version: number, present: boolean,
  *   master_site: string}} ReplicaVersion
  * @typedef {{requests: number, commits: number}} Rates
  * @typedef {"requests" | "commits" | "read" | "write" | "lag"} Metric
- * @typedef {{timeMillis: number, sites: Record<Metric, number>[]}} Sample
+ * @typedef {{timeMillis: number, siteIds: string, sites: Record<Metric, number>[]}} Sample
  * @typedef {string | {problem: string}} Cell
  */
 
@@ -144,8 +144,11 @@ function addSample(cluster) {
       lag: Math.max(0, ...getLags(cluster, site).map((lag) => lag.lag_millis)),
     };
   });
-  samples = samples.filter((sample) => cluster.time_millis - sample.timeMillis <= HISTORY_MILLIS);
-  samples.push({ timeMillis: cluster.time_millis, sites });
+  const siteIds = cluster.site_ids.join();
+  samples = samples.filter(
+    (sample) => sample.siteIds === siteIds && cluster.time_millis - sample.timeMillis <= HISTORY_MILLIS,
+  );
+  samples.push({ timeMillis: cluster.time_millis, siteIds, sites });
 }
 
 /** @type {(name: string, attributes: Record<string, string | number>) => SVGElement} */
@@ -205,8 +208,8 @@ function describeLag(lags) {
 function renderLagMatrix(cluster) {
   const rows = cluster.sites.map((site) => [
     site,
-    ...cluster.sites.map((name, origin) =>
-      name === site ? "" : describeLag(getLags(cluster, site).filter((lag) => lag.site === origin)),
+    ...cluster.sites.map((name, index) =>
+      name === site ? "" : describeLag(getLags(cluster, site).filter((lag) => lag.site === cluster.site_ids[index])),
     ),
   ]);
   renderTable("lag-matrix", ["Site", ...cluster.sites.map((name) => `Behind ${name}`)], rows);

@@ -8,7 +8,6 @@ import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
-import io.lineal.protocol.wire.Topology;
 import io.lineal.security.AccessException;
 import io.lineal.server.replica.ReplicaRunner;
 import java.util.function.Consumer;
@@ -33,14 +32,11 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
   }
 
   void handlePull(PullFrame pull) {
-    Topology topology = service.getTopology();
-    int partitionCount = topology.getPartitionCount();
+    int partitionCount = service.getTopology().getPartitionCount();
     FeedCursor position;
     Consumer<Frame> onAnswer;
     try {
-      position =
-          RequestValidator.validatePull(
-              pull.request(), topology.siteNames().size(), partitionCount);
+      position = RequestValidator.validatePull(pull.request(), partitionCount);
       onAnswer = authorizer.authorizePull(pull.request(), sender);
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(pull.requestId(), e));

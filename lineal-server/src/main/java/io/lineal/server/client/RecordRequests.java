@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates and authorizes the reads and writes of one identity, and applies its rules to them. */
 final class RecordRequests {
-  private final int siteCount;
+  private final ClientService service;
   private final ConsistencyRules clusterRules;
   private final BiConsumer<Request, Responder> submitter;
 
@@ -28,7 +28,7 @@ final class RecordRequests {
   /** {@code submitter} passes an accepted request to its replica. */
   RecordRequests(
       ClientService service, Principal principal, BiConsumer<Request, Responder> submitter) {
-    this.siteCount = service.getTopology().siteNames().size();
+    this.service = service;
     this.clusterRules = service.getConsistency();
     this.submitter = submitter;
     this.authorizer =
@@ -67,7 +67,8 @@ final class RecordRequests {
           authorizer == null ? AccessPolicy.UNRESTRICTED : authorizer.principal().getPolicy();
       int selectedCount = policy.getConsistency(clusterRules).selectSiteCount(write.siteCount());
       request =
-          RequestValidator.validateWrite(write.withSiteCount(selectedCount), siteCount, nowNanos);
+          RequestValidator.validateWrite(
+              write.withSiteCount(selectedCount), service.getTopology().siteNames(), nowNanos);
       policy.checkWrite(request);
     } catch (RecordTooLargeException e) {
       sendRefusal(ReplyFrame.createRefusal(write.requestId(), Status.TOO_LARGE), target);

@@ -6,9 +6,11 @@ import io.lineal.core.feed.FeedCursor;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.ScanFrame;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +33,15 @@ final class RequestValidator {
   }
 
   /** Returns {@code write}, with its deadline limited to the time for which T1 remembers its ID. */
-  static WriteRequest validateWrite(WriteRequest write, int siteCount, long nowNanos) {
-    write.validate(siteCount);
+  static WriteRequest validateWrite(WriteRequest write, List<String> siteNames, long nowNanos) {
+    write.validate(siteNames.size());
+    if (write.siteCount() > 1) {
+      checkRange("siteCount", write.siteCount(), 0, SiteNames.countSites(siteNames));
+    }
+    if (write.masterSite() != WriteRequest.AUTOMATIC_MASTER
+        && !SiteNames.hasSite(siteNames, write.masterSite())) {
+      throw new IllegalArgumentException("masterSite " + write.masterSite() + " was removed");
+    }
     long deadlineNanos = limitDeadline(write.deadlineNanos(), nowNanos);
     return deadlineNanos == write.deadlineNanos()
         ? write
@@ -51,10 +60,10 @@ final class RequestValidator {
   }
 
   /** Returns the position of {@code pull}, or null if it starts a feed. */
-  static @Nullable FeedCursor validatePull(PullRequest pull, int siteCount, int partitionCount) {
+  static @Nullable FeedCursor validatePull(PullRequest pull, int partitionCount) {
     checkRange("partition", pull.partition(), 0, partitionCount - 1);
     return pull.position().length == 0
         ? null
-        : FeedCursor.parse(pull.position(), siteCount, pull.partition(), partitionCount);
+        : FeedCursor.parse(pull.position(), pull.partition(), partitionCount);
   }
 }

@@ -3,9 +3,7 @@ package io.lineal.server.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
-import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 
@@ -16,14 +14,12 @@ import java.util.UUID;
  */
 public record NodeIdentity(String cluster, String clusterName, int generation, int site, int node) {
   public static NodeIdentity of(ClusterConfig config, StorageNodeConfig self) {
-    List<String> siteNames = config.sites().stream().map(SiteConfig::name).toList();
     int generation = config.settings().generation();
     String cluster =
         String.format(
             Locale.ROOT,
-            "name %s, sites %s, %d partitions, generation %d",
+            "name %s, %d partitions, generation %d",
             config.name(),
-            siteNames,
             config.partitionCount(),
             generation);
     return new NodeIdentity(cluster, config.name(), generation, self.site(), self.id());

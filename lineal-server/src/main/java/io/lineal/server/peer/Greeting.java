@@ -1,5 +1,7 @@
 package io.lineal.server.peer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import java.nio.ByteBuffer;
@@ -11,26 +13,33 @@ import java.nio.ByteBuffer;
  * @param clusterId F9
  * @param queueId F8: of the sender's site, which the nodes of a replaced incarnation do not share
  */
-record Greeting(long clusterId, long queueId, int site, int targetNode) {
-  private static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
+record Greeting(long clusterId, long queueId, int site, int targetNode, String siteName) {
+  private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
   PeerFrame toFrame() {
+    byte[] name = siteName.getBytes(UTF_8);
     return new PeerFrame(
         PeerFrame.GREETING,
-        ByteBuffer.allocate(BYTES)
+        ByteBuffer.allocate(FIXED_BYTES + name.length)
             .putLong(clusterId)
             .putLong(queueId)
             .putInt(site)
             .putInt(targetNode)
+            .put(name)
             .array());
   }
 
   static Greeting decode(byte[] bytes) {
-    if (bytes.length != BYTES) {
+    if (bytes.length < FIXED_BYTES) {
       throw new MalformedFrameException(
-          "a greeting has " + bytes.length + " bytes; expected " + BYTES);
+          "a greeting has " + bytes.length + " bytes; expected at least " + FIXED_BYTES);
     }
     ByteBuffer input = ByteBuffer.wrap(bytes);
-    return new Greeting(input.getLong(), input.getLong(), input.getInt(), input.getInt());
+    return new Greeting(
+        input.getLong(),
+        input.getLong(),
+        input.getInt(),
+        input.getInt(),
+        UTF_8.decode(input).toString());
   }
 }

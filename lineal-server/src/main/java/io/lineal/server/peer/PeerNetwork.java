@@ -6,6 +6,7 @@ import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.net.Dialer;
 import io.lineal.net.HostResolver;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
@@ -21,6 +22,7 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,6 +47,7 @@ public final class PeerNetwork {
 
   private final ClusterConfig config;
   private final NodeIdentity identity;
+  private final String siteName;
   private final @Nullable NodeTls tls;
   private final HostResolver resolver;
   private final Receiver receiver;
@@ -60,6 +63,7 @@ public final class PeerNetwork {
       Receiver receiver) {
     this.config = config;
     this.identity = identity;
+    this.siteName = config.getSite(identity.site()).name();
     this.tls = tls;
     this.resolver = resolver;
     this.receiver = receiver;
@@ -126,7 +130,7 @@ public final class PeerNetwork {
   }
 
   Greeting createGreeting(int targetNode) {
-    return new Greeting(receiver.getClusterId(), queueId, identity.site(), targetNode);
+    return new Greeting(receiver.getClusterId(), queueId, identity.site(), targetNode, siteName);
   }
 
   boolean hasCurrentIds(Greeting own) {
@@ -141,6 +145,17 @@ public final class PeerNetwork {
               + identity.node()
               + "; expected "
               + greeting.targetNode());
+    }
+    // A site without a name here is new or removed. It may ask for the membership (F10).
+    List<String> siteNames = receiver.getPlacement().siteNames();
+    if (SiteNames.hasSite(siteNames, greeting.site())
+        && !siteNames.get(greeting.site()).equals(greeting.siteName())) {
+      throw new MalformedFrameException(
+          "site ID "
+              + greeting.site()
+              + " belongs to "
+              + siteNames.get(greeting.site())
+              + ", which is not the peer's site");
     }
     StorageNodeConfig sender = findNode(node);
     if (sender != null && sender.site() != greeting.site()) {
@@ -206,7 +221,6 @@ public final class PeerNetwork {
 
   private Socks5ProxyHandler createProxyHandler(InetSocketAddress proxy) {
     // The user name tells the proxy which link to use. RFC 1929 requires a non-empty password.
-    String siteName = config.sites().get(identity.site()).name();
     return new Socks5ProxyHandler(proxy, siteName, siteName);
   }
 }

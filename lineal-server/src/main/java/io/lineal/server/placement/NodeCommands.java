@@ -130,7 +130,7 @@ public final class NodeCommands {
     QueueMembership logs = queue.updateMembership(UnaryOperator.identity());
     SiteView current = view.get();
     return new MembershipReport(
-        config.sites().get(site).name(),
+        config.getSite(site).name(),
         storage.stable(),
         (int) storage.partitions().stream().filter(Assignment::isMoving).count(),
         storage.nodes().stream().map(node -> describeStorageNode(node, storage, current)).toList(),

@@ -1,6 +1,7 @@
 package io.lineal.server.placement;
 
 import io.lineal.config.Assignment;
+import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
@@ -10,22 +11,41 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The stored form of a {@link Placement}, and the form in which a site sends its own part. */
 public final class PlacementFormat {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
+
+  private static final int VERSION_WITHOUT_SITE_NAMES = 2;
 
   static final SharedValue.Format<SitePlacement> SITE =
       new SharedValue.Format<>(VERSION, PlacementFormat::writeSite, PlacementFormat::readSite);
-  static final SharedValue.Format<Placement> CLUSTER =
-      new SharedValue.Format<>(
-          VERSION,
-          (output, placement) ->
-              Encoding.writeList(output, placement.sites(), PlacementFormat::writeSite),
-          input -> new Placement(Encoding.readList(input, PlacementFormat::readSite)));
 
   private PlacementFormat() {}
+
+  /** {@code config} names the sites of a placement that was stored without their names. */
+  static SharedValue.Format<Placement> createClusterFormat(ClusterConfig config) {
+    return new SharedValue.Format<>(
+        VERSION,
+        (output, placement) -> {
+          Encoding.writeList(output, placement.siteNames(), DataOutput::writeUTF);
+          Encoding.writeList(output, placement.listSites(), PlacementFormat::writeSite);
+        },
+        input ->
+            new Placement(
+                Encoding.readList(input, DataInput::readUTF),
+                Encoding.readList(input, PlacementFormat::readSite)),
+        Map.of(
+            VERSION_WITHOUT_SITE_NAMES,
+            input -> {
+              List<SitePlacement> sites = Encoding.readList(input, PlacementFormat::readSite);
+              return new Placement(
+                  sites.stream().map(site -> config.getSite(site.site()).name()).toList(), sites);
+            }));
+  }
 
   private static void writeSite(DataOutput output, SitePlacement site) throws IOException {
     output.writeByte(site.site());

@@ -2,9 +2,12 @@ package io.lineal.server.placement;
 
 import io.lineal.config.Assignment;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
 import io.lineal.config.Placement;
+import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.SharedValue;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +62,8 @@ public final class PlacementService {
     this.replicas = replicas;
     this.queue = queue;
     this.stored =
-        queue.createSharedValue(PATH, PlacementFormat.CLUSTER, Placement.createInitial(config));
+        queue.createSharedValue(
+            PATH, PlacementFormat.createClusterFormat(config), Placement.createInitial(config));
   }
 
   public NodeCommands createCommands(@Nullable NodeTls tls) {
@@ -68,7 +73,8 @@ public final class PlacementService {
   /**
    * Reads the placement, which the first node of a site creates from its configuration.
    *
-   * @throws ConfigException if the configuration gives this node another ID than the cluster has
+   * @throws ConfigException if the configuration gives this node or a site another ID than the
+   *     cluster has
    */
   public void joinSite() throws IOException {
     // Other sites keep the highest version, so a site with a new queue must start above its old
@@ -76,6 +82,7 @@ public final class PlacementService {
     SitePlacement initial =
         SitePlacement.createInitial(config, self.site(), System.currentTimeMillis());
     Placement placement = stored.createIfAbsent(Placement.createInitial(config).withSite(initial));
+    checkSiteIds(placement);
     placement.checkIdentity(self);
     if (placement.getSite(self.site()).findNode(self.name()).isEmpty()) {
       LOG.warn(
@@ -111,7 +118,7 @@ public final class PlacementService {
               .forEach(loadMeter::addSample);
       case NodeMessage.RemotePlacement(SitePlacement site) -> {
         if (site.site() == self.site()
-            || site.site() >= config.sites().size()
+            || site.site() >= ClusterConfig.MAX_SITE_COUNT
             || site.partitions().size() != config.partitionCount()) {
           throw new MalformedFrameException(
               "the placement is not that of another site of this cluster");
@@ -121,6 +128,22 @@ public final class PlacementService {
             site.site(),
             site,
             (known, received) -> received.version() > known.version() ? received : known);
+      }
+    }
+  }
+
+  private void checkSiteIds(Placement placement) {
+    Optional<String> conflict =
+        SiteNames.findConflict(
+            config.getSiteNames(), placement.siteNames(), config.getSite(self.site()).name());
+    if (conflict.isPresent()) {
+      throw new ConfigException(conflict.get());
+    }
+    for (SiteConfig site : config.sites()) {
+      if (!SiteNames.hasSite(placement.siteNames(), site.id())) {
+        LOG.warn(
+            "The configured site {} is ignored: it was removed, or awaits 'lineal site add'",
+            site.name());
       }
     }
   }
@@ -231,7 +254,7 @@ public final class PlacementService {
   /** One node of each site stores it for the others. They take turns, since any may be down. */
   private void sendToOtherSites(Placement placement) {
     NodeMessage message = new NodeMessage.RemotePlacement(placement.getSite(self.site()));
-    for (SitePlacement site : placement.sites()) {
+    for (SitePlacement site : placement.listSites()) {
       if (site.site() != self.site()) {
         sendMessage(
             site.nodes().get((int) (roundCount / ROUNDS_PER_REPORT % site.nodes().size())).id(),

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.config.Assignment;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
-import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,11 +31,13 @@ public record SiteView(
   static SiteView create(
       ClusterConfig config, long clusterId, int site, Placement placement, SiteHealth health) {
     List<List<List<Integer>>> replicaNodes = new ArrayList<>();
-    placement
-        .sites()
-        .forEach(
-            each ->
-                replicaNodes.add(each.partitions().stream().map(Assignment::listNodes).toList()));
+    for (int id = 0; id < ClusterConfig.MAX_SITE_COUNT; id++) {
+      SitePlacement known = placement.sitesById().get(id);
+      replicaNodes.add(
+          known == null
+              ? Collections.nCopies(config.partitionCount(), List.of())
+              : known.partitions().stream().map(Assignment::listNodes).toList());
+    }
     List<List<Integer>> localNodes = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
     List<Topology.Partition> partitions = new ArrayList<>();
@@ -66,7 +68,7 @@ public record SiteView(
     Topology topology =
         new Topology(
             clusterId,
-            config.sites().stream().map(SiteConfig::name).toList(),
+            placement.siteNames(),
             site,
             placement.getSite(site).nodes().stream().map(SiteView::describeNode).toList(),
             partitions);

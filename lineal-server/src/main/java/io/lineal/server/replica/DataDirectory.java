@@ -2,10 +2,10 @@ package io.lineal.server.replica;
 
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Settings;
-import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -17,9 +17,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataDirectory implements AutoCloseable {
   public static final int FORMAT_VERSION = 1;
+  private static final String SITE = "site";
+
+  /** The names by site ID when the directory was created. */
+  private static final String SITES = "sites";
+
   private static final String QUEUE_INCARNATION = "queue_incarnation";
 
   private final Path root;
@@ -54,6 +59,7 @@ public final class DataDirectory implements AutoCloseable {
     try {
       directory.acquireLock();
       directory.verifyIdentity(describeNode(config, node));
+      directory.verifySiteIds(config);
       Files.createDirectories(directory.getMarkerDirectory());
       return directory;
     } catch (IOException | RuntimeException e) {
@@ -109,11 +115,10 @@ public final class DataDirectory implements AutoCloseable {
     Map<String, String> values = new LinkedHashMap<>();
     values.put("format", Integer.toString(FORMAT_VERSION));
     values.put("cluster", config.name());
-    values.put(
-        "sites", config.sites().stream().map(SiteConfig::name).collect(Collectors.joining(",")));
+    values.put(SITES, String.join(",", config.getSiteNames()));
     values.put("partitions", Integer.toString(config.partitionCount()));
     values.put(Settings.GENERATION, Integer.toString(config.settings().generation()));
-    values.put("site", config.sites().get(node.site()).name());
+    values.put(SITE, config.getSite(node.site()).name());
     values.put("node", node.name());
     return values;
   }
@@ -145,11 +150,22 @@ public final class DataDirectory implements AutoCloseable {
     }
     for (Map.Entry<String, String> entry : expected.entrySet()) {
       String actual = identity.getProperty(entry.getKey());
-      if (!entry.getValue().equals(actual)) {
+      if (!entry.getValue().equals(actual) && !entry.getKey().equals(SITES)) {
         throw new IOException(
             "data directory %s was created with %s = %s, but this node has %s = %s"
                 .formatted(root, entry.getKey(), actual, entry.getKey(), entry.getValue()));
       }
+    }
+  }
+
+  private void verifySiteIds(ClusterConfig config) throws IOException {
+    Optional<String> conflict =
+        SiteNames.findConflict(
+            config.getSiteNames(),
+            List.of(identity.getProperty(SITES, "").split(",", -1)),
+            identity.getProperty(SITE));
+    if (conflict.isPresent()) {
+      throw new IOException("data directory %s: %s".formatted(root, conflict.get()));
     }
   }
 

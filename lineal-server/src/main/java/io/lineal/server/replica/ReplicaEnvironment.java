@@ -6,10 +6,12 @@ import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Generations;
+import io.lineal.protocol.SiteNames;
 import io.lineal.queue.LogProvider;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
@@ -75,7 +77,7 @@ public record ReplicaEnvironment(
                 config.partitionCount() * config.replicaCount(), site.listActiveNodes().size()));
     return new ReplicaSettings(
         self.site(),
-        config.sites().size(),
+        SiteSet.of(SiteNames.listIds(monitor.getView().placement().siteNames())),
         self.id(),
         partition,
         config.partitionCount(),

@@ -8,6 +8,7 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.WriteRequest;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -27,7 +28,7 @@ class RequestValidatorTest {
     WriteRequest write = Write.delete().toRequest(1, KEY, deadlineNanos, 2);
     assertThat(RequestValidator.validateRead(read, nowNanos).deadlineNanos())
         .isEqualTo(expectedNanos);
-    assertThat(RequestValidator.validateWrite(write, 1, nowNanos))
+    assertThat(RequestValidator.validateWrite(write, List.of("us-west"), nowNanos))
         .isEqualTo(write.withAttempt(1, expectedNanos));
   }
 }

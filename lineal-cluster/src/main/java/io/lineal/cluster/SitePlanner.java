@@ -1,0 +1,79 @@
+package io.lineal.cluster;
+
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the names and ports of one local site's nodes.
+ *
+ * @param firstPort the first of the site's {@link #PORT_COUNT} ports: storage nodes first, then
+ *     queue nodes
+ */
+record SitePlanner(
+    int site,
+    String siteName,
+    String host,
+    int firstPort,
+    int respPortCount,
+    ClusterDirectory directory) {
+  static final int PORT_COUNT = 100;
+  static final int MAX_QUEUE_NODE_COUNT = 5;
+
+  private static final int NATIVE_AND_HTTP_PORT_COUNT = 2;
+  private static final int PORTS_PER_QUEUE_NODE = 5;
+  private static final int QUEUE_PORT_OFFSET = 70;
+
+  static int computeMaxStorageNodeCount(int respPortCount) {
+    return QUEUE_PORT_OFFSET / (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
+  }
+
+  static int computeMaxRespPortCount(int storageNodeCount) {
+    return QUEUE_PORT_OFFSET / storageNodeCount - NATIVE_AND_HTTP_PORT_COUNT;
+  }
+
+  SiteConfig createSite(
+      int firstNodeId, int storageNodeCount, int queueNodeCount, Map<String, Duration> roundTrips) {
+    return new SiteConfig(
+        site,
+        siteName,
+        IntStream.range(0, storageNodeCount)
+            .mapToObj(index -> createStorageNode(firstNodeId + index, index))
+            .toList(),
+        IntStream.range(0, queueNodeCount).mapToObj(this::createQueueNode).toList(),
+        roundTrips);
+  }
+
+  StorageNodeConfig createStorageNode(int id, int index) {
+    String name = siteName + "-storage-" + (index + 1);
+    int port = firstPort + index * (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
+    return new StorageNodeConfig(
+        id,
+        site,
+        name,
+        host,
+        port,
+        port + 1,
+        port + 2,
+        respPortCount,
+        directory.getDataDirectory(name));
+  }
+
+  QueueNodeConfig createQueueNode(int index) {
+    String name = siteName + "-queue-" + (index + 1);
+    int port = firstPort + QUEUE_PORT_OFFSET + index * PORTS_PER_QUEUE_NODE;
+    return new QueueNodeConfig(
+        site,
+        name,
+        host,
+        port,
+        port + 1,
+        port + 2,
+        port + 3,
+        port + 4,
+        directory.getDataDirectory(name));
+  }
+}

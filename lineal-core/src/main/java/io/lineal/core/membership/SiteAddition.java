@@ -1,0 +1,72 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A2: lets a new site serve once it has caught up. The records arrive as they do after an outage,
+ * by replay or by a copy that a later leader resumes.
+ */
+final class SiteAddition {
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final ReplicaView replica;
+  private final Host host;
+  private final MembershipController membership;
+  private final List<RemoteSite> sites;
+  private @Nullable Target target;
+
+  /** What the other sites had applied shortly before {@code expiryNanos}. */
+  private record Target(SequenceVector cursor, long expiryNanos) {}
+
+  SiteAddition(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.membership = membership;
+    this.sites = sites;
+  }
+
+  void tick() {
+    Member own = membership.getOwnMember();
+    if (own.phase() != Member.Phase.COPYING || !listAwaitedSites().isEmpty()) {
+      return;
+    }
+    if (target == null || host.hasReached(target.expiryNanos())) {
+      SequenceVector cursor = new SequenceVector();
+      sites.stream()
+          .filter(this::isSource)
+          .forEach(site -> cursor.raiseTo(site.getStatus().cursor()));
+      target = new Target(cursor, host.getNanos() + MAX_LAG_NANOS);
+    }
+    if (getCursor().covers(target.cursor())) {
+      membership.setOwnMember(own.withPhase(Member.Phase.SERVING));
+    }
+  }
+
+  /** Returns the sites that have records, unless one of them can be compared with. */
+  List<Integer> listAwaitedSites() {
+    if (sites.stream().anyMatch(this::isSource)) {
+      return List.of();
+    }
+    Membership pending = membership.getPending();
+    return sites.stream()
+        .map(RemoteSite::getSite)
+        .filter(site -> !pending.getMember(site).isNew())
+        .toList();
+  }
+
+  private boolean isSource(RemoteSite site) {
+    return site.isReachable() && site.getMember().isServing() && !site.getStatus().catchingUp();
+  }
+
+  private SequenceVector getCursor() {
+    return replica.state().getProgress().cursor();
+  }
+}

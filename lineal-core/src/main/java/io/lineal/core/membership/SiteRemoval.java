@@ -1,0 +1,72 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A4: removes a drained site, once no other site depends on its disks. */
+final class SiteRemoval {
+  private final ReplicaView replica;
+  private final int ownSite;
+  private final MembershipController membership;
+  private final List<RemoteSite> sites;
+  private @Nullable Departure departure;
+
+  /** One order to leave, and a vector that covers every write that the site has confirmed (T5). */
+  private record Departure(Member member, SequenceVector confirmed) {}
+
+  SiteRemoval(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
+    this.replica = replica;
+    this.ownSite = replica.host().getSite();
+    this.membership = membership;
+    this.sites = sites;
+  }
+
+  /** A site that has never served leaves at once, unless it is one of the first insert sites. */
+  void handleOrder() {
+    Member own = membership.getOwnMember();
+    Membership pending = membership.getPending();
+    if (own.isDrained() && !own.isLeaving()) {
+      membership.setOwnMember(own.withDrain(Member.Drain.LEAVING));
+    } else if (own.isNew()
+        && sites.stream().anyMatch(site -> hasAccepted(site, own))
+        && pending.insertRecord().masterSite() != ownSite) {
+      membership.setOwnMember(own.withPhase(Member.Phase.REMOVED));
+    }
+  }
+
+  void tick() {
+    Member own = membership.getOwnMember();
+    // The other sites count this site's confirmations until it has committed the order.
+    if (!own.isLeaving() || !own.equals(membership.getCommitted().getMember(ownSite))) {
+      departure = null;
+    } else if (departure == null || !departure.member().equals(own)) {
+      departure = new Departure(own, replica.state().getProgress().required());
+    } else if (listAwaitedSites().isEmpty()) {
+      membership.setOwnMember(own.withPhase(Member.Phase.REMOVED));
+    }
+  }
+
+  List<Integer> listAwaitedSites() {
+    return sites.stream().filter(site -> !isIndependent(site)).map(RemoteSite::getSite).toList();
+  }
+
+  /** The log of a site that has lost its disks looks new too, but the others know another one. */
+  private boolean hasAccepted(RemoteSite site, Member own) {
+    return site.getMember().isServing()
+        && site.getMembership().getMember(ownSite).isSameIncarnation(own);
+  }
+
+  /** A site that does not serve may be rebuilding, for which it merges this site's records. */
+  private boolean isIndependent(RemoteSite site) {
+    return departure != null
+        && site.isReachable()
+        && membership.getPending().getMember(site.getSite()).isServing()
+        && site.getStatus().cursor().covers(departure.confirmed())
+        && site.getStatus().durableSequence() >= departure.confirmed().get(ownSite);
+  }
+}
