@@ -194,7 +194,8 @@ public final class PartitionReplica implements Replica {
         leader == null ? List.of() : leader.getReplication().getLags(),
         host.metrics().getCounters(),
         describeProblems(condition),
-        condition);
+        condition,
+        leader == null ? List.of() : leader.getSiteLifecycle().describePrefixes());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.List;
  *     only
  * @param sites replication from each other site; empty unless it leads
  * @param problem why the replica cannot serve or is impaired, or empty
+ * @param prefixes empty unless it leads
  */
 public record ReplicaStatus(
     int partition,
@@ -30,7 +31,17 @@ public record ReplicaStatus(
     List<SiteLag> sites,
     Counters counters,
     String problem,
-    SiteCondition siteCondition) {
+    SiteCondition siteCondition,
+    List<PrefixStatus> prefixes) {
+
+  /**
+   * M9: a prefix that names its insert site.
+   *
+   * @param homeSite the site that the operator has named, or -1 while the prefix is being removed
+   * @param masterSite the site that orders its inserts
+   * @param moving false once that site serves, the reachable sites know it, and no move is due
+   */
+  public record PrefixStatus(String prefix, int homeSite, int masterSite, boolean moving) {}
 
   /**
    * Replication from one origin site.

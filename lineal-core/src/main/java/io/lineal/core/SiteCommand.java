@@ -1,5 +1,8 @@
 package io.lineal.core;
 
+import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.KeyPrefix;
+
 /** An operator's order to a site. A replica ignores one that does not apply to its state. */
 public sealed interface SiteCommand {
   /** Moves the mastership of all records to other sites, and takes none until {@link Undrain}. */
@@ -20,4 +23,10 @@ public sealed interface SiteCommand {
 
   /** A4: makes the site leave the cluster, if it is drained or has never served. */
   record Remove() implements SiteCommand {}
+
+  /**
+   * M9: names the site that orders the inserts under {@code prefix}, or removes the prefix if
+   * {@code homeSite} is {@link InsertRecord#NO_HOME_SITE}. Any site takes this order.
+   */
+  record SetPrefix(KeyPrefix prefix, int homeSite) implements SiteCommand {}
 }

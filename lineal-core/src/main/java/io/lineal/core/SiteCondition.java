@@ -11,7 +11,7 @@ import java.util.List;
  * Where one partition stands in a drain or a rebuild of its site. Only a leader knows that a drain
  * has ended, that the site has lost its log, and the progress.
  *
- * @param insertSite M4: the site that masters the keys that never existed
+ * @param insertSite M4: the site that masters the keys that never existed, under no prefix
  * @param progress the completed fraction of a drain or a rebuild
  * @param awaitedSites the other sites without which the state does not advance
  * @param lostRanges the writes that this site's rebuilds may have lost
@@ -68,7 +68,7 @@ public record SiteCondition(
         };
     return new SiteCondition(
         state,
-        membership.insertRecord().masterSite(),
+        membership.insertTable().getDefaultRecord().masterSite(),
         0,
         List.of(),
         membership.lostRanges().stream().filter(range -> range.site() == site).toList(),

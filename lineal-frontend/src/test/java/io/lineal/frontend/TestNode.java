@@ -195,7 +195,8 @@ public final class TestNode implements NodeView, AutoCloseable {
                 List.of(),
                 RestorePhase.NONE,
                 List.of(),
-                List.of()));
+                List.of()),
+            List.of());
     return CompletableFuture.completedFuture(
         new NodeStatus(
             List.of(replica),

@@ -16,7 +16,17 @@ public final class Limits {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(2);
   public static final Duration MAX_TIMEOUT = Duration.ofSeconds(10);
 
+  /** The number of prefixes that name an insert site. Every log entry has all of them. */
+  public static final int MAX_PREFIX_COUNT = 32;
+
+  public static final int MAX_PREFIX_BYTES = 64;
+
   private Limits() {}
+
+  /** Throws {@link IllegalArgumentException} if a prefix cannot have {@code byteCount} bytes. */
+  public static void checkPrefixLength(int byteCount) {
+    checkRange("the prefix length in bytes", byteCount, 1, MAX_PREFIX_BYTES);
+  }
 
   /** Throws {@link IllegalArgumentException} if {@code value} is outside the inclusive bounds. */
   public static void checkRange(String name, long value, long minimum, long maximum) {

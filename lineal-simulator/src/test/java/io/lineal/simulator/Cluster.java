@@ -20,6 +20,7 @@ final class Cluster {
   final MessageObserver messageObserver;
   final SimulatedNetwork network;
   final Operator operator;
+  final PrefixOperator prefixOperator;
   final SiteChanger siteChanger;
   final Prober prober = new Prober(this);
 
@@ -46,6 +47,7 @@ final class Cluster {
     configuration.replicaCounts().forEach(this::createSite);
     sites.stream().forEach(this::startNodes);
     this.operator = new Operator(this);
+    this.prefixOperator = new PrefixOperator(this);
     this.siteChanger = new SiteChanger(this);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.format.LogEntry;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -15,6 +16,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,7 +102,12 @@ final class LivenessChecker {
     Runnable undrain = cluster.operator.drain(site);
     waitUntil("drain does not end", RECOVERY_TIMEOUT, () -> cluster.operator.isDrained(site));
     Runnable heal = cluster.network.isolateSite(site);
-    cluster.timelines.getTimeline(Key.of("inserted while drained"));
+    Key newKey = Key.of("inserted while drained");
+    cluster.timelines.getTimeline(newKey);
+    cluster
+        .prefixOperator
+        .listExpectedPrefixes()
+        .forEach(status -> cluster.timelines.getTimeline(Key.of(status.prefix() + " " + newKey)));
     int otherSite = cluster.getActiveSites().without(site).toList().getFirst();
     checkKeysServed(
         "not writable without a drained site",
@@ -113,8 +120,41 @@ final class LivenessChecker {
         RECOVERY_TIMEOUT,
         () ->
             cluster.operator.isIdle()
-                && cluster.timelines.getInsertRecord().masterSite()
+                && cluster.timelines.getInsertRecord(newKey).masterSite()
                     == cluster.getActiveSites().toList().getFirst());
+  }
+
+  /** M9: every leader reports exactly the operator's prefixes, each at its home site. */
+  void checkPrefixesAtHome() {
+    waitUntil(
+        "prefix is not at its home site",
+        RECOVERY_TIMEOUT,
+        () ->
+            hasLeaders()
+                && cluster.nodes.stream()
+                    .filter(Node::isLeader)
+                    .allMatch(
+                        node -> cluster.prefixOperator.areOrdersDone(node.getStatus().prefixes())));
+  }
+
+  /** M9: a site that is cut off reads an absent key under its prefix at LATEST, and inserts it. */
+  void checkPrefixesServeAlone() {
+    for (PrefixStatus status : cluster.prefixOperator.listExpectedPrefixes()) {
+      int site = status.homeSite();
+      List<Key> keys = List.of(Key.of(status.prefix() + " inserted while cut off"));
+      Runnable heal = cluster.network.isolateSite(site);
+      checkKeysServed(
+          "prefix not readable alone",
+          keys,
+          key -> readKey(site, key, ReadLevel.LATEST),
+          _ -> false);
+      checkKeysServed(
+          "prefix not writable alone",
+          keys,
+          key -> writeKey(site, key, /* siteCount= */ 1),
+          this::isMasterLogFull);
+      heal.run();
+    }
   }
 
   /** F6, B5: each site reads and writes the records that it masters, whatever else it lacks. */
@@ -166,10 +206,12 @@ final class LivenessChecker {
   }
 
   private Client.Call readAtMaster(Key key) {
+    return readKey(cluster.timelines.getMasterSite(key), key, ReadLevel.MONOTONIC);
+  }
+
+  private Client.Call readKey(int site, Key key, ReadLevel level) {
     long deadlineNanos = environment.loop.getNanos() + CALL_TIMEOUT;
-    return client.read(
-        cluster.timelines.getMasterSite(key),
-        new ReadRequest(0, key, deadlineNanos, ReadLevel.MONOTONIC, 0));
+    return client.read(site, new ReadRequest(0, key, deadlineNanos, level, 0));
   }
 
   private Client.Call writeKey(int site, Key key, int siteCount) {
@@ -188,11 +230,19 @@ final class LivenessChecker {
     return client.write(site, cluster.timelines.registerWrite(request));
   }
 
-  /** Repeats {@code call} for each key until it succeeds or {@code isExempt} holds. */
   private void checkKeysServed(
       String property, Function<Key, Client.Call> call, Predicate<Key> isExempt) {
+    checkKeysServed(property, cluster.timelines.getKeys(), call, isExempt);
+  }
+
+  /** Repeats {@code call} for each key until it succeeds or {@code isExempt} holds. */
+  private void checkKeysServed(
+      String property,
+      Collection<Key> keys,
+      Function<Key, Client.Call> call,
+      Predicate<Key> isExempt) {
     Map<Key, Client.Call> calls = new TreeMap<>();
-    cluster.timelines.getKeys().forEach(key -> calls.put(key, call.apply(key)));
+    keys.forEach(key -> calls.put(key, call.apply(key)));
     waitUntil(
         property,
         RECOVERY_TIMEOUT,
@@ -217,7 +267,7 @@ final class LivenessChecker {
       return !cluster.timelines.getTimeline(key).isLogged(latest.masterSite(), latest.number());
     }
     // B6: a site that has moved the insert record may be the only one with its inserts.
-    return cluster.timelines.getInsertRecord().version() > 0;
+    return cluster.timelines.getInsertRecord(key).version() > 0;
   }
 
   /** S4: a site that is cut off cannot trim, and refuses writes at the limit. */

@@ -135,7 +135,7 @@ class RebuildScenarioTest extends ScriptedScenario {
                 source.site == 0 && target.site != 0 && cluster.getLog(0) == lostLog,
             /* buffersMessages= */ true);
     Runnable undrain = cluster.operator.drain(0);
-    waitUntil(() -> cluster.timelines.getInsertRecord().masterSite() != 0);
+    waitUntil(() -> cluster.timelines.getInsertRecord(KEY).masterSite() != 0);
     environment.loop.runFor(SECOND / 5);
     cluster.getNodes(0).forEach(Node::crash);
     environment.loop.runFor(SECOND / 5); // The cut holds what was in flight.
@@ -147,7 +147,7 @@ class RebuildScenarioTest extends ScriptedScenario {
     liveness.checkConvergence();
     environment.loop.runFor(SECOND);
 
-    assertThat(cluster.timelines.getInsertRecord().version()).isZero();
+    assertThat(cluster.timelines.getInsertRecord(KEY).version()).isZero();
   }
 
   @Test

@@ -14,6 +14,9 @@ final class Simulation {
   private static final double SITE_CHANGE_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.siteChangeProbability", "0.25"));
 
+  private static final double PREFIX_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.prefixProbability", "0.25"));
+
   private final Environment environment;
   private final Cluster cluster;
   private final Workload workload;
@@ -50,6 +53,9 @@ final class Simulation {
     if (changesSites) {
       scheduleSiteChanges(durationNanos);
     }
+    if (environment.drawBoolean(PREFIX_PROBABILITY)) {
+      schedulePrefixChanges(durationNanos);
+    }
     runFaultPhase(durationNanos);
     if (!losesSites
         && cluster.siteChanger.isIdle()
@@ -68,6 +74,8 @@ final class Simulation {
     faults.repairAll();
     liveness.checkSitesServing();
     liveness.checkConvergence();
+    liveness.checkPrefixesAtHome();
+    liveness.checkPrefixesServeAlone();
     if (cluster.getActiveSites().size() > 1 && environment.drawBoolean(0.1)) {
       liveness.checkDrain(cluster.drawSite());
     }
@@ -104,6 +112,23 @@ final class Simulation {
         environment.drawDuration(100 * MILLISECOND, SECOND), cluster.operator.drain(0));
     workload.scheduleInserts(12, 400 * MILLISECOND);
     workload.scheduleInserts(12, 1500 * MILLISECOND);
+  }
+
+  /** M9: each change races with inserts under its prefix, and under another that may be nested. */
+  private void schedulePrefixChanges(long durationNanos) {
+    for (int changeCount = environment.random.nextInt(2, 16); changeCount > 0; changeCount--) {
+      String prefix = environment.drawElement(PrefixOperator.PREFIXES);
+      long startNanos = environment.random.nextLong(durationNanos - SECOND);
+      environment.loop.schedule(
+          startNanos,
+          () -> {
+            workload.scheduleInserts(prefix, 4, 400 * MILLISECOND);
+            workload.scheduleInserts(
+                environment.drawElement(PrefixOperator.PREFIXES), 1, 400 * MILLISECOND);
+          });
+      environment.loop.schedule(
+          startNanos + 100 * MILLISECOND, () -> cluster.prefixOperator.setRandomHomeSite(prefix));
+    }
   }
 
   private void scheduleSiteChanges(long durationNanos) {

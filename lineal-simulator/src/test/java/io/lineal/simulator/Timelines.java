@@ -34,6 +34,7 @@ final class Timelines {
   final MembershipChecker membershipChecker = new MembershipChecker(this);
 
   private final Environment environment;
+  private final InsertChecker insertChecker;
   private final int siteCount;
   private final Map<Long, Write> writesById = new HashMap<>();
   private final Map<Key, Timeline> timelines = new TreeMap<>();
@@ -42,6 +43,7 @@ final class Timelines {
 
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
+    this.insertChecker = new InsertChecker(environment);
     this.siteCount = siteCount;
     this.memberships =
         new ArrayList<>(
@@ -89,12 +91,12 @@ final class Timelines {
   /** Returns the site that masters {@code key}, or will once a move has reached it. */
   int getMasterSite(Key key) {
     Version latest = getLatest(key);
-    return latest.number() > 0 ? latest.masterSite() : getInsertRecord().masterSite();
+    return latest.number() > 0 ? latest.masterSite() : getInsertRecord(key).masterSite();
   }
 
-  InsertRecord getInsertRecord() {
+  InsertRecord getInsertRecord(Key key) {
     return memberships.stream()
-        .map(Membership::insertRecord)
+        .map(membership -> InsertChecker.findRecord(membership.insertTable(), key.toString()))
         .max(Comparator.comparingLong(InsertRecord::version))
         .orElseThrow();
   }
@@ -136,6 +138,8 @@ final class Timelines {
   void recordEntry(int site, byte[] bytes) {
     LogEntry entry = LogEntry.parse(bytes);
     Member member = entry.membership().getMember(site);
+    insertChecker.checkSuccessor(
+        getMembership(site).insertTable(), entry.membership().insertTable());
     Member previous = memberships.set(site, entry.membership()).getMember(site);
     if (member.incarnation() > previous.incarnation()) {
       timelines.values().forEach(timeline -> timeline.startRebuild(site));
@@ -248,21 +252,9 @@ final class Timelines {
         mutation.getKey(),
         previous);
     if (previous.number() == 0) {
-      checkInsert(site, mutation.getSequence());
+      insertChecker.checkInsert(
+          site, getMembership(site).insertTable(), mutation.getKey(), mutation.getSequence());
     }
-  }
-
-  /** M4: the entry that has the insert may also move the insert record away, after it. */
-  private void checkInsert(int site, long sequence) {
-    InsertRecord record = getMembership(site).insertRecord();
-    require(
-        record.masterSite() == site || record.after().covers(site, sequence),
-        "insert without the insert record",
-        "site %d committed sequence %d under %s",
-        site,
-        sequence,
-        record);
-    environment.count(Coverage.INSERT_AT_OTHER_SITE, site != 0 ? 1 : 0);
   }
 
   private void checkDrainMove(Change mutation, Version previous) {

@@ -71,8 +71,12 @@ final class Workload {
 
   /** M4: schedules operations on new keys in the next {@code nanos}, several at once on each. */
   void scheduleInserts(int newKeyCount, long nanos) {
+    scheduleInserts("", newKeyCount, nanos);
+  }
+
+  void scheduleInserts(String prefix, int newKeyCount, long nanos) {
     for (int index = 0; index < newKeyCount; index++) {
-      Key key = Key.of("inserted" + insertedKeyCount++);
+      Key key = Key.of(prefix + "inserted" + insertedKeyCount++);
       long startNanos = environment.random.nextLong(nanos);
       for (int count = 0; count < 6; count++) {
         environment.loop.schedule(

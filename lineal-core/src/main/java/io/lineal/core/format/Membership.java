@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record Membership(
     long clusterId,
     List<Member> members,
-    InsertRecord insertRecord,
+    InsertTable insertTable,
     List<LostRange> lostRanges,
     long leaseNanos) {
 
@@ -37,7 +37,7 @@ public record Membership(
     return new Membership(
         /* clusterId= */ 0,
         Collections.nCopies(siteCount, Member.UNKNOWN),
-        new InsertRecord(0, sites.selectInsertSite(partition), new SequenceVector(siteCount)),
+        InsertTable.createInitial(sites.selectInsertSite(partition), new SequenceVector(siteCount)),
         List.of(),
         /* leaseNanos= */ 0);
   }
@@ -48,19 +48,19 @@ public record Membership(
     for (int site = 0; site < members.length; site++) {
       members[site] = Member.read(input);
     }
-    InsertRecord insertRecord = InsertRecord.read(input);
+    InsertTable insertTable = InsertTable.read(input);
     LostRange[] lostRanges = new LostRange[Formats.readCount(input)];
     for (int index = 0; index < lostRanges.length; index++) {
       lostRanges[index] = LostRange.read(input);
     }
     return new Membership(
-        clusterId, List.of(members), insertRecord, List.of(lostRanges), input.getLong());
+        clusterId, List.of(members), insertTable, List.of(lostRanges), input.getLong());
   }
 
   public void write(ByteSink output) {
     output.putLong(clusterId).putByte(members.size());
     members.forEach(member -> member.write(output));
-    insertRecord.write(output);
+    insertTable.write(output);
     output.putInt(lostRanges.size());
     lostRanges.forEach(range -> range.write(output));
     output.putLong(leaseNanos);
@@ -80,6 +80,10 @@ public record Membership(
             getMember(site).isKnown()
                 ? getMember(site).isActive()
                 : clusterId == 0 && configured.contains(site));
+  }
+
+  public boolean isRemovedSite(int site) {
+    return site >= 0 && getMember(site).phase() == Member.Phase.REMOVED;
   }
 
   /** Returns the former sites. They remain the origins of their mutations. */
@@ -139,7 +143,7 @@ public record Membership(
       }
     }
     return learnsClusterId(other)
-        || other.insertRecord.version() > insertRecord.version()
+        || insertTable.isBehind(other.insertTable)
         || !lostRanges.containsAll(other.lostRanges);
   }
 
@@ -158,9 +162,7 @@ public record Membership(
     return new Membership(
         clusterId == 0 ? other.clusterId : clusterId,
         List.copyOf(merged),
-        learnsClusterId(other) || other.insertRecord.version() > insertRecord.version()
-            ? other.insertRecord
-            : insertRecord,
+        learnsClusterId(other) ? other.insertTable : insertTable.merge(other.insertTable),
         Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
         leaseNanos);
   }
@@ -176,35 +178,35 @@ public record Membership(
   }
 
   public Membership withClusterId(long newClusterId) {
-    return new Membership(newClusterId, members, insertRecord, lostRanges, leaseNanos);
+    return new Membership(newClusterId, members, insertTable, lostRanges, leaseNanos);
   }
 
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
     changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
-    return new Membership(clusterId, List.copyOf(changed), insertRecord, lostRanges, leaseNanos);
+    return new Membership(clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos);
   }
 
-  public Membership withInsertRecord(InsertRecord moved) {
+  public Membership withInsertTable(InsertTable moved) {
     return new Membership(clusterId, members, moved, lostRanges, leaseNanos);
   }
 
   /** Replaces the parts that belong to no single member. */
   public Membership withSharedStateOf(Membership other) {
-    return new Membership(clusterId, members, other.insertRecord, other.lostRanges, leaseNanos);
+    return new Membership(clusterId, members, other.insertTable, other.lostRanges, leaseNanos);
   }
 
   public Membership withLostRange(LostRange range) {
     return new Membership(
         clusterId,
         members,
-        insertRecord,
+        insertTable,
         Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
         leaseNanos);
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
-    return new Membership(clusterId, members, insertRecord, lostRanges, newLeaseNanos);
+    return new Membership(clusterId, members, insertTable, lostRanges, newLeaseNanos);
   }
 }

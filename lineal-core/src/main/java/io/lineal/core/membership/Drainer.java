@@ -1,9 +1,7 @@
 package io.lineal.core.membership;
 
 import io.lineal.core.SiteCondition;
-import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.Member;
-import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.Host;
@@ -27,8 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * M4, M6: moves the insert record and, from a drained site, every record. The moves are ordinary
- * writes, so safety does not depend on this class.
+ * M6: moves every record away from a drained site. The moves are ordinary writes, so safety does
+ * not depend on this class.
  */
 final class Drainer {
   private final ReplicaView replica;
@@ -66,13 +64,10 @@ final class Drainer {
     } else if (drain == null || !drain.isCurrent()) {
       drain = new Drain(own);
     }
-    if (lease.isActive() && replica.state().isServing()) {
-      moveInsertRecord();
-      if (drain != null) {
-        drain.advanceScan();
-        if (drain.walk.isFinished() && drain.listAwaitedSites().isEmpty()) {
-          membership.setOwnMember(own.withDrain(Member.Drain.FINISHED));
-        }
+    if (drain != null && lease.isActive() && replica.state().isServing()) {
+      drain.advanceScan();
+      if (drain.walk.isFinished() && drain.listAwaitedSites().isEmpty()) {
+        membership.setOwnMember(own.withDrain(Member.Drain.FINISHED));
       }
     }
   }
@@ -100,31 +95,6 @@ final class Drainer {
     return drain == null || !drain.isCurrent()
         ? condition
         : condition.withProgress(drain.walk.getProgress(), drain.listAwaitedSites());
-  }
-
-  /** The record returns to its default site when it can, which keeps inserts spread evenly. */
-  private void moveInsertRecord() {
-    InsertRecord record = membership.getPending().insertRecord();
-    int index = host.settings().partition();
-    int defaultSite = membership.getPending().getActiveSites(SiteSet.EMPTY).selectInsertSite(index);
-    if (record.masterSite() != host.getSite() || (defaultSite == host.getSite() && drain == null)) {
-      return;
-    }
-    List<Integer> sites = listReceivingSites();
-    if (sites.contains(defaultSite) || (drain != null && !sites.isEmpty())) {
-      int site = sites.contains(defaultSite) ? defaultSite : sites.get(index % sites.size());
-      membership.update(
-          pending ->
-              pending.withInsertRecord(
-                  record.moveTo(site, commitLog.getAppended().get(host.getSite()))));
-    }
-  }
-
-  private List<Integer> listReceivingSites() {
-    return replication.getSites().stream()
-        .map(RemoteSite::getSite)
-        .filter(site -> replication.acceptsRecords(site) && !replication.isLagging(site))
-        .toList();
   }
 
   /**
@@ -159,8 +129,8 @@ final class Drainer {
       return isCurrent()
           && lease.isActive()
           && replication.getSites().stream().allMatch(this::hasLastMove)
-          && membership.getCommitted().insertRecord().masterSite() != host.getSite()
-          && membership.getPending().insertRecord().masterSite() != host.getSite();
+          && !membership.getCommitted().insertTable().hasMaster(host.getSite())
+          && !membership.getPending().insertTable().hasMaster(host.getSite());
     }
 
     private boolean hasLastMove(RemoteSite site) {
@@ -172,12 +142,11 @@ final class Drainer {
     /** M3: a site that lacks a move would still forward that record's requests to this site. */
     private boolean hasAllMoves(RemoteSite site) {
       return site.hasApplied(host.getSite(), commitLog.getAppended().get(host.getSite()))
-          && site.getMembership().insertRecord().version()
-              >= membership.getPending().insertRecord().version();
+          && !site.getMembership().insertTable().isBehind(membership.getPending().insertTable());
     }
 
     private List<Integer> listAwaitedSites() {
-      boolean lacksReceiver = listReceivingSites().isEmpty();
+      boolean lacksReceiver = replication.listReceivingSites().isEmpty();
       return replication.getSites().stream()
           .filter(
               site -> walk.isFinished() ? !hasAllMoves(site) : lacksReceiver || !hasLastMove(site))
@@ -191,7 +160,7 @@ final class Drainer {
               .filter(entry -> RecordFormat.getMasterSite(entry.record(), 0) == host.getSite())
               .map(ScanPage.Entry::key)
               .toList();
-      List<Integer> sites = listReceivingSites();
+      List<Integer> sites = replication.listReceivingSites();
       if (keys.isEmpty() || sites.isEmpty()) {
         onHandled.accept(keys.isEmpty());
         return;

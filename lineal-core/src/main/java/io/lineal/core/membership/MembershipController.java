@@ -1,5 +1,6 @@
 package io.lineal.core.membership;
 
+import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.log.Appender;
@@ -58,6 +59,10 @@ public final class MembershipController implements MembershipView {
         member.drain(),
         member.restorePhase());
     update(pending -> pending.withMember(host.getSite(), member));
+  }
+
+  void updateInsertTable(UnaryOperator<InsertTable> change) {
+    update(pending -> pending.withInsertTable(change.apply(pending.insertTable())));
   }
 
   /** Logs the result of {@code change}, if it differs, with or after the changes added so far. */

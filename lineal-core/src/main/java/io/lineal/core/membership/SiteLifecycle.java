@@ -1,13 +1,17 @@
 package io.lineal.core.membership;
 
+import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Member;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one leader's membership procedures, and passes the operator's commands to them. */
@@ -18,6 +22,8 @@ public final class SiteLifecycle {
   private final MembershipController membership;
   private final Replication replication;
   private final MembershipExchange exchange;
+  private final InsertMover insertMover;
+  private final PrefixEditor prefixEditor;
   private final Drainer drainer;
   private final SiteAddition addition;
   private final SiteRemoval removal;
@@ -37,6 +43,8 @@ public final class SiteLifecycle {
     this.membership = membership;
     this.replication = replication;
     this.exchange = new MembershipExchange(replica, membership, replication.getSites());
+    this.insertMover = new InsertMover(replica, commitLog, membership, replication);
+    this.prefixEditor = new PrefixEditor(replica, membership, replication);
     this.drainer =
         new Drainer(replica, epoch, commitLog, lease, membership, replication, moveSubmitter);
     this.addition = new SiteAddition(replica, membership, replication.getSites());
@@ -53,7 +61,21 @@ public final class SiteLifecycle {
     if (command instanceof SiteCommand.Remove) {
       removal.handleOrder();
     }
+    if (command instanceof SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite)
+        && mayChangeInsertTable()) {
+      prefixEditor.requestHomeSite(prefix, homeSite);
+    }
     exchange.handleCommand(command);
+  }
+
+  public void handlePrefixRequest(PrefixRequest request) {
+    if (mayChangeInsertTable()) {
+      prefixEditor.handleRequest(request);
+    }
+  }
+
+  public List<PrefixStatus> describePrefixes() {
+    return prefixEditor.describePrefixes();
   }
 
   /** F10: logs the end of this incarnation if {@code incarnation} has replaced it. */
@@ -80,7 +102,14 @@ public final class SiteLifecycle {
     addition.tick();
     removal.tick();
     tickRebuilder();
+    if (mayChangeInsertTable()) {
+      insertMover.moveRecords();
+    }
     drainer.tick();
+  }
+
+  private boolean mayChangeInsertTable() {
+    return lease.isActive() && replica.state().isServing();
   }
 
   private void tickRebuilder() {

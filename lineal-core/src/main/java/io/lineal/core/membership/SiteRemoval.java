@@ -34,7 +34,7 @@ final class SiteRemoval {
       membership.setOwnMember(own.withDrain(Member.Drain.LEAVING));
     } else if (own.isNew()
         && sites.stream().anyMatch(site -> hasAccepted(site, own))
-        && pending.insertRecord().masterSite() != ownSite) {
+        && !pending.insertTable().hasMaster(ownSite)) {
       membership.setOwnMember(own.withPhase(Member.Phase.REMOVED));
     }
   }

@@ -1,5 +1,6 @@
 package io.lineal.core.message;
 
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
@@ -256,6 +257,14 @@ public sealed interface Message {
   record EndReply(
       long requestId, int site, long wallMillis, SequenceVector end, Membership membership)
       implements Message {}
+
+  /**
+   * M9: passes an operator's change of {@code prefix} to the master of its insert record.
+   *
+   * @param recordVersion the version of that record at the sender. A request for another version is
+   *     ignored, so a delayed one cannot undo a later change
+   */
+  record PrefixRequest(KeyPrefix prefix, int homeSite, long recordVersion) implements Message {}
 
   /** Asks any replica for its record of {@code key}, which the sender's disk has damaged. */
   record RepairRequest(Key key) implements Message {}

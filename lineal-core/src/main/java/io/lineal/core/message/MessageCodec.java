@@ -2,6 +2,7 @@ package io.lineal.core.message;
 
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Formats;
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
@@ -19,6 +20,7 @@ import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
+import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
@@ -67,6 +69,7 @@ public final class MessageCodec {
   private static final int REPAIR_REPLY = 31;
   private static final int MEMBERSHIP_REQUEST = 40;
   private static final int MEMBERSHIP_REPLY = 41;
+  private static final int PREFIX_REQUEST = 50;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -135,6 +138,10 @@ public final class MessageCodec {
         reply.end().write(output.putLong(reply.wallMillis()));
         reply.membership().write(output);
       }
+      case PrefixRequest request -> {
+        request.prefix().write(output.putByte(PREFIX_REQUEST));
+        output.putByte(request.homeSite()).putLong(request.recordVersion());
+      }
       case RepairRequest request ->
           output.putByte(REPAIR_REQUEST).putSized(request.key().getBytes());
       case RepairReply reply ->
@@ -180,6 +187,7 @@ public final class MessageCodec {
               readSized(input));
       case COPY_REQUEST -> readCopyRequest(input);
       case COPY_PROGRESS -> readCopyProgress(input);
+      case PREFIX_REQUEST -> new PrefixRequest(KeyPrefix.read(input), input.get(), input.getLong());
       case REPAIR_REQUEST -> new RepairRequest(Key.wrap(readSized(input)));
       case REPAIR_REPLY -> new RepairReply(Key.wrap(readSized(input)), readSized(input));
       case MUTATION_REQUEST -> new MutationRequest(input.getLong(), input.getLong());

@@ -4,6 +4,7 @@ import static io.lineal.protocol.Limits.checkRange;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
@@ -96,6 +97,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         checkVectors(reply.end());
         checkMembership(reply.membership());
       }
+      case Message.PrefixRequest request -> checkHomeSite(request.homeSite());
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
           checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
@@ -156,8 +158,11 @@ public record MessageValidator(int ownSite, SlotRange slots) {
 
   private void checkMembership(Membership membership) {
     checkRange("the member count", membership.members().size(), 0, Limits.MAX_SITE_COUNT);
-    checkSite(membership.insertRecord().masterSite());
-    checkVectors(membership.insertRecord().after());
+    for (InsertRecord record : membership.insertTable().records()) {
+      checkHomeSite(record.homeSite());
+      checkSite(record.masterSite());
+      checkVectors(record.after());
+    }
     membership.lostRanges().forEach(range -> checkSite(range.site()));
   }
 
@@ -184,6 +189,12 @@ public record MessageValidator(int ownSite, SlotRange slots) {
   }
 
   /** The sender may know of a site that the receiver has not logged yet. */
+  private void checkHomeSite(int site) {
+    if (site != InsertRecord.NO_HOME_SITE) {
+      checkSite(site);
+    }
+  }
+
   private void checkSite(int site) {
     checkRange("site", site, 0, Limits.MAX_SITE_COUNT - 1);
   }

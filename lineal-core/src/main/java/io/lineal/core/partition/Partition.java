@@ -2,6 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
+import io.lineal.protocol.Key;
 
 /** The parts of a replica that every role uses. Other classes get a {@link ReplicaView}. */
 public record Partition(
@@ -23,7 +24,7 @@ public record Partition(
             ? Progress.createEmpty(host.settings().partition(), host.settings().configuredSites())
             : Progress.parseCheckpoint(metadata);
     RecordRepairer repairer = new RecordRepairer(host, store);
-    Records records = new Records(store, repairer, checkpoint.membership().insertRecord());
+    Records records = new Records(store, repairer, checkpoint.membership().insertTable());
     PartitionState state = new PartitionState(host, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
@@ -36,6 +37,12 @@ public record Partition(
         new Applier(host.scheduler(), store, records, state),
         new Checkpointer(host, store, state),
         repairer);
+  }
+
+  @Override
+  public long findRecord(Key key) {
+    long handle = store.find(key);
+    return handle == RecordStore.ABSENT ? records.findAbsent(key) : handle;
   }
 
   @Override

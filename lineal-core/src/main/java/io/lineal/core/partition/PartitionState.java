@@ -82,12 +82,12 @@ public final class PartitionState {
     return restoring;
   }
 
-  /** M2, B6: returns true if this site masters the key whose committed header is {@code header}. */
-  public boolean isMaster(byte[] header) {
+  /** M2, B6: returns true if this site masters {@code key}, whose committed header is given. */
+  public boolean isMaster(Key key, byte[] header) {
     return serving
         && RecordFormat.getMasterSite(header, 0) == host.getSite()
         && (RecordFormat.getVersion(header, 0) > 0
-            || progress.cursor().covers(getMembership().insertRecord().after()));
+            || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
   }
 
   /** W1: returns false if the cursor covers a mutation, but not its record's previous one. */
@@ -287,7 +287,7 @@ public final class PartitionState {
     serving = getMembership().getMember(host.getSite()).isServing();
     servingAllKeys = serving && complete;
     restoring = getMembership().getRestorePhase() == RestorePhase.STARTED;
-    records.setInsertRecord(getMembership().insertRecord());
+    records.setInsertTable(getMembership().insertTable());
     lostRecords.update(progress);
   }
 }

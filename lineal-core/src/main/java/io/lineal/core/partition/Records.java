@@ -4,6 +4,7 @@ import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.InsertTable;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.FieldCursor;
@@ -13,13 +14,14 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
+import java.util.List;
 
 /**
  * Reads and changes the committed records in a store. A key that never existed reads as a header
  * with version 0 that names the insert site, and has the version of the insert record as its
  * sequence (M4).
  *
- * <p>A handle is the result of {@link RecordStore#find}, other than {@code NOT_CACHED}, or of
+ * <p>A handle is the result of {@link ReplicaView#findRecord}, other than {@code NOT_CACHED}, or of
  * {@link #findForChange} or {@link #findOutline}.
  */
 public final class Records {
@@ -28,6 +30,9 @@ public final class Records {
 
   /** The handle of a record of which only {@link #outline} is known. */
   private static final long OUTLINE = -4;
+
+  /** M9: an absent key under the insert record at index i, above 0, has this handle minus i. */
+  private static final long ABSENT_UNDER_PREFIX = -5;
 
   private static final int FIELDS_HEADER_END = HEADER_BYTES + FieldsFormat.HEADER_BYTES;
 
@@ -39,19 +44,41 @@ public final class Records {
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
   private byte[] buffer = new byte[FIELDS_HEADER_END];
 
-  private byte[] absentRecord;
+  private InsertTable insertTable;
+  private List<byte[]> absentRecords;
   private byte[] outline = new byte[HEADER_BYTES];
 
-  Records(RecordStore store, RecordRepairer repairer, InsertRecord insertRecord) {
+  Records(RecordStore store, RecordRepairer repairer, InsertTable insertTable) {
     this.store = store;
     this.repairer = repairer;
-    this.absentRecord = createAbsentRecord(insertRecord);
+    this.insertTable = insertTable;
+    this.absentRecords = createAbsentRecords(insertTable);
   }
 
-  void setInsertRecord(InsertRecord insertRecord) {
-    if (insertRecord.version() != RecordFormat.getSequence(absentRecord, 0)) {
-      absentRecord = createAbsentRecord(insertRecord);
+  void setInsertTable(InsertTable table) {
+    if (!table.hasSameMasters(insertTable)) {
+      insertTable = table;
+      absentRecords = createAbsentRecords(table);
     }
+  }
+
+  /** Returns the handle of {@code key}, which never existed. */
+  long findAbsent(Key key) {
+    int index = insertTable.findIndex(key.getBytes());
+    return index == 0 ? RecordStore.ABSENT : ABSENT_UNDER_PREFIX - index;
+  }
+
+  public static boolean isAbsent(long handle) {
+    return handle == RecordStore.ABSENT || handle < ABSENT_UNDER_PREFIX;
+  }
+
+  private byte[] getAbsentRecord(long handle) {
+    return absentRecords.get(
+        handle == RecordStore.ABSENT ? 0 : (int) (ABSENT_UNDER_PREFIX - handle));
+  }
+
+  private static List<byte[]> createAbsentRecords(InsertTable table) {
+    return table.records().stream().map(Records::createAbsentRecord).toList();
   }
 
   private static byte[] createAbsentRecord(InsertRecord insertRecord) {
@@ -68,8 +95,8 @@ public final class Records {
 
   /** Returns the record's header, in an array that the next call overwrites. */
   public byte[] peekHeader(long handle) {
-    if (handle == RecordStore.ABSENT) {
-      return absentRecord;
+    if (isAbsent(handle)) {
+      return getAbsentRecord(handle);
     }
     if (handle < 0) {
       return handle == OUTLINE ? outline : uncachedHeader;
@@ -83,7 +110,7 @@ public final class Records {
   }
 
   public int getLength(long handle) {
-    return handle == RecordStore.ABSENT ? HEADER_BYTES : store.getLength(handle);
+    return isAbsent(handle) ? HEADER_BYTES : store.getLength(handle);
   }
 
   /**
@@ -106,7 +133,7 @@ public final class Records {
   /** Returns the whole record or outline, in an array that the caller may keep but not modify. */
   public byte[] copyRecord(long handle) {
     if (handle < 0) {
-      return handle == OUTLINE ? outline : absentRecord;
+      return handle == OUTLINE ? outline : getAbsentRecord(handle);
     }
     byte[] record = new byte[store.getLength(handle)];
     store.read(handle, 0, record, 0, record.length);
@@ -120,8 +147,8 @@ public final class Records {
 
   /** Answers a read with the whole record, without allocating. */
   public void respond(long handle, long requestId, Responder responder) {
-    if (handle == RecordStore.ABSENT) {
-      responder.respond(requestId, Status.OK, 0, absentRecord, HEADER_BYTES);
+    if (isAbsent(handle)) {
+      responder.respond(requestId, Status.OK, 0, getAbsentRecord(handle), HEADER_BYTES);
     } else {
       int length = store.getLength(handle);
       responder.respond(requestId, Status.OK, 0, readPrefix(handle, length), length);

@@ -126,6 +126,14 @@ public final class Replication {
     return member.isActive() && !member.isDrainOrdered() && !member.isRecovering();
   }
 
+  /** Returns the other sites to which a record can move now. */
+  public List<Integer> listReceivingSites() {
+    return sites.stream()
+        .map(RemoteSite::getSite)
+        .filter(site -> acceptsRecords(site) && !isLagging(site))
+        .toList();
+  }
+
   public MembershipView getMembership() {
     return membership;
   }

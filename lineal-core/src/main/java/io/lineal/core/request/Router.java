@@ -70,7 +70,7 @@ public final class Router {
 
   public void handleRequest(Request request, Responder responder) {
     if (request instanceof ReadRequest read && read.level() != ReadLevel.LATEST) {
-      long handle = replica.store().find(read.key());
+      long handle = replica.findRecord(read.key());
       if (handle != RecordReader.NOT_CACHED
           && hasReadableVersion(read, handle)
           && isLevelMet(read)) {
@@ -153,7 +153,7 @@ public final class Router {
     if (!calls.tryStartRouting(call) || !replica.state().isServing()) {
       return;
     }
-    long handle = replica.store().find(call.getKey());
+    long handle = replica.findRecord(call.getKey());
     if (handle == RecordReader.NOT_CACHED) {
       handle = findOutline(call);
     }
@@ -243,7 +243,7 @@ public final class Router {
     }
     byte[] header = records.peekHeader(handle);
     return RecordFormat.getVersion(header, 0) >= read.minVersion()
-        && (replica.state().isServingAllKeys() || replica.state().isMaster(header));
+        && (replica.state().isServingAllKeys() || replica.state().isMaster(read.key(), header));
   }
 
   /** Renews the lease before it expires, so that steady reads never wait for a commit. */
@@ -292,7 +292,8 @@ public final class Router {
       return false;
     }
     if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
-      return replica.state().isMaster(header); // B6: otherwise it waits for earlier inserts.
+      // B6: a new insert site waits for the earlier inserts.
+      return replica.state().isMaster(call.getKey(), header);
     }
     if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);

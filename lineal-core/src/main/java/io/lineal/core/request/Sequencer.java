@@ -11,7 +11,6 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
-import io.lineal.core.spi.RecordReader;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -111,7 +110,7 @@ final class Sequencer {
       return;
     }
     if (followsOutline
-        || isMoveOrdered(handle, pending)
+        || isMoveOrdered(write.key(), handle, pending)
         || (pending != null && overlay.containsWrite(write.key(), write.writeId()))) {
       calls.awaitBarrier(call);
       return;
@@ -168,17 +167,17 @@ final class Sequencer {
         : header.clone();
   }
 
-  /** M2: returns true if a move of the key, or of the insert record, has not committed yet. */
-  private boolean isMoveOrdered(long handle, byte @Nullable [] pending) {
+  /** M2: returns true if a move of the key, or of its insert record, has not committed yet. */
+  private boolean isMoveOrdered(Key key, long handle, byte @Nullable [] pending) {
     if (pending != null) {
       return RecordFormat.getMasterSite(pending, 0) != host.getSite();
     }
-    return handle == RecordReader.ABSENT && isInsertRecordMoving();
+    return Records.isAbsent(handle) && isInsertRecordMoving(key);
   }
 
-  private boolean isInsertRecordMoving() {
-    return replication.getMembership().getPending().insertRecord().version()
-        != replication.getMembership().getCommitted().insertRecord().version();
+  private boolean isInsertRecordMoving(Key key) {
+    return replication.getMembership().getPending().insertTable().findRecord(key).version()
+        != replication.getMembership().getCommitted().insertTable().findRecord(key).version();
   }
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */

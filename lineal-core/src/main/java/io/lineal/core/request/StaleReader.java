@@ -19,7 +19,7 @@ public final class StaleReader {
   }
 
   public void handleRead(ReadRequest read, Responder responder) {
-    long handle = replica.store().find(read.key());
+    long handle = replica.findRecord(read.key());
     if (handle != RecordReader.NOT_CACHED) {
       if (replica.records().getVersion(handle) >= read.minVersion()) {
         replica.records().respond(handle, read.requestId(), responder);

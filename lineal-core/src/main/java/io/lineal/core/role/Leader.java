@@ -176,6 +176,7 @@ public final class Leader implements Role, Appender.Listener {
       case Message.MutationPage page -> feedSource.handleMutationPage(page);
       case Message.EndRequest request -> feedSource.handleEndRequest(node, request);
       case Message.EndReply reply -> feedSource.handleEndReply(reply);
+      case Message.PrefixRequest request -> siteLifecycle.handlePrefixRequest(request);
       case Message.CopyPage _ -> replication.importChanges();
       case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
         LOGGER.info(

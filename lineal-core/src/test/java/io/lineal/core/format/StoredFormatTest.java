@@ -131,7 +131,7 @@ class StoredFormatTest {
         List.of(
             new Member(1, 42, 3, Member.Phase.SERVING, Member.Drain.STARTED, RestorePhase.NONE),
             new Member(0, 43, 2, Member.Phase.EXPORTING, Member.Drain.NONE, RestorePhase.NONE)),
-        new InsertRecord(5, 1, createVector()),
+        new InsertTable(List.of(InsertRecord.createDefault(5, 1, createVector()))),
         List.of(new LostRange(0, 7, 1L << 48, 1000)),
         2000);
   }

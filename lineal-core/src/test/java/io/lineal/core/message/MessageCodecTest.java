@@ -3,6 +3,8 @@ package io.lineal.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.InsertTable;
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
@@ -93,6 +95,7 @@ class MessageCodecTest {
         new Message.Candidacy(drawLong(), random.nextBoolean()),
         new Message.Handover(
             drawLong(), random.nextBoolean(), drawElement(Impairment.values()), random.nextInt()),
+        new Message.PrefixRequest(KeyPrefix.of("key" + drawLong()), drawSite(), drawLong()),
         new Message.RepairRequest(Key.of("key" + drawLong())),
         new Message.RepairReply(Key.of("key" + drawLong()), drawBytes()),
         new Message.MutationRequest(drawLong(), drawLong()),
@@ -188,7 +191,11 @@ class MessageCodecTest {
                         drawElement(RestorePhase.values())))
             .limit(3)
             .toList(),
-        new InsertRecord(drawLong(), drawSite(), drawVector()),
+        new InsertTable(
+            List.of(
+                InsertRecord.createDefault(drawLong(), drawSite(), drawVector()),
+                new InsertRecord(
+                    KeyPrefix.of("é:"), drawSite(), drawLong(), drawSite(), drawVector()))),
         Stream.generate(() -> new LostRange(drawSite(), drawLong(), drawLong(), drawLong()))
             .limit(random.nextInt(3))
             .toList(),

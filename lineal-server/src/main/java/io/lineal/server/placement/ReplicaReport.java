@@ -29,7 +29,8 @@ public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable Store
             List.of(),
             counters,
             problem,
-            SiteCondition.UNKNOWN),
+            SiteCondition.UNKNOWN,
+            List.of()),
         null);
   }
 

@@ -1,0 +1,90 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.InsertTable;
+import io.lineal.core.format.SiteSet;
+import io.lineal.core.log.CommitLog;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.Replication;
+import java.util.List;
+
+/** M4, M6, M9: moves each insert record that this site masters to the site that should have it. */
+final class InsertMover {
+  private final ReplicaView replica;
+  private final Host host;
+  private final CommitLog commitLog;
+  private final MembershipController membership;
+  private final Replication replication;
+
+  InsertMover(
+      ReplicaView replica,
+      CommitLog commitLog,
+      MembershipController membership,
+      Replication replication) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
+    this.membership = membership;
+    this.replication = replication;
+  }
+
+  /** The leader must be active, and its site serving. */
+  void moveRecords() {
+    for (InsertRecord record : getTable().records()) {
+      if (record.masterSite() != host.getSite()) {
+        continue;
+      }
+      int targetSite = getTargetSite(record);
+      if (membership.getPending().isRemovedSite(record.homeSite())) {
+        membership.updateInsertTable(
+            table -> table.withHomeSite(record.prefix(), InsertRecord.NO_HOME_SITE));
+      } else if (targetSite != host.getSite() || isDraining()) {
+        moveRecord(record, targetSite);
+      } else if (isBeingRemoved(record) && hasEarlierInserts(record)) {
+        membership.updateInsertTable(table -> table.mergeIntoParent(record));
+      }
+    }
+  }
+
+  /** The default record returns to its default site, which keeps inserts spread evenly. */
+  private int getTargetSite(InsertRecord record) {
+    if (record.prefix().isEmpty()) {
+      return membership
+          .getPending()
+          .getActiveSites(SiteSet.EMPTY)
+          .selectInsertSite(host.settings().partition());
+    }
+    return isBeingRemoved(record) ? getTable().findParent(record).masterSite() : record.homeSite();
+  }
+
+  private static boolean isBeingRemoved(InsertRecord record) {
+    return !record.prefix().isEmpty() && record.homeSite() == InsertRecord.NO_HOME_SITE;
+  }
+
+  /** B6: without them, a merge would make the parent's keys wait too. */
+  private boolean hasEarlierInserts(InsertRecord record) {
+    return replica.state().getProgress().cursor().covers(record.after());
+  }
+
+  /** Only a draining site moves a record to another site than {@code targetSite}. */
+  private void moveRecord(InsertRecord record, int targetSite) {
+    List<Integer> sites = replication.listReceivingSites();
+    if (sites.contains(targetSite) || (isDraining() && !sites.isEmpty())) {
+      int site =
+          sites.contains(targetSite)
+              ? targetSite
+              : sites.get(host.settings().partition() % sites.size());
+      InsertRecord moved = record.moveTo(site, commitLog.getAppended().get(host.getSite()));
+      membership.updateInsertTable(table -> table.withRecord(moved));
+    }
+  }
+
+  private boolean isDraining() {
+    return membership.getOwnMember().isDrainOrdered();
+  }
+
+  private InsertTable getTable() {
+    return membership.getPending().insertTable();
+  }
+}
