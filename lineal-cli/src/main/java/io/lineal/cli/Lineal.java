@@ -53,6 +53,7 @@ import picocli.CommandLine.TypeConversionException;
       BenchCommand.class,
       CheckCommand.class,
       SiteCommand.class,
+      PrefixCommand.class,
       CertsCommand.class,
       IdentityCommand.class,
       CommandLine.HelpCommand.class,

@@ -1,28 +1,18 @@
 package io.lineal.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
-import io.lineal.client.LinealException;
-import io.lineal.client.RefusedException;
 import io.lineal.cluster.SiteReport.Loss;
 import io.lineal.cluster.SiteReport.PartitionReport;
 import io.lineal.cluster.SiteReport.State;
 import io.lineal.protocol.SiteNames;
-import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteAdmin {
   private final LinealClient client;
-  private final Admin admin;
+  private final SiteNodes nodes;
   private final Duration timeout;
   private final Consumer<String> onProgress;
   private @Nullable SiteReport lastReport;
@@ -60,7 +50,7 @@ public final class SiteAdmin {
   /** {@code onProgress} gets a summary of the site whenever it changes during a wait. */
   public SiteAdmin(LinealClient client, Duration timeout, Consumer<String> onProgress) {
     this.client = client;
-    this.admin = client.getAdmin();
+    this.nodes = new SiteNodes(client.getAdmin());
     this.timeout = timeout;
     this.onProgress = onProgress;
   }
@@ -85,13 +75,13 @@ public final class SiteAdmin {
   }
 
   public SiteReport fetchReport() throws IOException {
-    List<ReplicaStatus> replicas = new ArrayList<>();
-    for (String json : callAllNodes(admin::getNodeStatusAsync)) {
-      replicas.addAll(Json.parse(json.getBytes(UTF_8), NodeStatus.class).replicas());
-    }
+    List<ReplicaStatus> replicas =
+        nodes.fetchStatuses(NodeStatus.class).stream()
+            .flatMap(node -> node.replicas.stream())
+            .toList();
     return new SiteReport(
         client.getSiteName(client.getSite()),
-        IntStream.range(0, admin.getPartitionCount())
+        IntStream.range(0, client.getAdmin().getPartitionCount())
             .mapToObj(partition -> describePartition(partition, replicas))
             .toList());
   }
@@ -136,25 +126,9 @@ public final class SiteAdmin {
               .formatted(report.site()));
     }
     if (states.stream().anyMatch(needsOrder)) {
-      var _ = callAllNodes(node -> admin.runCommandAsync(node, List.of(command)));
+      nodes.sendCommand(List.of(command));
     }
     return states.stream().allMatch(isDone);
-  }
-
-  /** Returns the answers of the nodes that are up. A refusal that a retry cannot end is thrown. */
-  private List<String> callAllNodes(IntFunction<CompletableFuture<String>> call) {
-    List<String> answers = new ArrayList<>();
-    for (CompletableFuture<String> answer : admin.getNodeIds().stream().map(call::apply).toList()) {
-      try {
-        answers.add(answer.join());
-      } catch (CompletionException e) {
-        if (LinealException.unwrap(e) instanceof RefusedException refusal
-            && (refusal.getStatus() == Status.FORBIDDEN || refusal.getStatus() == Status.INVALID)) {
-          throw refusal;
-        }
-      }
-    }
-    return answers;
   }
 
   /** A replica that cannot replay the log reports the loss, which matters if nobody leads. */

@@ -5,12 +5,15 @@ import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
 import io.lineal.core.SiteCommand;
+import io.lineal.core.format.InsertRecord;
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.NodeView;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
 import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
@@ -109,7 +112,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
 
   @Override
   public String runAdminCommand(List<String> words) throws IOException {
-    SiteCommand siteCommand = SITE_COMMANDS.get(words);
+    SiteCommand siteCommand = parseSiteCommand(words);
     if (siteCommand != null) {
       replicas.submitCommand(siteCommand);
       return "{}";
@@ -119,6 +122,17 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       return "{}";
     }
     return NodeReport.formatJson(commands.runCommand(words));
+  }
+
+  private @Nullable SiteCommand parseSiteCommand(List<String> words) {
+    if (words.size() == 3 && words.getFirst().equals("set-prefix")) {
+      int site = SiteNames.findSite(monitor.getView().topology().siteNames(), words.get(2));
+      return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), site);
+    }
+    if (words.size() == 2 && words.getFirst().equals("remove-prefix")) {
+      return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), InsertRecord.NO_HOME_SITE);
+    }
+    return SITE_COMMANDS.get(words);
   }
 
   @Override

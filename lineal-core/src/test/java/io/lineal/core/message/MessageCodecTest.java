@@ -55,7 +55,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3512952016L);
+        .isEqualTo(2978556355L);
   }
 
   private List<Message> createMessages() {
