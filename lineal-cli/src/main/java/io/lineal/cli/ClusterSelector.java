@@ -116,6 +116,15 @@ final class ClusterSelector {
     return readSites();
   }
 
+  /** Returns the site that a command acts on, if that command connects to every site. */
+  String getRequiredSiteName() {
+    if (siteName == null || addresses != null || (directory == null) == (configFile == null)) {
+      throw new ParameterException(
+          spec.commandLine(), "Specify --site, and either --directory or --config");
+    }
+    return siteName;
+  }
+
   Optional<LocalCluster> attachLocalCluster() throws IOException {
     return directory == null ? Optional.empty() : Optional.of(LocalCluster.attach(directory));
   }
@@ -135,6 +144,10 @@ final class ClusterSelector {
         .connectTimeout(
             Collections.max(List.of(timeout.multipliedBy(5).dividedBy(2), MIN_CONNECT_TIMEOUT)))
         .connect();
+  }
+
+  LinealClient connectToSite(SiteConfig site) throws IOException {
+    return connect(getSeeds(site));
   }
 
   static List<Address> getSeeds(SiteConfig site) {

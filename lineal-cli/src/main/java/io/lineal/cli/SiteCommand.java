@@ -16,9 +16,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "site",
-    description = "Drains a site for maintenance, or rebuilds one that has lost its disks.",
+    description = "Adds, removes, drains and rebuilds sites.",
     subcommands = {
       SiteCommand.Status.class,
+      SiteMembershipCommand.Add.class,
+      SiteMembershipCommand.Remove.class,
       SiteCommand.Drain.class,
       SiteCommand.Undrain.class,
       SiteCommand.Rebuild.class

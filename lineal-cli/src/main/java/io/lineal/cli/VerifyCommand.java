@@ -3,6 +3,8 @@ package io.lineal.cli;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.cluster.Json;
+import io.lineal.cluster.SiteConnections;
+import io.lineal.cluster.SiteConnections.Members;
 import io.lineal.config.SiteConfig;
 import io.lineal.verify.PartitionReport;
 import io.lineal.verify.Repairer;
@@ -90,6 +92,7 @@ final class VerifyCommand implements Callable<Integer> {
         return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
       }
       Thread.sleep(interval);
+      sites = cluster.readAllSites();
     }
   }
 
@@ -98,10 +101,18 @@ final class VerifyCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     List<LinealClient> clients = new ArrayList<>();
     Map<String, String> unreachableSites = new LinkedHashMap<>();
-    try {
+    try (SiteConnections connections = new SiteConnections(cluster::connectToSite)) {
+      Members members = connections.fetchMembers(sites);
+      for (int id : members.active()) {
+        if (sites.stream().noneMatch(site -> site.id() == id)) {
+          unreachableSites.put("#" + id, "the configuration lacks it");
+        }
+      }
       for (SiteConfig site : sites) {
         try {
-          clients.add(cluster.connect(ClusterSelector.getSeeds(site)));
+          if (!members.former().contains(site.id())) {
+            clients.add(connections.getClient(site));
+          }
         } catch (RefusedException e) {
           unreachableSites.put(site.name(), String.valueOf(e.getMessage()));
         }
@@ -111,8 +122,6 @@ final class VerifyCommand implements Callable<Integer> {
               ? List.of()
               : verifySites(clients, report -> recordReport(report, unreachableSites.size()));
       return VerifyReport.create(reports, unreachableSites, (System.nanoTime() - startNanos) / 1e9);
-    } finally {
-      clients.forEach(LinealClient::close);
     }
   }
 

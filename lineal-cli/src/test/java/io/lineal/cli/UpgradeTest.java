@@ -217,6 +217,15 @@ class UpgradeTest {
 
   @Test
   @Order(8)
+  void siteIsAddedAndRemoved() {
+    Path path = cluster.getDirectory();
+    runCommand("site", "add", "--directory", path, "--site", "sa-east").assertSuccess();
+    runCommand("verify", "--directory", path).assertSuccess();
+    runCommand("site", "remove", "--directory", path, "--site", "sa-east").assertSuccess();
+  }
+
+  @Test
+  @Order(9)
   void releasedJavaClientWorks() throws IOException, InterruptedException {
     Stream<String> releasedJars =
         Stream.of("lineal-client-0.1.0.jar", "lineal-protocol-0.1.0.jar")

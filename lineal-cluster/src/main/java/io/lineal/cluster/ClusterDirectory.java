@@ -4,11 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.Units;
+import io.lineal.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * The files of a local cluster.
@@ -17,6 +20,10 @@ import java.nio.file.Path;
  */
 record ClusterDirectory(Path root) {
   private static final String CONFIG_FILE_NAME = "cluster.toml";
+  private static final String NEXT_SITE_ID_FILE_NAME = "next-site-id";
+
+  /** Outlasts other commands that each start one node. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(10);
 
   static ClusterDirectory create(Path path) throws IOException {
     return new ClusterDirectory(Files.createDirectories(path).toRealPath());
@@ -37,6 +44,18 @@ record ClusterDirectory(Path root) {
 
   ClusterConfig readConfig() {
     return ClusterConfig.read(getConfigFile());
+  }
+
+  /** Returns an ID above those of {@code config}, and above those of removed sites. */
+  int findNextSiteId(ClusterConfig config) throws IOException {
+    Path file = root.resolve(NEXT_SITE_ID_FILE_NAME);
+    return Math.max(
+        config.sites().getLast().id() + 1,
+        Files.exists(file) ? Units.parseInteger(Files.readString(file).strip()) : 0);
+  }
+
+  void saveNextSiteId(ClusterConfig config) throws IOException {
+    DurableFiles.writeString(root.resolve(NEXT_SITE_ID_FILE_NAME), findNextSiteId(config) + "\n");
   }
 
   Path getSecurityDirectory() {
@@ -67,10 +86,14 @@ record ClusterDirectory(Path root) {
   /** Excludes other processes that would start nodes here, until the result is closed. */
   Closeable acquireLock() throws IOException {
     FileChannel channel = FileChannel.open(root.resolve("cluster.lock"), CREATE, WRITE);
-    if (channel.tryLock() == null) {
+    try {
+      if (!Polling.waitUntil(LOCK_TIMEOUT, () -> channel.tryLock() != null)) {
+        throw new IOException("another command is starting the cluster in " + root);
+      }
+      return channel;
+    } catch (IOException e) {
       channel.close();
-      throw new IOException("another command is starting the cluster in " + root);
+      throw e;
     }
-    return channel;
   }
 }

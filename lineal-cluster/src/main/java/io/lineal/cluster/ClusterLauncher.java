@@ -54,7 +54,7 @@ final class ClusterLauncher {
     if (changed) {
       config.write(configFile);
     }
-    launcher.startProcesses(specs, LocalCluster.START_TIMEOUT);
+    launcher.startProcesses(specs, StatusCollector::collectStartupProblems);
   }
 
   private static void createSecurityFiles(ClusterConfig config) throws IOException {
@@ -84,7 +84,10 @@ final class ClusterLauncher {
   }
 
   /** Starts storage nodes last: until the queue is up, they would only compete for the CPU. */
-  private void startProcesses(List<ProcessSpec> specs, Duration timeout) throws IOException {
+  private void startProcesses(
+      List<ProcessSpec> specs, Function<StatusCollector, List<String>> problemFinder)
+      throws IOException {
+    Duration timeout = LocalCluster.START_TIMEOUT;
     List<ProcessSpec> first = specs.stream().filter(spec -> spec.role() != Role.STORAGE).toList();
     for (ProcessSpec spec : first) {
       processes.startProcess(spec);
@@ -95,7 +98,24 @@ final class ClusterLauncher {
         processes.startProcess(spec);
       }
     }
-    waitForNoProblems(specs, timeout, StatusCollector::collectStartupProblems);
+    waitForNoProblems(specs, timeout, problemFinder);
+  }
+
+  /**
+   * Starts the nodes of a new site, which is not ready until it is added. The caller holds the
+   * lock.
+   */
+  void startSite(List<ProcessSpec> specs) throws IOException {
+    startProcesses(
+        specs,
+        _ ->
+            specs.stream()
+                .filter(
+                    spec ->
+                        spec.role() == Role.STORAGE
+                            && !NodeProbe.isListening(spec.addresses().getLast()))
+                .map(spec -> spec.name() + " does not listen")
+                .toList());
   }
 
   void startProcess(ProcessSpec spec) throws IOException {

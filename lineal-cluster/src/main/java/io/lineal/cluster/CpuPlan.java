@@ -44,11 +44,11 @@ public record CpuPlan(ClusterConfig config, List<Integer> cpus, boolean pinningA
    * (journal/tail-latency.md).
    */
   List<Integer> getShardCpus(StorageNodeConfig node) {
-    SiteConfig site = config.getSite(node.site());
-    int nodeIndex = site.storageNodes().indexOf(node);
-    if (!isPinned() || nodeIndex < 0) {
+    if (!isPinned() || !config.getStorageNodes().contains(node)) {
       return List.of();
     }
+    SiteConfig site = config.getSite(node.site());
+    int nodeIndex = site.storageNodes().indexOf(node);
     List<Integer> siteCpus = cpus.subList(countShardCpus(site.id()), countShardCpus(site.id() + 1));
     int firstIndex = nodeIndex * countLeadingShards(site);
     return IntStream.range(0, config.settings().storageThreads())

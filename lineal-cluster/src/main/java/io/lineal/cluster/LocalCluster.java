@@ -2,8 +2,10 @@ package io.lineal.cluster;
 
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.Address;
+import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.files.PrivateFiles;
 import io.lineal.security.SecurityAdmin;
 import java.io.Closeable;
@@ -196,11 +198,7 @@ public final class LocalCluster implements AutoCloseable {
       node = ClusterPlanner.planNode(current, site, role, directory);
       Ports.checkAvailable(node.name(), node.getAddresses());
       ClusterConfig changed = current.withSite(current.getSite(site).withNode(node));
-      if (changed.securityDirectory().isPresent()) {
-        try (SecurityAdmin security = new SecurityAdmin(changed)) {
-          security.createMissingFiles(Duration.ofDays(SecurityAdmin.DEFAULT_VALIDITY_DAYS));
-        }
-      }
+      createMissingCertificates(changed);
       var _ = admin.addNode(node);
       saveConfig(changed);
     }
@@ -217,6 +215,56 @@ public final class LocalCluster implements AutoCloseable {
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
       saveConfig(current.withSite(current.getSite(node.site()).withoutNode(node)));
+    }
+  }
+
+  /**
+   * Configures a further site, and returns once its nodes listen. {@link SiteMembershipAdmin} then
+   * adds it.
+   */
+  public synchronized SiteConfig createSite(String name) throws IOException {
+    SiteConfig site;
+    try (Closeable _ = directory.acquireLock()) {
+      ClusterConfig current = directory.readConfig();
+      site =
+          ClusterPlanner.planSite(
+              current, directory.findNextSiteId(current), Checks.checkName(name), directory);
+      ClusterConfig changed = current.withSite(site);
+      for (NodeConfig node : site.listNodes()) {
+        Ports.checkAvailable(node.name(), node.getAddresses());
+      }
+      WanControl wan = getWan();
+      createMissingCertificates(changed);
+      saveConfig(changed);
+      wan.reloadConfig();
+      launcher.startSite(site.listNodes().stream().map(node -> getSpec(node.name())).toList());
+    }
+    return site;
+  }
+
+  /**
+   * Kills a site that {@link SiteMembershipAdmin} has removed, and deletes its data and its
+   * configuration.
+   */
+  public synchronized void deleteSite(String name) throws IOException {
+    SiteConfig site = config.getSite(name);
+    killNode(site.listNodes().stream().map(NodeConfig::name).toArray(String[]::new));
+    for (NodeConfig node : site.listNodes()) {
+      FileTrees.deleteTree(node.dataDirectory());
+    }
+    try (Closeable _ = directory.acquireLock()) {
+      ClusterConfig current = directory.readConfig();
+      directory.saveNextSiteId(current);
+      saveConfig(current.withoutSite(site));
+    }
+    getWan().reloadConfig();
+  }
+
+  private static void createMissingCertificates(ClusterConfig changed) throws IOException {
+    if (changed.securityDirectory().isPresent()) {
+      try (SecurityAdmin security = new SecurityAdmin(changed)) {
+        security.createMissingFiles(Duration.ofDays(SecurityAdmin.DEFAULT_VALIDITY_DAYS));
+      }
     }
   }
 

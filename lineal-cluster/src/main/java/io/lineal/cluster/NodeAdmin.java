@@ -7,6 +7,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Status;
 import io.lineal.server.QueueAddresses;
@@ -104,6 +105,16 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
               requireNonNull(last.get()).formatSummary()));
     }
     return requireNonNull(last.get());
+  }
+
+  /** Lets this site learn the nodes of {@code site}. */
+  void registerSite(SiteConfig site) throws IOException {
+    var _ = runCommand("register-site", site.id(), site.name());
+  }
+
+  /** Makes this site forget the name and the nodes of {@code site}, which must have left. */
+  void unregisterSite(SiteConfig site) throws IOException {
+    var _ = runCommand("unregister-site", site.id());
   }
 
   /** Returns the name by which a {@link MembershipReport} knows {@code node}. */

@@ -52,7 +52,10 @@ final class NodeProbe {
       List<Long> cursor,
       List<Origin> sites,
       Counters counters,
-      String problem) {}
+      String problem,
+      @Nullable Condition siteCondition) {}
+
+  record Condition(@JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> inactiveSites) {}
 
   record Origin(
       int site,

@@ -38,6 +38,8 @@ public final class SiteAdmin {
       int insertSite,
       double progress,
       List<Integer> awaitedSites,
+      List<Integer> activeSites,
+      List<Integer> inactiveSites,
       List<LostRange> lostRanges) {}
 
   private record LostRange(long lastSequence, long lastCommitMillis) {}
@@ -64,7 +66,7 @@ public final class SiteAdmin {
   public SiteReport undrainSite() throws IOException {
     return runOrder(
         "undrain-site",
-        state -> state == State.DRAINING || state == State.DRAINED,
+        state -> state.isServing() && state != State.SERVING,
         State.SERVING::equals);
   }
 
@@ -79,10 +81,25 @@ public final class SiteAdmin {
         nodes.fetchStatuses(NodeStatus.class).stream()
             .flatMap(node -> node.replicas.stream())
             .toList();
+    List<Condition> conditions =
+        replicas.stream().filter(ReplicaStatus::leader).map(ReplicaStatus::siteCondition).toList();
+    List<Integer> activeSites =
+        conditions.stream()
+            .flatMap(condition -> condition.activeSites.stream())
+            .distinct()
+            .sorted()
+            .toList();
     return new SiteReport(
         client.getSiteName(client.getSite()),
         IntStream.range(0, client.getAdmin().getPartitionCount())
             .mapToObj(partition -> describePartition(partition, replicas))
+            .toList(),
+        activeSites,
+        conditions.stream()
+            .flatMap(condition -> condition.inactiveSites.stream())
+            .filter(site -> !activeSites.contains(site))
+            .distinct()
+            .sorted()
             .toList());
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -8,8 +9,17 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a site's partitions. Its JSON form is the output of the {@code site} commands. */
-public record SiteReport(String site, List<PartitionReport> partitions) {
+/**
+ * The state of a site's partitions. Its JSON form is the output of the {@code site} commands.
+ *
+ * @param activeSiteIds the sites that take part in any partition
+ * @param formerSiteIds the sites that have left every partition
+ */
+public record SiteReport(
+    String site,
+    List<PartitionReport> partitions,
+    List<Integer> activeSiteIds,
+    List<Integer> formerSiteIds) {
 
   /** The states of a replica's {@code site_condition}, and one for a partition with no leader. */
   public enum State {
@@ -58,6 +68,12 @@ public record SiteReport(String site, List<PartitionReport> partitions) {
 
   public boolean hasPartitionIn(State state) {
     return partitions.stream().anyMatch(partition -> partition.state == state);
+  }
+
+  /** Returns true if every partition answers requests. */
+  @JsonIgnore
+  public boolean isServing() {
+    return partitions.stream().allMatch(partition -> partition.state.isServing());
   }
 
   /** Returns one line, such as {@code us-west: 1 SERVING, 3 REBUILDING (40%)}. */

@@ -50,7 +50,7 @@ final class StatusCollector {
   ClusterStatus collectStatus() {
     probeNodes(config.getNodes());
     config.wanProxy().map(WanControl::new).ifPresent(this::probeProxy);
-    config.getNodes().forEach(this::checkNode);
+    config.getNodes().stream().filter(node -> !isFormerSite(node.site())).forEach(this::checkNode);
     List<ClusterStatus.Site> sites = config.sites().stream().map(this::describeSite).toList();
     return new ClusterStatus(
         problems.isEmpty(), problems, sites, findPid(LocalCluster.PROXY_NAME), links);
@@ -66,7 +66,7 @@ final class StatusCollector {
     List<ClusterStatus.Site> sites = collectStatus().sites();
     for (int site = 0; site < sites.size(); site++) {
       for (ClusterStatus.Partition partition : sites.get(site).partitions()) {
-        if (!partition.ledByPreferredNode()) {
+        if (!partition.ledByPreferredNode() && !isFormerSite(sites.get(site).id())) {
           problems.add(
               String.format(
                   Locale.ROOT,
@@ -156,14 +156,16 @@ final class StatusCollector {
     return new ClusterStatus.Site(
         site.id(),
         site.name(),
-        Stream.<NodeConfig>concat(site.storageNodes().stream(), site.queueNodes().stream())
-            .map(this::describeNode)
-            .toList(),
+        site.listNodes().stream().map(this::describeNode).toList(),
         IntStream.range(0, config.partitionCount())
             .mapToObj(partition -> describePartition(site, partition))
             .toList(),
         config.sites().stream()
-            .filter(origin -> origin.id() != site.id())
+            .filter(
+                origin ->
+                    origin.id() != site.id()
+                        && !isFormerSite(origin.id())
+                        && !isFormerSite(site.id()))
             .map(
                 origin ->
                     LagSummary.summarizeLag(
@@ -197,18 +199,21 @@ final class StatusCollector {
     String subject = String.format(Locale.ROOT, "partition %d at %s", partition, site.name());
     Leader leader = findLeader(site.id(), partition).orElse(null);
     if (leader == null) {
-      problems.add(subject + " has no leader");
+      addProblem(site, subject + " has no leader");
       return new ClusterStatus.Partition(partition, null, false, 0, 0, 0, 0, 0, 0);
     }
     Replica replica = leader.replica();
     if (replica.synchronizedStandbyCount() < config.replicaCount() - 1) {
-      problems.add(subject + " has a standby that is not current");
+      addProblem(site, subject + " has a standby that is not current");
     }
     for (SiteConfig other : config.sites()) {
       boolean reachable =
           replica.sites().stream().anyMatch(lag -> lag.site() == other.id() && lag.reachable());
-      if (other.id() != site.id() && !reachable && !isCut(site.id(), other.id())) {
-        problems.add(subject + " does not reach " + other.name());
+      if (other.id() != site.id()
+          && !reachable
+          && !isFormerSite(other.id())
+          && !isCut(site.id(), other.id())) {
+        addProblem(site, subject + " does not reach " + other.name());
       }
     }
     return new ClusterStatus.Partition(
@@ -221,6 +226,21 @@ final class StatusCollector {
         replica.sites().stream().mapToLong(Origin::lagMillis).max().orElse(0),
         replica.logBytes(),
         replica.counters().copiedRecords());
+  }
+
+  private void addProblem(SiteConfig site, String problem) {
+    if (!isFormerSite(site.id())) {
+      problems.add(problem);
+    }
+  }
+
+  /** The cluster is ready without a site that was removed or taken over. */
+  private boolean isFormerSite(int site) {
+    return reports.values().stream()
+        .flatMap(report -> report.replicas().stream())
+        .filter(Replica::leader)
+        .map(Replica::siteCondition)
+        .anyMatch(condition -> condition != null && condition.inactiveSites().contains(site));
   }
 
   /** A fenced leader may not know it yet, so the highest epoch wins. */

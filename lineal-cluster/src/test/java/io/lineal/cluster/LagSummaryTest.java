@@ -44,6 +44,15 @@ class LagSummaryTest {
 
   private static Replica createLeader(int partition, long sequence, Origin... origins) {
     return new Replica(
-        partition, true, 1, 1, 0, List.of(sequence, 0L), List.of(origins), new Counters(0), "");
+        partition,
+        true,
+        1,
+        1,
+        0,
+        List.of(sequence, 0L),
+        List.of(origins),
+        new Counters(0),
+        "",
+        /* siteCondition= */ null);
   }
 }

@@ -36,6 +36,11 @@ public record SiteConfig(
     roundTrips = Map.copyOf(roundTrips);
   }
 
+  /** Returns the storage nodes, then the queue nodes. */
+  public List<NodeConfig> listNodes() {
+    return Stream.<NodeConfig>concat(storageNodes.stream(), queueNodes.stream()).toList();
+  }
+
   public SiteConfig withNode(NodeConfig node) {
     return switch (node) {
       case StorageNodeConfig storage ->

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import net.jqwik.api.ForAll;
@@ -86,6 +88,58 @@ class ClusterConfigTest {
         .containsExactly(9, 0, 1, 2, 3);
     assertThatThrownBy(() -> readText(text.formatted(2)))
         .hasMessageContaining("id 2 is already used by node added");
+  }
+
+  @Test
+  void siteIdsMayHaveGapsAndAnyOrder() throws IOException {
+    ClusterConfig config = readText(withWestId(3));
+    Path file = directory.resolve("written.toml");
+    config.write(file);
+
+    assertThat(config.getSiteNames()).containsExactly("east", "", "", "west");
+    assertThat(config.getNode("west-0").site()).isEqualTo(3);
+    assertThat(ClusterConfig.read(file)).isEqualTo(config);
+    assertThatThrownBy(() -> readText(withWestId(0)))
+        .hasMessageContaining("site id 0 is already used by site west");
+    assertThatThrownBy(() -> readText(withWestId(16)))
+        .hasMessageContaining("the id of site west must be from 0 to 15");
+  }
+
+  @Test
+  void placementUsesNoSiteIdTwice() throws IOException {
+    Placement initial = Placement.createInitial(readText(VALID));
+    Placement removed = initial.removeSite(1);
+
+    assertThat(removed.withSite(initial.getSite(1)).listNodes())
+        .map(NodeConfig::site)
+        .containsOnly(0);
+    assertThat(removed.addSite(2, "east").addSite(2, "east").siteNames())
+        .containsExactly("west", "", "east");
+    assertThatThrownBy(() -> removed.addSite(1, "north"))
+        .hasMessageContaining("expected at least 2");
+    assertThatThrownBy(() -> initial.addSite(2, "EAST")).hasMessageContaining("another ID");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'a,b,c', a, false",
+    "'a,b,c,d', a, false",
+    "',b,c,a', b, false",
+    "'a,b', a, false",
+    "'a,c', a, true",
+    "'b,a,c', c, true",
+    "'a,x,c', a, true",
+    "',b,c,a', a, true"
+  })
+  void onlyRenumberedOrRenamedSitesConflict(String names, String ownName, boolean expected) {
+    assertThat(
+            SiteNames.findConflict(List.of(names.split(",", -1)), List.of("a", "b", "c"), ownName)
+                .isPresent())
+        .isEqualTo(expected);
+  }
+
+  private static String withWestId(int id) {
+    return VALID.replace("name = \"west\"", "id = " + id + "\nname = \"west\"");
   }
 
   @Test

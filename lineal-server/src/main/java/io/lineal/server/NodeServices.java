@@ -39,6 +39,8 @@ final class NodeServices implements NodeRouter.Control, NodeView {
           new SiteCommand.Drain(),
           List.of("undrain-site"),
           new SiteCommand.Undrain(),
+          List.of("remove-site"),
+          new SiteCommand.Remove(),
           List.of("rebuild-site"),
           new SiteCommand.Rebuild(),
           List.of("start-restore"),
@@ -125,6 +127,9 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   }
 
   private @Nullable SiteCommand parseSiteCommand(List<String> words) {
+    if (words.size() == 2 && words.getFirst().equals("add-site")) {
+      return new SiteCommand.Add(NodeCommands.parseSiteId(words.getLast()));
+    }
     if (words.size() == 3 && words.getFirst().equals("set-prefix")) {
       int site = SiteNames.findSite(monitor.getView().topology().siteNames(), words.get(2));
       return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), site);

@@ -119,7 +119,7 @@ final class ReplacedSite {
         new PartitionReplica(
             configuration.createSettings(
                 0,
-                cluster.getActiveSites(),
+                cluster.getActiveSites().with(0),
                 id,
                 environment.random.nextLong(),
                 configuration.leaseDuration(),

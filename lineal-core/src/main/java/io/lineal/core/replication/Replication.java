@@ -168,7 +168,9 @@ public final class Replication {
     watermarkClock.tick();
     sites.forEach(site -> lagMetersBySite.get(site.getSite()).tick());
     for (RemoteSite site : remoteSites.getOrigins()) {
-      if (membership.getPending().getMember(site.getSite()).phase() == Member.Phase.REMOVED) {
+      Member member = membership.getPending().getMember(site.getSite());
+      // A1: a status would admit a site that only this one's configuration has listed.
+      if (member.phase() == Member.Phase.REMOVED || !(member.isKnown() || sites.contains(site))) {
         exportersBySite.get(site.getSite()).close();
       } else {
         sendStatus(site);

@@ -2,11 +2,14 @@ package io.lineal.server.placement;
 
 import io.lineal.config.Address;
 import io.lineal.config.Assignment;
+import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.protocol.Limits;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMember;
 import io.lineal.queue.QueueMembership;
@@ -35,6 +38,7 @@ public final class NodeCommands {
   private final SharedValue<Placement> placement;
   private final QueueClient queue;
   private final Supplier<SiteView> view;
+  private final Supplier<List<ReplicaReport>> reports;
   private final @Nullable NodeTls tls;
 
   NodeCommands(
@@ -43,12 +47,14 @@ public final class NodeCommands {
       SharedValue<Placement> placement,
       QueueClient queue,
       Supplier<SiteView> view,
+      Supplier<List<ReplicaReport>> reports,
       @Nullable NodeTls tls) {
     this.config = config;
     this.site = site;
     this.placement = placement;
     this.queue = queue;
     this.view = view;
+    this.reports = reports;
     this.tls = tls;
   }
 
@@ -70,9 +76,39 @@ public final class NodeCommands {
           queue.updateMembership(current -> current.drainNode(getOnlyArgument(words)));
       case "remove-queue-node" ->
           queue.updateMembership(current -> current.removeNode(getOnlyArgument(words)));
+      case "register-site" -> registerSite(words);
+      case "unregister-site" -> unregisterSite(parseSiteId(getOnlyArgument(words)));
       default -> throw new IllegalArgumentException("the admin command is unknown");
     }
     return createReport();
+  }
+
+  public static int parseSiteId(String text) {
+    int id = Units.parseInteger(text);
+    Limits.checkRange("the site ID", id, 0, Limits.MAX_SITE_COUNT - 1);
+    return id;
+  }
+
+  private void registerSite(List<String> words) throws IOException {
+    checkArgumentCount(words, 2);
+    var _ =
+        placement.update(
+            current -> current.addSite(parseSiteId(words.get(1)), Checks.checkName(words.get(2))));
+  }
+
+  /** This cannot be undone, so a replica must confirm that the site has left. */
+  private void unregisterSite(int id) throws IOException {
+    if (id == site) {
+      throw new IllegalArgumentException("site " + id + " is this node's own");
+    }
+    List<ReplicaStatus> statuses =
+        reports.get().stream().map(ReplicaReport::status).filter(ReplicaStatus::readable).toList();
+    if (statuses.isEmpty()
+        || statuses.stream()
+            .anyMatch(status -> status.siteCondition().activeSites().contains(id))) {
+      throw new IOException("this node has not logged that site " + id + " has left");
+    }
+    var _ = placement.update(current -> current.removeSite(id));
   }
 
   private void addStorageNode(List<String> words) throws IOException {

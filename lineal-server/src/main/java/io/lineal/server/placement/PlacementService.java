@@ -67,7 +67,8 @@ public final class PlacementService {
   }
 
   public NodeCommands createCommands(@Nullable NodeTls tls) {
-    return new NodeCommands(config, self.site(), stored, queue, monitor::getView, tls);
+    return new NodeCommands(
+        config, self.site(), stored, queue, monitor::getView, this::collectReports, tls);
   }
 
   /**
@@ -207,14 +208,15 @@ public final class PlacementService {
     }
   }
 
+  private List<ReplicaReport> collectReports() {
+    return replicas
+        .collectReports()
+        .orTimeout(REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
   private void reportLoads(int coordinator) {
-    List<PartitionLoad> loads =
-        loadMeter.measureLoads(
-            replicas
-                .collectReports()
-                .orTimeout(REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join(),
-            System.nanoTime());
+    List<PartitionLoad> loads = loadMeter.measureLoads(collectReports(), System.nanoTime());
     if (coordinator == self.id()) {
       loads.forEach(loadMeter::addSample);
     } else {

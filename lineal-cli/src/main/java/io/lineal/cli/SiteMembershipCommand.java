@@ -1,0 +1,99 @@
+package io.lineal.cli;
+
+import io.lineal.client.LinealException;
+import io.lineal.cluster.Json;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.SiteMembershipAdmin;
+import io.lineal.cluster.SiteReport.State;
+import io.lineal.config.SiteConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that changes which sites the cluster has. It connects to all of them. */
+abstract class SiteMembershipCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin ClusterSelector cluster;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "24h",
+      description = "How long to wait for the end. Default: ${DEFAULT-VALUE}.")
+  private Duration waitTimeout;
+
+  @Option(names = "--json", description = "Print the result as one JSON document.")
+  private boolean json;
+
+  private record Result(String site, int id, State state) {}
+
+  @Command(
+      name = "add",
+      description =
+          "Adds a site under load, and waits until it has all records. With --directory, also creates and starts its nodes.")
+  static final class Add extends SiteMembershipCommand {
+    @Override
+    void changeSites(String name, @Nullable LocalCluster local) throws IOException {
+      if (local != null && local.getConfig().findSite(name).isEmpty()) {
+        var _ = local.createSite(name);
+      }
+      SiteMembershipAdmin admin = createAdmin();
+      State state = admin.addSite(name).partitions().getFirst().state();
+      printResult(admin.config().getSite(name), state);
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Drains a site under load, and removes it for good. With --directory, also stops its nodes and deletes their data.")
+  static final class Remove extends SiteMembershipCommand {
+    @Override
+    void changeSites(String name, @Nullable LocalCluster local) throws IOException {
+      SiteMembershipAdmin admin = createAdmin();
+      admin.removeSite(name);
+      if (local != null) {
+        local.deleteSite(name);
+      }
+      printResult(admin.config().getSite(name), State.REMOVED);
+    }
+  }
+
+  abstract void changeSites(String name, @Nullable LocalCluster local) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    try {
+      changeSites(cluster.getRequiredSiteName(), cluster.attachLocalCluster().orElse(null));
+    } catch (LinealException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+    return ExitCode.OK;
+  }
+
+  final SiteMembershipAdmin createAdmin() throws IOException {
+    return new SiteMembershipAdmin(
+        cluster.readConfig().orElseThrow(),
+        cluster::connectToSite,
+        waitTimeout,
+        line -> spec.commandLine().getErr().printf("%s%n", line).flush());
+  }
+
+  final void printResult(SiteConfig site, State state) throws IOException {
+    PrintWriter output = spec.commandLine().getOut();
+    if (json) {
+      Json.print(output, new Result(site.name(), site.id(), state));
+    } else {
+      output.printf(Locale.ROOT, "%s (id = %d): %s%n", site.name(), site.id(), state).flush();
+    }
+  }
+}
