@@ -44,11 +44,11 @@ final class SimulatedStore implements RecordStore {
   private final List<Key> cachedKeys = new ArrayList<>();
   private final List<Key> handleKeys = new ArrayList<>();
   private final Map<Key, byte[]> patchedValues = new LinkedHashMap<>();
+  private final List<Runnable> flushCompletions = new ArrayList<>();
   private Consumer<Key> damageListener = _ -> {};
   private long firstValidHandle;
   private @Nullable Key pinnedKey;
   private @Nullable Key peekedKey;
-  private @Nullable Runnable completeFlush;
   private long fullUntilNanos;
   private long lastMetadataNanos;
   private int unwrittenChangeCount;
@@ -260,20 +260,22 @@ final class SimulatedStore implements RecordStore {
 
   @Override
   public void flush(long durationNanos, Runnable onDurable) {
-    Violation.require(completeFlush == null, CONTRACT, "a flush is already in progress");
     // The flush also covers this task's earlier patches, which reach the disk when the task ends.
     long changeCount = disk.getChangeCount() + patchedValues.size();
-    completeFlush =
+    Runnable completion =
         () -> {
           disk.persistChanges(changeCount);
           onDurable.run();
         };
-    scheduleFlushCompletion(durationNanos + drawLatency());
+    flushCompletions.add(completion);
+    scheduleFlushCompletion(completion, durationNanos + drawLatency());
   }
 
   @Override
   public void expediteFlush() {
-    scheduleFlushCompletion(drawLatency());
+    if (!flushCompletions.isEmpty()) {
+      scheduleFlushCompletion(flushCompletions.getFirst(), drawLatency());
+    }
   }
 
   @Override
@@ -297,13 +299,11 @@ final class SimulatedStore implements RecordStore {
     return initialMetadata;
   }
 
-  private void scheduleFlushCompletion(long delayNanos) {
-    Runnable completion = completeFlush;
+  private void scheduleFlushCompletion(Runnable completion, long delayNanos) {
     Runnable finish =
         () -> {
-          if (completion != null && completion.equals(completeFlush)) {
-            completeFlush = null;
-            completion.run();
+          while (flushCompletions.contains(completion)) {
+            flushCompletions.removeFirst().run();
           }
         };
     process.deliver(delayNanos, () -> device.submitWrite(() -> process.execute(finish)));

@@ -44,6 +44,7 @@ final class CachedStore implements PartitionStore {
   private final StoreTasks tasks;
   private final Cleaner cleaner;
   private final WriteBack writeBack;
+  private final Flusher flusher;
   private final Evictor evictor;
   private final Loader loader;
   private final Warmer warmer;
@@ -77,7 +78,8 @@ final class CachedStore implements PartitionStore {
     cleaner = new Cleaner(log, tasks, new Access());
     warmer = new Warmer(log, tasks, new Access());
     fileScanner = new FileScanner(cache, log, tasks);
-    writeBack = new WriteBack(cache, log, tasks, cleaner::isBehind);
+    writeBack = new WriteBack(cache, log, cleaner::isBehind);
+    flusher = new Flusher(cache, log, writeBack, tasks);
     evictor = new Evictor(cache, writeBack, tasks, this::isAbove);
     loader = new Loader(cache, log, tasks, evictor, key -> damageListener.accept(key));
   }
@@ -228,12 +230,12 @@ final class CachedStore implements PartitionStore {
   @Override
   public void flush(long durationNanos, Runnable onDurable) {
     checkOpen();
-    writeBack.flush(durationNanos, onDurable);
+    flusher.startFlush(durationNanos, onDurable);
   }
 
   @Override
   public void expediteFlush() {
-    writeBack.expediteFlush();
+    flusher.expediteOldestFlush();
   }
 
   @Override

@@ -50,7 +50,8 @@ final class PowerLossTest {
   private final Random random = new Random();
   private long changeCount;
   private long durablePosition;
-  private boolean checkpointing;
+  private int maxCheckpointCount = 1;
+  private int checkpointCount;
   private int imageCount;
   private int deltaCount;
 
@@ -68,6 +69,17 @@ final class PowerLossTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyCrashLeavesTheLastCheckpointOrLaterValues(long seed) throws IOException {
+    runOperations(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void eachOfOverlappingFlushesCoversAllChangesBeforeIt(long seed) throws IOException {
+    maxCheckpointCount = 5;
+    runOperations(seed);
+  }
+
+  private void runOperations(long seed) throws IOException {
     random.setSeed(seed);
     keys.forEach(key -> changes.put(key, new ArrayList<>(List.of(new Change(0, REMOVED)))));
     directory.setChangeListener(this::verifyCrashImage);
@@ -156,22 +168,23 @@ final class PowerLossTest {
   }
 
   private void startCheckpoint(SimulatedMachine machine) {
-    if (checkpointing) {
+    if (checkpointCount == maxCheckpointCount) {
       return;
     }
-    checkpointing = true;
+    checkpointCount++;
     long position = changeCount;
     byte[] metadata = new byte[Long.BYTES + random.nextInt(10_000)];
     Bytes.putLong(metadata, 0, position);
     machine.store.flush(
-        random.nextLong(100_000_000),
+        random.nextLong(maxCheckpointCount * 100_000_000L),
         () -> {
           dropChangesBefore(position);
           machine.store.saveMetadata(
               metadata,
               () -> {
+                assertThat(position).isGreaterThanOrEqualTo(durablePosition);
                 durablePosition = position;
-                checkpointing = false;
+                checkpointCount--;
               });
         });
   }
@@ -188,7 +201,7 @@ final class PowerLossTest {
   private SimulatedMachine restartProcess(SimulatedMachine machine, long cacheBytes)
       throws IOException {
     machine.close();
-    checkpointing = false;
+    checkpointCount = 0;
     directory.setFull(false);
     SimulatedMachine restarted = new SimulatedMachine(directory, pool, cacheBytes, random);
     Map<Key, Long> versions = verifyContents(restarted);

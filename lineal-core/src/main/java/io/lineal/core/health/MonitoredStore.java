@@ -49,7 +49,7 @@ final class MonitoredStore extends ForwardingStore {
 
   @Override
   public void expediteFlush() {
-    monitor.expediteCheckpointStep();
+    monitor.expediteOldestCheckpointStep();
     store.expediteFlush();
   }
 
@@ -59,9 +59,9 @@ final class MonitoredStore extends ForwardingStore {
   }
 
   private Runnable startCheckpointStep(long durationNanos, Runnable onDurable) {
-    monitor.expectCheckpointStep(durationNanos);
+    StoreMonitor.CheckpointStep step = monitor.startCheckpointStep(durationNanos);
     return () -> {
-      monitor.finishCheckpointStep();
+      monitor.finishCheckpointStep(step);
       onDurable.run();
     };
   }

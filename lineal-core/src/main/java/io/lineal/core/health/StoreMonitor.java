@@ -5,6 +5,8 @@ import io.lineal.core.message.Impairment;
 import io.lineal.core.spi.RecordStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,6 @@ final class StoreMonitor {
   private static final long STALLED_DISK_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long CHECKPOINT_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long NEVER = Long.MAX_VALUE;
 
   private final RecordStore store;
   private final RunClock clock;
@@ -31,12 +32,12 @@ final class StoreMonitor {
   private final SustainedCondition diskStall;
   private final SustainedCondition recovery;
   private final ArrayDeque<LoadGroup> loadGroups = new ArrayDeque<>();
+  private final Set<CheckpointStep> checkpointSteps = new LinkedHashSet<>();
   private long completedLoadCount;
   private long readCompletionNanos;
   private long changeCount;
   private @Nullable Sample fullSample;
   private Impairment fullImpairment = Impairment.NONE;
-  private long checkpointDeadlineNanos = NEVER;
   private Impairment impairment = Impairment.NONE;
 
   /** A counter's value at one time. */
@@ -50,6 +51,11 @@ final class StoreMonitor {
     private LoadGroup(Sample start) {
       this.start = start;
     }
+  }
+
+  /** A flush, or a write of the checkpoint metadata. */
+  static final class CheckpointStep {
+    private long deadlineNanos;
   }
 
   StoreMonitor(RecordStore store, RunClock clock, SlotRange slots) {
@@ -97,21 +103,25 @@ final class StoreMonitor {
     changeCount += 1 + length / BYTES_PER_OPERATION;
   }
 
-  /** Expects the current step of a checkpoint to end in about {@code durationNanos}, or sooner. */
-  void expectCheckpointStep(long durationNanos) {
+  /** Expects a step of a checkpoint to end in about {@code durationNanos}, or sooner. */
+  CheckpointStep startCheckpointStep(long durationNanos) {
+    CheckpointStep step = new CheckpointStep();
     // A paced flush yields to requests, and so can take twice its duration.
-    long deadlineNanos = clock.getNanos() + 2 * durationNanos + CHECKPOINT_TIMEOUT_NANOS;
-    checkpointDeadlineNanos = Math.min(checkpointDeadlineNanos, deadlineNanos);
+    step.deadlineNanos = clock.getNanos() + 2 * durationNanos + CHECKPOINT_TIMEOUT_NANOS;
+    checkpointSteps.add(step);
+    return step;
   }
 
-  void expediteCheckpointStep() {
-    if (checkpointDeadlineNanos != NEVER) {
-      expectCheckpointStep(0);
+  void expediteOldestCheckpointStep() {
+    if (!checkpointSteps.isEmpty()) {
+      CheckpointStep step = checkpointSteps.iterator().next();
+      step.deadlineNanos =
+          Math.min(step.deadlineNanos, clock.getNanos() + CHECKPOINT_TIMEOUT_NANOS);
     }
   }
 
-  void finishCheckpointStep() {
-    checkpointDeadlineNanos = NEVER;
+  void finishCheckpointStep(CheckpointStep step) {
+    checkpointSteps.remove(step);
   }
 
   void tick() {
@@ -176,7 +186,7 @@ final class StoreMonitor {
     if (isDiskStalled) {
       return Impairment.WRITES_SLOW;
     }
-    return clock.getNanos() >= checkpointDeadlineNanos
+    return checkpointSteps.stream().anyMatch(step -> clock.getNanos() >= step.deadlineNanos)
         ? Impairment.CHECKPOINT_OVERDUE
         : Impairment.NONE;
   }

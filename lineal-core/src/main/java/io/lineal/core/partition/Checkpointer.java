@@ -5,12 +5,17 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * C4: persists the records, then the progress that they cover, so that the log can be trimmed.
+ *
+ * <p>Checkpoints overlap: each one lasts about four of the intervals at which they start. The log
+ * then spans five intervals, and a record that keeps changing is written once in four or five.
  *
  * <p>Write IDs are normally not stored. Instead a checkpoint takes effect only after every write
  * before its position has left the retention of {@link RecentWrites}; replay restores the later
@@ -18,14 +23,20 @@ import java.util.stream.IntStream;
  * size per retention.
  */
 public final class Checkpointer {
-  private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(2).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(40).toNanos();
   private static final long MIN_DURATION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
 
-  // A flush that fills most of the interval keeps the disk load even. Each replica draws its own
-  // fraction, or all replicas on a disk would replace their files in the same second.
-  private static final double MIN_FLUSH_FRACTION = 0.75;
-  private static final double MAX_FLUSH_FRACTION = 0.95;
+  // The duration of a flush, in intervals. Each replica draws its own, or all replicas on a disk
+  // would sync their files in the same second.
+  private static final double MIN_FLUSH_INTERVALS = 3.7;
+  private static final double MAX_FLUSH_INTERVALS = 4;
+
+  // Five intervals of this share of the log leave some for a rising write rate.
+  private static final double INTERVAL_LOG_SHARE = 0.18;
+
+  // Bounds the bookkeeping while the disk is stalled.
+  private static final int MAX_PENDING_COUNT = 8;
 
   // Encoding this many occupies the thread for a few milliseconds.
   private static final int MAX_STORED_WRITE_COUNT = 100_000;
@@ -36,31 +47,39 @@ public final class Checkpointer {
   private final Host host;
   private final RecordStore store;
   private final PartitionState state;
-  private final double flushFraction;
-  private Progress checkpoint;
-  private Progress started;
-  private long startedNanos;
-  private long startedAppliedBytes;
-  private long startedCopiedBytes;
-  private boolean inProgress;
-  private boolean awaitingWriteExpiry;
+  private final double flushIntervals;
+  private final ArrayDeque<Checkpoint> pending = new ArrayDeque<>();
+  private Checkpoint completed;
+  private boolean saving;
   private boolean requested;
+
+  /** The state at the start of a checkpoint, and whether its records are durable. */
+  private final class Checkpoint {
+    private final Progress progress = state.getProgress();
+    private final long appliedBytes = state.getAppliedBytes();
+    private final long copiedBytes = state.getCopiedBytes();
+    private final long startNanos = host.getNanos();
+    private final boolean wasRequested = requested;
+    private boolean flushed;
+
+    boolean haveWritesExpired() {
+      return host.hasReached(startNanos + MIN_DURATION_NANOS);
+    }
+  }
 
   Checkpointer(Host host, RecordStore store, PartitionState state) {
     this.host = host;
     this.store = store;
     this.state = state;
-    this.flushFraction =
+    this.flushIntervals =
         new SplittableRandom(host.settings().incarnation())
-            .nextDouble(MIN_FLUSH_FRACTION, MAX_FLUSH_FRACTION);
-    this.checkpoint = state.getProgress();
-    this.started = checkpoint;
-    this.startedNanos = host.getNanos();
+            .nextDouble(MIN_FLUSH_INTERVALS, MAX_FLUSH_INTERVALS);
+    this.completed = new Checkpoint();
   }
 
   /** Returns the progress from which a restart would replay. */
   public Progress getCheckpoint() {
-    return checkpoint;
+    return completed.progress;
   }
 
   /** Checkpoints the current state as soon as possible. */
@@ -78,7 +97,10 @@ public final class Checkpointer {
 
   private void pollLastCheckpoint(long deadlineNanos, Runnable onDone) {
     // A new checkpoint that cannot store the write IDs would outlast the timeout.
-    boolean hasWork = inProgress || (hasChanges() && areWritesStorable());
+    boolean hasWork =
+        saving
+            || (hasChangesSince(completed) && areWritesStorable())
+            || (!pending.isEmpty() && pending.getFirst().haveWritesExpired());
     if (!hasWork || host.hasReached(deadlineNanos)) {
       onDone.run();
       return;
@@ -89,21 +111,19 @@ public final class Checkpointer {
   }
 
   public void tick() {
-    long elapsedNanos = host.getNanos() - startedNanos;
-    boolean overdue = requested || isSizeReached() || isAwaitedByLeavingSite();
-    if (awaitingWriteExpiry) {
-      saveIfPossible(overdue);
-    } else if (inProgress) {
-      if (overdue) {
-        store.expediteFlush();
-      }
-    } else if (hasChanges()) {
-      if (overdue || elapsedNanos >= MAX_INTERVAL_NANOS) {
-        long intervalNanos = Math.min(elapsedNanos, MAX_INTERVAL_NANOS);
-        startCheckpoint(requested ? MIN_DURATION_NANOS : (long) (intervalNanos * flushFraction));
-      }
-    } else {
+    requested |= isAwaitedByLeavingSite();
+    startIfDue();
+    if (pending.isEmpty()) {
       requested = false;
+      return;
+    }
+    boolean overdue = requested || computeLogShareSince(completed) >= 1;
+    if (requested || (overdue && !pending.getFirst().flushed)) {
+      store.expediteFlush();
+    }
+    Checkpoint checkpoint = saving ? null : findSavable(overdue);
+    if (checkpoint != null) {
+      saveCheckpoint(checkpoint);
     }
   }
 
@@ -115,12 +135,30 @@ public final class Checkpointer {
             site ->
                 site != host.getSite()
                     && membership.getMember(site).isLeaving()
-                    && !checkpoint.cursor().covers(site, state.getProgress().cursor().get(site)));
+                    && !completed
+                        .progress
+                        .cursor()
+                        .covers(site, state.getProgress().cursor().get(site)));
   }
 
-  private boolean hasChanges() {
-    return state.getPosition() != checkpoint.position()
-        || state.getAppliedBytes() != startedAppliedBytes;
+  private void startIfDue() {
+    Checkpoint latest = pending.isEmpty() ? completed : pending.getLast();
+    if (!hasChangesSince(latest) || pending.size() == MAX_PENDING_COUNT) {
+      return;
+    }
+    long intervalNanos = Math.min(host.getNanos() - latest.startNanos, MAX_INTERVAL_NANOS);
+    if (requested && pending.stream().noneMatch(checkpoint -> checkpoint.wasRequested)) {
+      startCheckpoint(MIN_DURATION_NANOS);
+    } else if (!requested
+        && (intervalNanos == MAX_INTERVAL_NANOS
+            || computeLogShareSince(latest) >= INTERVAL_LOG_SHARE)) {
+      startCheckpoint(Math.max((long) (intervalNanos * flushIntervals), MIN_DURATION_NANOS));
+    }
+  }
+
+  private boolean hasChangesSince(Checkpoint checkpoint) {
+    return state.getPosition() != checkpoint.progress.position()
+        || state.getAppliedBytes() != checkpoint.appliedBytes;
   }
 
   private boolean areWritesStorable() {
@@ -128,51 +166,57 @@ public final class Checkpointer {
   }
 
   /**
-   * A log spans up to two checkpoint intervals, and must fit in the retention. Other sites keep
-   * their logs for this replica too (S5), hence the limit on imports, which assumes that the
-   * busiest site has 1.5 times the mean share of the writes. A copy may use the extended retention,
-   * so that checkpoints do not slow it down, but it pauses once that much awaits a checkpoint.
+   * Returns the changes since {@code checkpoint} as a share of those that may await a checkpoint.
+   * The log must fit in the retention. Other sites keep their logs for this replica too (S5), hence
+   * the limit on imports, which assumes that the busiest site has 1.5 times the mean share of the
+   * writes. A copy may use the extended retention, so that checkpoints do not slow it down, but it
+   * pauses once that much awaits a checkpoint.
    */
-  private boolean isSizeReached() {
-    long retentionBytes = host.settings().retentionBytes();
-    long copiedBytes = state.getCopiedBytes() - startedCopiedBytes;
-    long loggedBytes = state.getProgress().loggedBytes() - started.loggedBytes();
-    long appliedBytes = state.getAppliedBytes() - startedAppliedBytes;
-    long extendedBytes = host.settings().getExtendedRetentionBytes();
-    return loggedBytes >= extendedBytes / 2
-        || state.getProgress().loggedBytes() - checkpoint.loggedBytes() >= extendedBytes * 3 / 4
-        || loggedBytes - copiedBytes >= retentionBytes / 2
-        || appliedBytes - copiedBytes
-            >= retentionBytes
-                * Math.max(host.getOtherSites(state.getMembership()).size() + 1, 2)
-                / 3;
+  private double computeLogShareSince(Checkpoint checkpoint) {
+    double retentionBytes = (double) host.settings().retentionBytes();
+    long copiedBytes = state.getCopiedBytes() - checkpoint.copiedBytes;
+    long loggedBytes = state.getProgress().loggedBytes() - checkpoint.progress.loggedBytes();
+    long appliedBytes = state.getAppliedBytes() - checkpoint.appliedBytes;
+    int siteCount = host.getOtherSites(state.getMembership()).size() + 1;
+    double busiestSiteBytes = 1.5 * (appliedBytes - copiedBytes) / Math.max(siteCount, 2);
+    return Math.max(
+        Math.max((double) (loggedBytes - copiedBytes), busiestSiteBytes) / retentionBytes,
+        loggedBytes / (0.75 * host.settings().getExtendedRetentionBytes()));
   }
 
   private void startCheckpoint(long durationNanos) {
-    inProgress = true;
+    Checkpoint checkpoint = new Checkpoint();
+    pending.add(checkpoint);
     requested = false;
-    started = state.getProgress();
-    startedNanos = host.getNanos();
-    startedAppliedBytes = state.getAppliedBytes();
-    startedCopiedBytes = state.getCopiedBytes();
-    store.flush(Math.max(durationNanos, MIN_DURATION_NANOS), () -> awaitingWriteExpiry = true);
+    store.flush(durationNanos, () -> checkpoint.flushed = true);
   }
 
-  private void saveIfPossible(boolean overdue) {
-    boolean writesExpired = host.hasReached(startedNanos + MIN_DURATION_NANOS);
-    if (writesExpired || (overdue && areWritesStorable())) {
-      StoredWrites.Encoder encoder = new StoredWrites.Encoder(started.encodeCheckpoint());
-      if (!writesExpired) {
-        state.getRecentWrites().store(encoder);
+  /** Returns the newest pending checkpoint that can take effect now. */
+  private @Nullable Checkpoint findSavable(boolean overdue) {
+    for (Checkpoint checkpoint : pending.reversed()) {
+      if (checkpoint.flushed
+          && (checkpoint.haveWritesExpired() || (overdue && areWritesStorable()))) {
+        return checkpoint;
       }
-      awaitingWriteExpiry = false;
-      store.saveMetadata(encoder.finish(Key.getHashSeed()), this::handleSaved);
     }
+    return null;
   }
 
-  private void handleSaved() {
-    checkpoint = started;
-    inProgress = false;
+  private void saveCheckpoint(Checkpoint checkpoint) {
+    StoredWrites.Encoder encoder = new StoredWrites.Encoder(checkpoint.progress.encodeCheckpoint());
+    if (!checkpoint.haveWritesExpired()) {
+      state.getRecentWrites().store(encoder);
+    }
+    saving = true;
+    store.saveMetadata(encoder.finish(Key.getHashSeed()), () -> handleSaved(checkpoint));
+  }
+
+  private void handleSaved(Checkpoint checkpoint) {
+    while (pending.contains(checkpoint)) {
+      pending.removeFirst();
+    }
+    completed = checkpoint;
+    saving = false;
     host.metrics().checkpoints++;
   }
 }

@@ -68,12 +68,13 @@ public interface RecordStore extends RecordReader {
   void setDamageListener(Consumer<Key> listener);
 
   /**
-   * Makes every earlier change durable, spreading the work over about {@code durationNanos}. At
-   * most one flush is in progress.
+   * Makes every earlier change durable, spreading the work over at most about {@code
+   * durationNanos}. Flushes may overlap. They finish in order, so a shorter duration also applies
+   * to the earlier ones.
    */
   void flush(long durationNanos, Runnable onDurable);
 
-  /** Finishes the flush in progress, if any, as fast as possible. */
+  /** Finishes the oldest flush in progress, if any, as fast as possible. */
   void expediteFlush();
 
   /** Atomically and durably replaces the checkpoint metadata. */

@@ -2,7 +2,6 @@ package io.lineal.store.cache;
 
 import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -18,7 +17,7 @@ public final class RecordCache {
   private final HashIndex index;
   private final EntryTable entries;
   private final EvictionPolicy policy;
-  private final BitSet dirtyIds = new BitSet();
+  private final DirtySet dirtySet = new DirtySet();
   private long dirtyBytes;
 
   public RecordCache(PagePool pool) {
@@ -104,16 +103,15 @@ public final class RecordCache {
   }
 
   public boolean isDirty(long cell) {
-    return dirtyIds.get(heap.getId(cell));
+    return dirtySet.contains(heap.getId(cell));
   }
 
   public void markClean(long cell) {
     setDirty(cell, false);
   }
 
-  /** Returns the first ID of a dirty record from {@code id} on, or -1. */
-  public int findDirtyId(int id) {
-    return dirtyIds.nextSetBit(id);
+  public DirtySet getDirtySet() {
+    return dirtySet;
   }
 
   public long getCell(int id) {
@@ -156,9 +154,15 @@ public final class RecordCache {
 
   private void setDirty(long cell, boolean dirty) {
     int id = heap.getId(cell);
-    if (dirtyIds.get(id) != dirty) {
-      dirtyIds.set(id, dirty);
-      dirtyBytes += dirty ? CellHeap.getCellBytes(cell) : -CellHeap.getCellBytes(cell);
+    if (dirtySet.contains(id) == dirty) {
+      return;
+    }
+    if (dirty) {
+      dirtySet.add(id);
+      dirtyBytes += CellHeap.getCellBytes(cell);
+    } else {
+      dirtySet.remove(id);
+      dirtyBytes -= CellHeap.getCellBytes(cell);
     }
   }
 
@@ -174,9 +178,11 @@ public final class RecordCache {
 
   /** Moves a record to a cell of another size class, and leaves its value uninitialized. */
   private long reallocateCell(long oldCell, Key key, int valueLength) {
-    setDirty(oldCell, false);
     long newCell =
         heap.allocate(heap.getHash(oldCell), heap.getId(oldCell), key.getBytes(), valueLength);
+    if (isDirty(oldCell)) { // The record stays in its group, whose flush must still write it.
+      dirtyBytes += CellHeap.getCellBytes(newCell) - CellHeap.getCellBytes(oldCell);
+    }
     heap.setFrequency(newCell, heap.getFrequency(oldCell));
     redirectCell(oldCell, newCell);
     heap.free(oldCell);

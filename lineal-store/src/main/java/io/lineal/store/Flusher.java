@@ -1,0 +1,127 @@
+package io.lineal.store;
+
+import io.lineal.store.cache.DirtySet;
+import io.lineal.store.cache.RecordCache;
+import io.lineal.store.disk.StoreTasks;
+import io.lineal.store.log.RecordLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs overlapping flushes. Each has one group of the dirty records and one of the dirty deltas.
+ * They are written oldest first, at the lowest rate that meets every deadline, so that one write
+ * covers as many changes of a record as possible (journal/overlapping-checkpoints.md).
+ */
+final class Flusher {
+  /** About 0.2 ms of the owner thread. */
+  private static final int STEP_BYTES = 128 << 10;
+
+  private static final int MIN_COUNTED_CELL_BYTES = 1 << 10;
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final RecordCache cache;
+  private final RecordLog log;
+  private final WriteBack writeBack;
+  private final StoreTasks tasks;
+  private final DirtySet dirtyRecords;
+  private final DirtySet dirtyDeltas;
+
+  /** The flushes that have unwritten cells, in the order of their groups. */
+  private final List<Flush> flushes = new ArrayList<>();
+
+  private int committingCount;
+  private long stepNanos;
+  private int stepCellCount;
+
+  private record Flush(long deadlineNanos, Runnable onDurable) {}
+
+  Flusher(RecordCache cache, RecordLog log, WriteBack writeBack, StoreTasks tasks) {
+    this.cache = cache;
+    this.log = log;
+    this.writeBack = writeBack;
+    this.tasks = tasks;
+    dirtyRecords = cache.getDirtySet();
+    dirtyDeltas = log.getDeltaCells().getDirtySet();
+  }
+
+  void startFlush(long durationNanos, Runnable onDurable) {
+    dirtyRecords.closeGroup();
+    dirtyDeltas.closeGroup();
+    flushes.add(new Flush(tasks.getNanos() + durationNanos, onDurable));
+    if (flushes.size() == 1) {
+      stepNanos = tasks.getNanos();
+      stepCellCount = 0;
+      tasks.execute(this::runStep);
+    }
+  }
+
+  void expediteOldestFlush() {
+    if (committingCount == 0 && !flushes.isEmpty()) {
+      flushes.set(0, new Flush(stepNanos, flushes.getFirst().onDurable()));
+    }
+  }
+
+  private void runStep() {
+    long pauseNanos = computeStepPeriodNanos() - (tasks.getNanos() - stepNanos);
+    if (pauseNanos > 0) {
+      tasks.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), this::runStep);
+    } else if (!writeBack.canWrite()) {
+      tasks.schedule(WriteBack.POLL_NANOS, this::runStep);
+    } else {
+      writeOldestCells();
+      commitWrittenFlushes();
+      if (!flushes.isEmpty()) {
+        tasks.execute(this::runStep);
+      }
+    }
+  }
+
+  /** Returns the longest period at which steps like the last one finish every flush in time. */
+  private long computeStepPeriodNanos() {
+    double periodNanos = Double.MAX_VALUE;
+    long cellCount = 0;
+    for (int index = 0; index < flushes.size(); index++) {
+      cellCount += countDirtyCells(index);
+      double remainingNanos = flushes.get(index).deadlineNanos() - stepNanos;
+      periodNanos =
+          Math.min(periodNanos, remainingNanos * stepCellCount / (cellCount + stepCellCount + 1));
+    }
+    return (long) periodNanos;
+  }
+
+  private void writeOldestCells() {
+    stepNanos = tasks.getNanos();
+    stepCellCount = 0;
+    for (int stepBytes = 0; stepBytes < STEP_BYTES && countDirtyCells(0) > 0; stepCellCount++) {
+      stepBytes += Math.max(writeOldestCell(), MIN_COUNTED_CELL_BYTES);
+    }
+  }
+
+  /** Returns the length of the record or delta. */
+  private int writeOldestCell() {
+    if (dirtyRecords.getGroupSize(0) == 0) {
+      return log.appendDelta(log.getDeltaCells().getCell(dirtyDeltas.findOldestId()));
+    }
+    long cell = cache.getCell(dirtyRecords.findOldestId());
+    return writeBack.writeRecord(cache.getKey(cell), cell);
+  }
+
+  private void commitWrittenFlushes() {
+    while (!flushes.isEmpty() && countDirtyCells(0) == 0) {
+      dirtyRecords.removeOldestGroup();
+      dirtyDeltas.removeOldestGroup();
+      Flush flush = flushes.removeFirst();
+      committingCount++;
+      log.commit(
+          () -> {
+            committingCount--;
+            flush.onDurable().run();
+          });
+    }
+  }
+
+  private int countDirtyCells(int groupIndex) {
+    return dirtyRecords.getGroupSize(groupIndex) + dirtyDeltas.getGroupSize(groupIndex);
+  }
+}
