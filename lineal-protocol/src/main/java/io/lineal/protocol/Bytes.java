@@ -38,6 +38,18 @@ public final class Bytes {
     INT.set(bytes, offset, value);
   }
 
+  /** Returns the unsigned value of {@code count} bytes, from 0 to 8. */
+  public static long getPartialLong(byte[] bytes, int offset, int count) {
+    if (offset <= bytes.length - Long.BYTES) {
+      return getLong(bytes, offset) & (count == Long.BYTES ? -1 : (1L << (Byte.SIZE * count)) - 1);
+    }
+    long value = 0;
+    for (int index = offset + count - 1; index >= offset; index--) {
+      value = (value << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+    }
+    return value;
+  }
+
   public static void putLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
   }

@@ -100,8 +100,17 @@ public final class FieldCursor {
     return compareName(other.bytes, other.nameOffset, other.nameLength);
   }
 
+  /** Most names differ or end in their first 8 bytes, for which a library call is slow. */
   public int compareName(byte[] name, int offset, int length) {
-    return Arrays.compareUnsigned(
-        bytes, nameOffset, nameOffset + nameLength, name, offset, offset + length);
+    int count = Math.min(Long.BYTES, Math.min(nameLength, length));
+    long start = Bytes.getPartialLong(bytes, nameOffset, count);
+    long otherStart = Bytes.getPartialLong(name, offset, count);
+    if (start != otherStart) {
+      return Long.compareUnsigned(Long.reverseBytes(start), Long.reverseBytes(otherStart));
+    }
+    return count == nameLength || count == length
+        ? nameLength - length
+        : Arrays.compareUnsigned(
+            bytes, nameOffset, nameOffset + nameLength, name, offset, offset + length);
   }
 }

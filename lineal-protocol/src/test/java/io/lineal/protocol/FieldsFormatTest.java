@@ -33,6 +33,24 @@ class FieldsFormatTest {
     assertThat(decoded).isEqualTo(fields);
   }
 
+  @Provide
+  Arbitrary<String> similarNames() {
+    return Arbitraries.strings().withChars('\0', 'a', '\u00ff').ofMaxLength(6);
+  }
+
+  @Property(seed = "3", tries = 3000)
+  void ordersNamesByUnsignedBytes(
+      @ForAll("similarNames") String prefix,
+      @ForAll("similarNames") String suffix,
+      @ForAll("similarNames") String otherSuffix) {
+    FieldCursor field =
+        FieldCursor.atOnlyField(encodeFields(Map.of(prefix + suffix, otherSuffix)), 0);
+    byte[] other = (prefix + otherSuffix).getBytes(UTF_8);
+
+    assertThat(Integer.signum(field.compareName(other, 0, other.length)))
+        .isEqualTo(Integer.signum(Arrays.compareUnsigned(field.copyName(), other)));
+  }
+
   @Property(seed = "2", tries = 2000)
   void damagedEncodingIsRejectedOrCanonical(
       @ForAll("fields") Map<String, String> fields, @ForAll int index, @ForAll byte value) {
