@@ -10,12 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntConsumer;
 
 /** Measures one store on Linux. docs/storage.md says how to run it. */
 final class StoreBenchmark {
   private static final int OPERATION_COUNT = 2_000_000;
+  private static final int PREFETCH_COUNT = 16;
   private static final int MEDIAN_RECORD_BYTES = Integer.getInteger("recordBytes", 2200);
   private static final int CHECKPOINT_COUNT = 8;
   private static final int MAX_PENDING_LOADS = 64;
@@ -93,6 +95,14 @@ final class StoreBenchmark {
     byte[] source = TestRecords.createRecord(keys[0], 2, buffer.length);
     for (int round = 0; round < 3; round++) {
       measureOperation("find, read", index -> readRecord(keys[index]));
+      measureOperation(
+          "prefetch, find",
+          index -> {
+            if (index % PREFETCH_COUNT == 0) {
+              records.prefetch(Arrays.asList(keys).subList(index, index + PREFETCH_COUNT));
+            }
+            records.find(keys[index]);
+          });
       measureOperation("find absent", index -> records.find(absentKeys[index]));
       measureOperation(
           "find, patch", index -> records.patch(records.find(keys[index]), 24, source, 24, 256));

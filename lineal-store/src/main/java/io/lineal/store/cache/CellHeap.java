@@ -1,6 +1,7 @@
 package io.lineal.store.cache;
 
 import static io.lineal.store.memory.NativeMemory.ALL;
+import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -22,7 +23,8 @@ import java.util.Objects;
  *         8  i32  value length
  *        12  u16  key length
  *        14  u8   references since {@link EvictionPolicy} last considered the cell, saturating
- *        15  the key, then the value
+ *        15  u8   1 if the record is dirty
+ *        16  the key, then the value
  * </pre>
  *
  * <p>A cell is named by its size class and its index in that class. It may span pages, but its
@@ -38,7 +40,8 @@ final class CellHeap {
   private static final int VALUE_LENGTH = 8;
   private static final int KEY_LENGTH = 12;
   private static final int FREQUENCY = 14;
-  private static final int HEADER_BYTES = 15;
+  private static final int DIRTY = 15;
+  private static final int HEADER_BYTES = 16;
   private static final int MAX_FREQUENCY = 3;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -72,6 +75,7 @@ final class CellHeap {
     ALL.set(JAVA_INT_UNALIGNED, header + VALUE_LENGTH, valueLength);
     ALL.set(JAVA_CHAR_UNALIGNED, header + KEY_LENGTH, (char) key.length);
     ALL.set(JAVA_BYTE, header + FREQUENCY, (byte) 0);
+    ALL.set(JAVA_BOOLEAN, header + DIRTY, false);
     getBuffer(cell).write(getOffset(cell) + HEADER_BYTES, key, 0, key.length);
     return cell;
   }
@@ -147,6 +151,14 @@ final class CellHeap {
       sum += ALL.get(JAVA_BYTE, buffer.getAddress(start + offset));
     }
     return sum;
+  }
+
+  boolean isDirty(long cell) {
+    return ALL.get(JAVA_BOOLEAN, getHeaderAddress(cell) + DIRTY);
+  }
+
+  void setDirty(long cell, boolean dirty) {
+    ALL.set(JAVA_BOOLEAN, getHeaderAddress(cell) + DIRTY, dirty);
   }
 
   boolean hasKey(long cell, byte[] key) {

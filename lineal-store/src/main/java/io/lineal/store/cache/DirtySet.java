@@ -9,7 +9,6 @@ import java.util.List;
  * and further changes leave it there. Closed groups are indexed from the oldest.
  */
 public final class DirtySet {
-  private final BitSet ids = new BitSet();
   private final List<Group> closedGroups = new ArrayList<>();
   private Group openGroup = new Group();
 
@@ -51,20 +50,14 @@ public final class DirtySet {
     closedGroups.removeFirst();
   }
 
-  boolean contains(int id) {
-    return ids.get(id);
-  }
-
   /** Adds an ID that the set does not contain. */
   void add(int id) {
-    ids.set(id);
     openGroup.ids.set(id);
     openGroup.size++;
   }
 
   /** Removes an ID that the set contains. */
   void remove(int id) {
-    ids.clear(id);
     for (Group group : closedGroups) {
       if (group.tryRemove(id)) {
         return;

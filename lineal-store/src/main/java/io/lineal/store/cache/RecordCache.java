@@ -103,7 +103,7 @@ public final class RecordCache {
   }
 
   public boolean isDirty(long cell) {
-    return dirtySet.contains(heap.getId(cell));
+    return heap.isDirty(cell);
   }
 
   public void markClean(long cell) {
@@ -153,10 +153,11 @@ public final class RecordCache {
   }
 
   private void setDirty(long cell, boolean dirty) {
-    int id = heap.getId(cell);
-    if (dirtySet.contains(id) == dirty) {
+    if (isDirty(cell) == dirty) {
       return;
     }
+    heap.setDirty(cell, dirty);
+    int id = heap.getId(cell);
     if (dirty) {
       dirtySet.add(id);
       dirtyBytes += CellHeap.getCellBytes(cell);
@@ -181,6 +182,7 @@ public final class RecordCache {
     long newCell =
         heap.allocate(heap.getHash(oldCell), heap.getId(oldCell), key.getBytes(), valueLength);
     if (isDirty(oldCell)) { // The record stays in its group, whose flush must still write it.
+      heap.setDirty(newCell, true);
       dirtyBytes += CellHeap.getCellBytes(newCell) - CellHeap.getCellBytes(oldCell);
     }
     heap.setFrequency(newCell, heap.getFrequency(oldCell));
