@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 public abstract class ForwardingStore implements RecordStore {
   protected final RecordStore store;
 
+  /** The innermost store. A call site that sees three classes of stores is not inlined. */
+  private final RecordStore base;
+
   protected ForwardingStore(RecordStore store) {
+    this.base = store instanceof ForwardingStore forwarding ? forwarding.base : store;
     this.store = store;
   }
 
@@ -40,18 +44,18 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
-  public void prefetch(List<Key> keys) {
-    store.prefetch(keys);
+  public final void prefetch(List<Key> keys) {
+    base.prefetch(keys);
   }
 
   @Override
-  public int getLength(long handle) {
-    return store.getLength(handle);
+  public final int getLength(long handle) {
+    return base.getLength(handle);
   }
 
   @Override
-  public void read(long handle, int offset, byte[] target, int targetOffset, int length) {
-    store.read(handle, offset, target, targetOffset, length);
+  public final void read(long handle, int offset, byte[] target, int targetOffset, int length) {
+    base.read(handle, offset, target, targetOffset, length);
   }
 
   @Override
