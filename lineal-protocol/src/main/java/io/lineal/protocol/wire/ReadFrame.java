@@ -46,14 +46,6 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
     writeFieldNames(out);
   }
 
-  /** Returns true if {@code in} starts with a whole frame of this type. */
-  public static boolean isNext(ByteBuf in) {
-    int start = in.readerIndex();
-    return in.readableBytes() >= Frames.HEADER_BYTES
-        && in.getByte(start + Integer.BYTES) == Encoding.getCode(FrameType.READ)
-        && in.getUnsignedIntLE(start) <= in.readableBytes() - Integer.BYTES;
-  }
-
   static ReadFrame read(ByteBuf in) {
     ReadFrame read = readTarget(in, in.readLongLE(), in.readLongLE());
     List<byte[]> fieldNames = readFieldNames(in);

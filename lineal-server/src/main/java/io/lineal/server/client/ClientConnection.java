@@ -41,7 +41,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final RecordRequests recordRequests;
   private final PageRequests pageRequests;
   private final ControlRequests controlRequests;
-  private final ReadLookahead lookahead = new ReadLookahead(this::prefetchRecords);
+  private final RequestLookahead lookahead = new RequestLookahead(this::prefetchRecords);
 
   private long bytesToSkip;
   private long handOffBytes;
