@@ -4,6 +4,8 @@ import static io.lineal.simulator.Violation.require;
 
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
+import io.lineal.core.format.Member.Phase;
+import io.lineal.core.format.Membership;
 import io.lineal.protocol.Key;
 import java.util.Comparator;
 
@@ -37,27 +39,43 @@ final class InsertChecker {
     environment.count(Coverage.INSERT_UNDER_PREFIX, record.prefix().isEmpty() ? 0 : 1);
   }
 
-  /** M3: compares the tables of two consecutive entries of one log. */
-  void checkSuccessor(InsertTable previous, InsertTable next) {
+  /** M3, B6: compares two consecutive entries of the log of {@code site}. */
+  void checkSuccessor(int site, Membership previous, Membership next) {
+    // A1: a new log, which has served nothing, replaces its table by that of the other sites.
+    boolean hasJoined =
+        previous.getMember(site).phase() == Phase.JOINING
+            && (next.getMember(site).phase() == Phase.COPYING || next.getMember(site).isServing());
+    if (!hasJoined) {
+      compareTables(previous.insertTable(), next.insertTable());
+    }
+  }
+
+  private void compareTables(InsertTable previous, InsertTable next) {
     for (InsertRecord record : previous.getPrefixRecords()) {
-      checkVersion(previous, next, record.prefix().toString());
+      compareRecords(previous, next, record.prefix().toString());
     }
     for (InsertRecord record : next.getPrefixRecords()) {
-      checkVersion(previous, next, record.prefix().toString());
+      compareRecords(previous, next, record.prefix().toString());
     }
     environment.count(
         Coverage.PREFIX_REMOVED, previous.records().size() > next.records().size() ? 1 : 0);
   }
 
-  private static void checkVersion(InsertTable previous, InsertTable next, String key) {
-    InsertRecord before = findRecord(previous, key);
-    InsertRecord after = findRecord(next, key);
+  private static void compareRecords(InsertTable previous, InsertTable next, String key) {
+    InsertRecord earlier = findRecord(previous, key);
+    InsertRecord later = findRecord(next, key);
     require(
-        after.version() > before.version()
-            || (after.version() == before.version() && after.masterSite() == before.masterSite()),
+        later.version() > earlier.version()
+            || (later.version() == earlier.version() && later.masterSite() == earlier.masterSite()),
         "insert record went back",
         "%s follows %s",
-        after,
-        before);
+        later,
+        earlier);
+    require(
+        later.after().covers(earlier.after()),
+        "earlier inserts forgotten",
+        "%s follows %s",
+        later,
+        earlier);
   }
 }

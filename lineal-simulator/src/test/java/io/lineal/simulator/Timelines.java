@@ -138,8 +138,7 @@ final class Timelines {
   void recordEntry(int site, byte[] bytes) {
     LogEntry entry = LogEntry.parse(bytes);
     Member member = entry.membership().getMember(site);
-    insertChecker.checkSuccessor(
-        getMembership(site).insertTable(), entry.membership().insertTable());
+    insertChecker.checkSuccessor(site, getMembership(site), entry.membership());
     Member previous = memberships.set(site, entry.membership()).getMember(site);
     if (member.incarnation() > previous.incarnation()) {
       timelines.values().forEach(timeline -> timeline.startRebuild(site));
