@@ -19,7 +19,8 @@ public final class Ports {
 
   // All ranges end below 16,384: some systems assign ephemeral ports from there up.
   private static final int FIRST_SEARCH_PORT = 9_000;
-  private static final int SEARCH_RANGE_COUNT = 10;
+  private static final int SEARCH_PORT_COUNT = 5_000;
+  private static final int SEARCH_RANGE_COUNT = SEARCH_PORT_COUNT / ClusterPlanner.MAX_PORT_COUNT;
 
   private Ports() {}
 
