@@ -96,6 +96,18 @@ final class ClusterSelector {
             : config.getSite(SiteNames.findSite(config.getSiteNames(), siteName)));
   }
 
+  /** Returns the sites that {@code --site} lists, for a command that connects to the other ones. */
+  List<String> readSiteNames() throws IOException {
+    if (siteName == null || addresses != null || (directory == null) == (configFile == null)) {
+      throw new ParameterException(
+          spec.commandLine(), "Specify --site, and either --directory or --config");
+    }
+    List<String> names = readConfig().orElseThrow().getSiteNames();
+    return Stream.of(siteName.split(",", -1))
+        .map(name -> names.get(SiteNames.findSite(names, name.strip())))
+        .toList();
+  }
+
   /** Returns false if the options leave the site to the default. */
   boolean namesSite() {
     return siteName != null || addresses != null;

@@ -5,6 +5,7 @@ import io.lineal.cluster.SiteAdmin;
 import io.lineal.cluster.SiteReport;
 import io.lineal.cluster.SiteReport.Loss;
 import io.lineal.cluster.SiteReport.PartitionReport;
+import io.lineal.cluster.TakeoverReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,14 +17,15 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "site",
-    description = "Adds, removes, drains and rebuilds sites.",
+    description = "Adds, removes, drains, rebuilds and takes over sites.",
     subcommands = {
       SiteCommand.Status.class,
       SiteMembershipCommand.Add.class,
       SiteMembershipCommand.Remove.class,
       SiteCommand.Drain.class,
       SiteCommand.Undrain.class,
-      SiteCommand.Rebuild.class
+      SiteCommand.Rebuild.class,
+      SiteTakeoverCommand.class
     })
 final class SiteCommand {
   private SiteCommand() {}
@@ -101,15 +103,18 @@ final class SiteCommand {
               partition.partition(),
               partition.state(),
               partition.insertSite() == null ? "" : "  inserts at " + partition.insertSite()));
-      partition.losses().forEach(loss -> lines.add(formatLoss(loss)));
+      partition.losses().forEach(loss -> lines.add("    rebuilt; " + formatLoss(loss)));
+      for (TakeoverReport takeover : partition.takeovers()) {
+        lines.add("    " + takeover.step() + "  " + SiteTakeoverCommand.formatReport(takeover));
+      }
     }
     return lines;
   }
 
-  private static String formatLoss(Loss loss) {
+  static String formatLoss(Loss loss) {
     return String.format(
         Locale.ROOT,
-        "    rebuilt; its writes after sequence %d%s may be lost",
+        "its writes after sequence %d%s may be lost",
         loss.afterSequence(),
         loss.afterTime() == null ? "" : " (" + loss.afterTime() + ")");
   }

@@ -7,7 +7,6 @@ import io.lineal.cluster.SiteReport.State;
 import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +39,8 @@ public final class SiteAdmin {
       List<Integer> awaitedSites,
       List<Integer> activeSites,
       List<Integer> inactiveSites,
-      List<LostRange> lostRanges) {}
+      List<LostRange> lostRanges,
+      TakeoverStatus takeover) {}
 
   private record LostRange(long lastSequence, long lastCommitMillis) {}
 
@@ -135,7 +135,7 @@ public final class SiteAdmin {
     List<State> states = report.partitions().stream().map(PartitionReport::state).toList();
     if (states.contains(State.RETIRED)) {
       throw new IOException(
-          "the disks of %s are from before its last rebuild".formatted(report.site()));
+          "the disks of %s are from before its last rebuild or takeover".formatted(report.site()));
     }
     if (states.contains(State.EXHAUSTED)) {
       throw new IOException(
@@ -155,7 +155,7 @@ public final class SiteAdmin {
         .filter(replica -> replica.leader || replica.siteCondition.state == State.LOST)
         .max(Comparator.comparing(ReplicaStatus::leader).thenComparingLong(ReplicaStatus::epoch))
         .map(replica -> describeCondition(partition, replica.siteCondition))
-        .orElse(new PartitionReport(partition, State.LEADERLESS, null, 0, List.of(), List.of()));
+        .orElse(PartitionReport.createLeaderless(partition));
   }
 
   private PartitionReport describeCondition(int partition, Condition condition) {
@@ -165,14 +165,11 @@ public final class SiteAdmin {
         condition.state.isServing() ? client.getSiteName(condition.insertSite) : null,
         condition.progress,
         condition.awaitedSites.stream().map(client::getSiteName).toList(),
-        condition.lostRanges.stream().map(SiteAdmin::describeLoss).toList());
-  }
-
-  private static Loss describeLoss(LostRange range) {
-    return new Loss(
-        range.lastSequence,
-        range.lastCommitMillis == 0
-            ? null
-            : Instant.ofEpochMilli(range.lastCommitMillis).toString());
+        condition.lostRanges.stream()
+            .map(range -> Loss.create(range.lastSequence, range.lastCommitMillis))
+            .toList(),
+        condition.takeover.heardSites().stream().map(client::getSiteName).toList(),
+        condition.takeover.createReports(partition, client::getSiteName),
+        condition.takeover.describeRefusal(client::getSiteName));
   }
 }

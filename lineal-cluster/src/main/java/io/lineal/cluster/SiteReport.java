@@ -1,6 +1,7 @@
 package io.lineal.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,8 @@ public record SiteReport(
    * @param progress the completed fraction of a drain or a rebuild
    * @param awaitedSites the other sites without which the state does not advance
    * @param losses one for each rebuild, oldest first
+   * @param heardSites the other sites that were in contact too recently to be taken over
+   * @param takeoverRefusal why the last order to take sites over was refused; null if it was not
    */
   public record PartitionReport(
       int partition,
@@ -57,14 +60,29 @@ public record SiteReport(
       @Nullable String insertSite,
       double progress,
       List<String> awaitedSites,
-      List<Loss> losses) {}
+      List<Loss> losses,
+      List<String> heardSites,
+      List<TakeoverReport> takeovers,
+      @Nullable String takeoverRefusal) {
+    static PartitionReport createLeaderless(int partition) {
+      return new PartitionReport(
+          partition, State.LEADERLESS, null, 0, List.of(), List.of(), List.of(), List.of(), null);
+    }
+  }
 
   /**
-   * The writes that a rebuild may have lost: those that the site committed after both bounds.
+   * The writes that a rebuild or a takeover may have lost: those that the site committed after both
+   * bounds.
    *
    * @param afterTime on the lost site's clock; null if no such time is known
    */
-  public record Loss(long afterSequence, @Nullable String afterTime) {}
+  public record Loss(long afterSequence, @Nullable String afterTime) {
+    public static Loss create(long lastSequence, long lastCommitMillis) {
+      return new Loss(
+          lastSequence,
+          lastCommitMillis == 0 ? null : Instant.ofEpochMilli(lastCommitMillis).toString());
+    }
+  }
 
   public boolean hasPartitionIn(State state) {
     return partitions.stream().anyMatch(partition -> partition.state == state);

@@ -3,6 +3,7 @@ package io.lineal.core;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.Membership;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
@@ -239,6 +240,7 @@ public final class PartitionReplica implements Replica {
   private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.SiteStatus status) {
       incarnationGuard.handleStatus(status);
+      partition.state().boundUnknownCopies(status.site(), status.membership(), status.appended());
     } else if (message instanceof Message.MembershipReply reply) {
       incarnationGuard.handleReply(reply);
     } else if (message instanceof Message.MembershipRequest request
@@ -309,9 +311,21 @@ public final class PartitionReplica implements Replica {
     }
     role.tick();
     copyReceiver.tick();
+    checkpointTakeover();
     partition.checkpointer().tick();
     if (announcedReadable != isReadable() || announcedHealthy != isHealthy()) {
       announceRouting();
+    }
+  }
+
+  /** B9: imports by reference cannot be fetched again from a site that was taken over. */
+  private void checkpointTakeover() {
+    Membership membership = partition.state().getMembership();
+    if (!host.settings().importsByValue()
+        && !membership.hasPassedLostRanges(partition.getCheckpoint().cursor())
+        && membership.hasPassedLostRanges(partition.state().getProgress().cursor())
+        && !membership.getSuccession().getLostSites().isEmpty()) {
+      partition.requestCheckpoint();
     }
   }
 

@@ -2,6 +2,7 @@ package io.lineal.core;
 
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.SiteSet;
 
 /** An operator's order to a site. A replica ignores one that does not apply to its state. */
 public sealed interface SiteCommand {
@@ -29,4 +30,7 @@ public sealed interface SiteCommand {
    * {@code homeSite} is {@link InsertRecord#NO_HOME_SITE}. Any site takes this order.
    */
   record SetPrefix(KeyPrefix prefix, int homeSite) implements SiteCommand {}
+
+  /** K1: declares {@code lostSites} lost. Any surviving site takes this order. */
+  record Takeover(SiteSet lostSites) implements SiteCommand {}
 }

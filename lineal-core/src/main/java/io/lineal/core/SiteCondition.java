@@ -26,12 +26,21 @@ public record SiteCondition(
     List<LostRange> lostRanges,
     RestorePhase restorePhase,
     List<Integer> activeSites,
-    List<Integer> inactiveSites) {
+    List<Integer> inactiveSites,
+    TakeoverCondition takeover) {
 
   /** The condition of a replica that is not running. */
   public static final SiteCondition UNKNOWN =
       new SiteCondition(
-          State.JOINING, -1, 0, List.of(), List.of(), RestorePhase.NONE, List.of(), List.of());
+          State.JOINING,
+          -1,
+          0,
+          List.of(),
+          List.of(),
+          RestorePhase.NONE,
+          List.of(),
+          List.of(),
+          TakeoverCondition.UNKNOWN);
 
   /** The phases of a {@link Member}, and those that a replica derives from them. */
   public enum State {
@@ -64,7 +73,7 @@ public record SiteCondition(
           case SERVING -> getServingState(membership, member);
           case EXPORTING -> State.EXPORTING;
           case REBUILDING -> State.REBUILDING;
-          case RETIRED -> State.RETIRED;
+          case RETIRED, FENCED, TAKEN_OVER -> State.RETIRED;
         };
     return new SiteCondition(
         state,
@@ -74,7 +83,8 @@ public record SiteCondition(
         membership.lostRanges().stream().filter(range -> range.site() == site).toList(),
         membership.getRestorePhase(),
         membership.getActiveSites(SiteSet.EMPTY).toList(),
-        membership.getInactiveSites().toList());
+        membership.getInactiveSites().toList(),
+        TakeoverCondition.UNKNOWN);
   }
 
   private static State getServingState(Membership membership, Member member) {
@@ -96,7 +106,8 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         activeSites,
-        inactiveSites);
+        inactiveSites,
+        takeover);
   }
 
   public SiteCondition withProgress(double newProgress, List<Integer> newAwaitedSites) {
@@ -108,7 +119,21 @@ public record SiteCondition(
         lostRanges,
         restorePhase,
         activeSites,
-        inactiveSites);
+        inactiveSites,
+        takeover);
+  }
+
+  public SiteCondition withTakeover(TakeoverCondition newTakeover) {
+    return new SiteCondition(
+        state,
+        insertSite,
+        progress,
+        awaitedSites,
+        lostRanges,
+        restorePhase,
+        activeSites,
+        inactiveSites,
+        newTakeover);
   }
 
   /** Returns why the partition answers no request at this site, or an empty string. */
@@ -124,7 +149,7 @@ public record SiteCondition(
           "this site has lost the partition's data, and no versions are left for a rebuild";
       case EXPORTING -> "sending the log to the other sites before the rebuild";
       case REBUILDING -> "rebuilding from the other sites";
-      case RETIRED -> "these disks are from before a rebuild of this site";
+      case RETIRED -> "these disks are from before a rebuild or takeover of this site";
     };
   }
 }

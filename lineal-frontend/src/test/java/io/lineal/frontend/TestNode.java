@@ -11,6 +11,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.TakeoverCondition;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.monitor.ReplicaLatencies;
@@ -195,7 +196,8 @@ public final class TestNode implements NodeView, AutoCloseable {
                 List.of(),
                 RestorePhase.NONE,
                 List.of(),
-                List.of()),
+                List.of(),
+                TakeoverCondition.UNKNOWN),
             List.of());
     return CompletableFuture.completedFuture(
         new NodeStatus(

@@ -7,6 +7,7 @@ import io.lineal.config.Units;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.NodeView;
@@ -136,6 +137,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     }
     if (words.size() == 2 && words.getFirst().equals("remove-prefix")) {
       return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), InsertRecord.NO_HOME_SITE);
+    }
+    if (words.size() > 1 && words.getFirst().equals("take-over-sites")) {
+      List<String> names = monitor.getView().topology().siteNames();
+      return new SiteCommand.Takeover(
+          SiteSet.of(words.stream().skip(1).map(name -> SiteNames.findSite(names, name)).toList()));
     }
     return SITE_COMMANDS.get(words);
   }

@@ -22,6 +22,7 @@ final class Cluster {
   final Operator operator;
   final PrefixOperator prefixOperator;
   final SiteChanger siteChanger;
+  final TakeoverOperator takeoverOperator;
   final Prober prober = new Prober(this);
 
   /** The nodes of the sites that take part in the cluster. */
@@ -48,6 +49,7 @@ final class Cluster {
     sites.stream().forEach(this::startNodes);
     this.operator = new Operator(this);
     this.prefixOperator = new PrefixOperator(this);
+    this.takeoverOperator = new TakeoverOperator(this);
     this.siteChanger = new SiteChanger(this);
   }
 

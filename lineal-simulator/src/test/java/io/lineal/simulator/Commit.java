@@ -1,7 +1,9 @@
 package io.lineal.simulator;
 
 import io.lineal.protocol.Bytes;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A version with its origin. A rebuild can give a version a second successor (F8). */
@@ -15,8 +17,16 @@ final class Commit {
   final long sequence;
   final long commitMillis;
 
-  /** Null if a drain or a rebuild made the version. */
+  /** Null if a drain, a rebuild or a takeover made the version. */
   final @Nullable Write write;
+
+  /** The commit's own ID, and one for each reissue of its version. */
+  final Set<MutationId> ids = new HashSet<>();
+
+  /**
+   * An origin and a sequence. Only in a takeover is {@code author} another site than the origin.
+   */
+  record MutationId(int origin, long sequence, int author) {}
 
   Commit(
       Version version,
@@ -32,6 +42,14 @@ final class Commit {
     this.sequence = sequence;
     this.commitMillis = commitMillis;
     this.write = write;
+  }
+
+  boolean hasId(int idOrigin, long idSequence) {
+    return ids.stream().anyMatch(id -> id.origin() == idOrigin && id.sequence() == idSequence);
+  }
+
+  boolean isReissue() {
+    return commitMillis == Long.MAX_VALUE;
   }
 
   /** Returns true if {@code other} is this commit or one that it builds on. */

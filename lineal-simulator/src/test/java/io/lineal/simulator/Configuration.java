@@ -53,7 +53,9 @@ record Configuration(
   }
 
   static Configuration draw(Environment environment) {
-    int siteCount = environment.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 3, 4, 5));
+    int siteCount =
+        Integer.getInteger(
+            "simulator.siteCount", environment.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 3, 4, 5)));
     List<Integer> replicaCounts =
         Stream.generate(() -> environment.drawElement(List.of(1, 1, 2, 2, 2, 3)))
             .limit(siteCount)

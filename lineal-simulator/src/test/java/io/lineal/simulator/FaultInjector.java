@@ -121,20 +121,29 @@ final class FaultInjector {
           if (!canLoseSite(site)) {
             return;
           }
-          environment.trace("site %d is destroyed", site);
-          wipeStorageNodes(site);
-          cluster.getNodes(site).forEach(oldDisks::remove);
-          cluster.replaceLog(site);
-          exportsLog = false;
-          // B4: replicas that forget the site's last mutations wait for them until the rebuild.
-          double crashProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
-          for (Node node : cluster.nodes) {
-            if (environment.drawBoolean(crashProbability)) {
-              scheduleFault(
-                  environment.drawDuration(MILLISECOND, 2 * SECOND), () -> crashNode(node));
-            }
-          }
+          wipeSite(site);
+          cluster.operator.rebuild(site);
+          crashRandomNodes(2 * SECOND);
         });
+  }
+
+  /** Restarts {@code site} with an empty queue and empty disks. */
+  void wipeSite(int site) {
+    environment.trace("site %d is destroyed", site);
+    wipeStorageNodes(site);
+    cluster.getNodes(site).forEach(oldDisks::remove);
+    cluster.replaceLog(site);
+    exportsLog = false;
+  }
+
+  /** B4: replicas that forget a lost site's last mutations cannot fetch them again. */
+  void crashRandomNodes(long maxDelayNanos) {
+    double crashProbability = environment.drawElement(List.of(0.0, 0.5, 1.0));
+    for (Node node : cluster.nodes) {
+      if (environment.drawBoolean(crashProbability)) {
+        scheduleFault(environment.drawDuration(MILLISECOND, maxDelayNanos), () -> crashNode(node));
+      }
+    }
   }
 
   /** F8: destroys the disks of all storage nodes of {@code site}, and keeps its queue. */
@@ -145,6 +154,7 @@ final class FaultInjector {
         && isLogExportable(site)) {
       environment.trace("site %d loses its storage disks", site);
       wipeStorageNodes(site);
+      cluster.operator.rebuild(site);
       exportsLog = true;
     }
   }
@@ -152,6 +162,11 @@ final class FaultInjector {
   /** Only one site at a time can be rebuilt, and none before the cluster has formed. */
   private boolean canLoseSite(int site) {
     int lostSite = cluster.operator.getLostSite();
+    if (!cluster.getActiveSites().contains(site)
+        || !cluster.takeoverOperator.isFinalized()
+        || !cluster.takeoverOperator.isDurable()) {
+      return false;
+    }
     return lostSite == site
         || (lostSite == Operator.NO_SITE
             && cluster.timelines.getOwnMember(site).isAdmitted()
@@ -187,7 +202,6 @@ final class FaultInjector {
       node.replaceDisk(new SimulatedDisk());
     }
     lastDiskLosses.remove(site);
-    cluster.operator.rebuild(site);
   }
 
   /** Ends every fault now. A node that is still stopping restarts as soon as it has exited. */
@@ -372,7 +386,16 @@ final class FaultInjector {
     scheduleFault(environment.random.nextLong(15 * SECOND, 30 * SECOND), crashSite);
   }
 
-  private void scheduleFault(long delayNanos, Runnable fault) {
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Runs {@code heal} after {@code durationNanos}, or when all faults end. */
+  void scheduleHeal(long durationNanos, Runnable heal) {
+    scheduleRepair(Fault.SITE_CUT, durationNanos, heal);
+  }
+
+  void scheduleFault(long delayNanos, Runnable fault) {
     environment.loop.schedule(
         delayNanos,
         () -> {

@@ -34,7 +34,10 @@ final class FeedConsumer {
   /** W4: the first cursor with which each watermark was reached. */
   private final NavigableMap<Long, SequenceVector> cursorsByWatermark = new TreeMap<>();
 
-  /** W4: by site, the last watermark before its first drain. Later ones may leave it out. */
+  /**
+   * W4: by site, the last watermark before its first drain or takeover. Later ones may leave it
+   * out.
+   */
   private final Map<Integer, Long> watermarksBeforeDrain = new TreeMap<>();
 
   private @Nullable FeedCursor position;
@@ -53,7 +56,9 @@ final class FeedConsumer {
     schedulePull(environment.drawDuration(MILLISECOND, maxDelay));
   }
 
-  /** The replicas must have converged. Site 0 has the earliest clock, and so the watermark. */
+  /**
+   * The replicas must have converged. The first site has the earliest clock, and so the watermark.
+   */
   void checkContents() {
     Map<Key, Long> expectedVersions = new TreeMap<>();
     for (Key key : cluster.timelines.getKeys()) {
@@ -62,7 +67,8 @@ final class FeedConsumer {
     current = false;
     schedulePull(0);
     long nowMillis =
-        Configuration.getWallOriginMillis(0) + environment.loop.getNanos() / MILLISECOND;
+        Configuration.getWallOriginMillis(cluster.getActiveSites().toList().getFirst())
+            + environment.loop.getNanos() / MILLISECOND;
     require(
         environment.loop.runUntil(() -> current && watermarkMillis >= nowMillis, CATCH_UP_TIMEOUT),
         "feed stalled",
@@ -192,10 +198,11 @@ final class FeedConsumer {
     position = FeedCursor.parse(page.position(), 0, 1);
     environment.trace("%s moves the feed to %s", node, position);
     environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
-    current = page.current();
+    current = page.current() && cluster.getActiveSites().contains(node.site);
     for (int origin = 0; origin < cluster.getSiteCount(); origin++) {
       if (cluster.timelines.getMembership(node.site).getMember(origin).isDrained()
-          || cluster.timelines.getMembership(origin).getMember(origin).isDrained()) {
+          || cluster.timelines.getMembership(origin).getMember(origin).isDrained()
+          || cluster.timelines.getMembership(node.site).getMember(origin).isDeclaredLost()) {
         watermarksBeforeDrain.putIfAbsent(origin, watermarkMillis);
       }
     }
@@ -208,7 +215,9 @@ final class FeedConsumer {
       long previous = getVersion(entry.key());
       boolean isSnapshot = entry.kind() == ChangePage.Kind.SNAPSHOT;
       require(
-          isSnapshot ? inSnapshot && version >= previous : isSuccessor(version, previous),
+          isSnapshot
+              ? inSnapshot && version >= previous
+              : isSuccessor(version, previous) || followsInherited(entry.key(), version, previous),
           "feed order",
           "%s of %s has version %d after %d",
           entry.kind(),
@@ -225,6 +234,14 @@ final class FeedConsumer {
 
   private static boolean isSuccessor(long version, long previous) {
     return previous == 0 ? version % Membership.VERSION_STEP == 1 : version == previous + 1;
+  }
+
+  /** K7: returns true if {@code version} is the first write to the inherited {@code previous}. */
+  private boolean followsInherited(Key key, long version, long previous) {
+    Commit commit = cluster.timelines.getTimeline(key).getCommit(version);
+    return commit.previous != null
+        && commit.previous.version.number() == previous
+        && commit.previous.version.masterSite() != commit.origin;
   }
 
   private byte[] applyDelta(ChangePage.Entry delta) {

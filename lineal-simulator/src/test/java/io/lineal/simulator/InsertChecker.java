@@ -44,7 +44,7 @@ final class InsertChecker {
     // A1: a new log, which has served nothing, replaces its table by that of the other sites.
     boolean hasJoined =
         previous.getMember(site).phase() == Phase.JOINING
-            && (next.getMember(site).phase() == Phase.COPYING || next.getMember(site).isServing());
+            && next.getMember(site).phase() != Phase.JOINING;
     if (!hasJoined) {
       compareTables(previous.insertTable(), next.insertTable());
     }

@@ -169,6 +169,14 @@ final class LivenessChecker {
         key -> isInTransit(key) || isMasterLogFull(key));
   }
 
+  /** F10: a site that was taken over answers nothing once it reaches another one. */
+  void checkRetired(int site) {
+    waitUntil(
+        "lost site does not retire",
+        RECOVERY_TIMEOUT,
+        () -> cluster.getNodes(site).stream().noneMatch(node -> node.getStatus().readable()));
+  }
+
   void checkKeysWritable() {
     checkKeysServed(
         "not writable",

@@ -86,7 +86,7 @@ final class MembershipChecker {
         .isEmpty();
   }
 
-  private SequenceVector getLogged(int site) {
+  SequenceVector getLogged(int site) {
     return loggedBySite.getOrDefault(site, new SequenceVector());
   }
 }

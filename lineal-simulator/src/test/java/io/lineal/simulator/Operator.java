@@ -55,6 +55,7 @@ final class Operator {
   boolean isIdle() {
     return lostSite == NO_SITE
         && cluster.siteChanger.isIdle()
+        && cluster.takeoverOperator.isIdle()
         && cluster.getActiveSites().stream()
             .boxed()
             .flatMap(site -> cluster.timelines.getMembership(site).members().stream())
@@ -93,14 +94,20 @@ final class Operator {
 
   /** M6: a site that reports the end of its drain masters nothing. */
   private void checkDrain(int site) {
-    if (!isDrained(site)) {
+    if (!isDrained(site) || cluster.takeoverOperator.getLostSites().contains(site)) {
       return;
     }
     environment.count(Coverage.DRAINED);
     for (Key key : cluster.timelines.getKeys()) {
       Version latest = cluster.timelines.getLatest(key);
       require(
-          latest.number() == 0 || latest.masterSite() != site,
+          latest.number() == 0
+              || cluster
+                      .timelines
+                      .getMembership(site)
+                      .getSuccession()
+                      .resolveMaster(latest.masterSite())
+                  != site,
           "drained site masters a key",
           "%s is at %s",
           key,

@@ -125,7 +125,7 @@ final class ReplyChecker {
             Math.max(request.deadlineNanos(), environment.loop.getNanos()) + MAX_REPLY_DELAY,
             nodeFloors.getOrDefault(new Scope(node.id, key), 0L),
             siteFloors.getOrDefault(new Scope(node.site, key), 0L),
-            timelines.getLatest(key).number());
+            isTakenOver(node) ? 0 : timelines.getLatest(key).number());
     unanswered.add(attempt);
     return attempt;
   }
@@ -158,6 +158,14 @@ final class ReplyChecker {
     if (reply.status() == Status.VERSION_NOT_FOUND) {
       environment.count(Coverage.VERSION_NOT_FOUND);
       timelines.checkHeader(key, reply.record());
+      require(
+          reply.getVersion() == 0
+              || isTakenOver(attempt.node)
+              || !timelines.getTimeline(key).isLost(read.minVersion()),
+          "lost version not passed",
+          "%s got %s",
+          read,
+          reply);
       requireAtLeast("existing version not found", key, read.minVersion() - 1, attempt.latestFloor);
     }
     if (reply.status() != Status.OK) {
@@ -182,6 +190,12 @@ final class ReplyChecker {
   }
 
   private void checkWrite(Attempt attempt, Write write, Reply reply) {
+    if (reply.status() == Status.OK
+        && isTakenOver(attempt.node)
+        && write.version != reply.getVersion()) {
+      checkLostAcknowledgement(write, reply);
+      return;
+    }
     switch (reply.status()) {
       case OK -> checkAcknowledgement(attempt, write, reply);
       case UNKNOWN -> {}
@@ -191,6 +205,28 @@ final class ReplyChecker {
       }
       default -> checkRefusal(write, reply);
     }
+  }
+
+  /**
+   * F6: a site that is cut off cannot tell that it was taken over, and answers from its own log.
+   */
+  private boolean isTakenOver(Node node) {
+    return timelines.takeoverChecker.isTakenOver(node.site);
+  }
+
+  private void checkLostAcknowledgement(Write write, Reply reply) {
+    require(
+        write.lostVersions.contains(reply.getVersion()),
+        "acknowledged but not committed",
+        "%s got %s",
+        write,
+        reply);
+    require(
+        write.request.siteCount() <= timelines.takeoverChecker.countTakenOverSites(),
+        "multi-site write lost",
+        "%s got %s",
+        write,
+        reply);
   }
 
   private void checkAcknowledgement(Attempt attempt, Write write, Reply reply) {
@@ -269,7 +305,7 @@ final class ReplyChecker {
         write,
         version);
     require(
-        !write.isCommitted() || write.version > version.number(),
+        !write.isCommitted() || write.version > version.number() || isTakenOver(attempt.node),
         "duplicate not detected",
         "%s committed version %d, and then got %s",
         write,

@@ -120,6 +120,15 @@ final class SimulatedNetwork {
         new Connection(source.id, target.id, lane), environment.loop.getNanos() + nanos, Math::max);
   }
 
+  /** Holds back the mutations that one site sends to another, but not its replies. */
+  void stallStreams(int sourceSite, int targetSite, long nanos) {
+    for (Node source : nodes) {
+      nodes.stream()
+          .filter(target -> source.site == sourceSite && target.site == targetSite)
+          .forEach(target -> stallLane(source, target, Transport.Lane.STREAM, nanos));
+    }
+  }
+
   Runnable isolateSite(int site) {
     return cutLinks((source, target) -> (source.site == site) != (target.site == site), false);
   }

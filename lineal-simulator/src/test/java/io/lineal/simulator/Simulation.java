@@ -17,10 +17,14 @@ final class Simulation {
   private static final double PREFIX_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.prefixProbability", "0.25"));
 
+  private static final double TAKEOVER_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.takeoverProbability", "0.25"));
+
   private final Environment environment;
   private final Cluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
+  private final TakeoverInjector takeovers;
   private final LivenessChecker liveness;
   private final FeedConsumer feedConsumer;
   private int targetedFaultBudget;
@@ -33,14 +37,19 @@ final class Simulation {
     Client client = new Client(cluster);
     workload = new Workload(cluster, client);
     faults = new FaultInjector(cluster);
+    takeovers = new TakeoverInjector(cluster, faults, workload);
     liveness = new LivenessChecker(cluster, client);
     feedConsumer = new FeedConsumer(cluster);
   }
 
   /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
   void run() {
+    boolean takesSitesOver =
+        cluster.getSiteCount() > 1 && environment.drawBoolean(TAKEOVER_PROBABILITY);
     boolean isLongRun = environment.drawBoolean(0.4);
-    long durationNanos = environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1);
+    long durationNanos =
+        environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1)
+            + (takesSitesOver ? 40 * SECOND : 0);
     boolean losesSites = environment.drawBoolean(SITE_LOSS_PROBABILITY);
     if (losesSites) {
       scheduleSiteLosses(durationNanos);
@@ -56,8 +65,12 @@ final class Simulation {
     if (environment.drawBoolean(PREFIX_PROBABILITY)) {
       schedulePrefixChanges(durationNanos);
     }
+    if (takesSitesOver) {
+      scheduleTakeovers(durationNanos);
+    }
     runFaultPhase(durationNanos);
     if (!losesSites
+        && !takesSitesOver
         && cluster.siteChanger.isIdle()
         && haveSitesJoined()
         && cluster.getActiveSites().size() > 1
@@ -73,6 +86,10 @@ final class Simulation {
     environment.trace("all faults end");
     faults.repairAll();
     liveness.checkSitesServing();
+    if (takesSitesOver) {
+      liveness.checkConvergence();
+      takeovers.rejoinSomeSites(liveness);
+    }
     liveness.checkConvergence();
     liveness.checkPrefixesAtHome();
     liveness.checkPrefixesServeAlone();
@@ -128,6 +145,14 @@ final class Simulation {
           });
       environment.loop.schedule(
           startNanos + 100 * MILLISECOND, () -> cluster.prefixOperator.setRandomHomeSite(prefix));
+    }
+  }
+
+  private void scheduleTakeovers(long durationNanos) {
+    for (int lossCount = environment.random.nextInt(1, 6); lossCount > 0; lossCount--) {
+      environment.loop.schedule(
+          environment.random.nextLong(SECOND, durationNanos - 10 * SECOND),
+          takeovers::startRandomLoss);
     }
   }
 

@@ -35,6 +35,10 @@ final class SiteChanger {
         && cluster.timelines.getOwnMember(site).isServing();
   }
 
+  boolean isLeaving(int site) {
+    return leavingSites.contains(site);
+  }
+
   boolean hasRemainingSiteBesides(int site) {
     return cluster.getActiveSites().without(site).stream().anyMatch(this::isRemaining);
   }
@@ -42,7 +46,9 @@ final class SiteChanger {
   /** Changes may overlap, and a configuration may still list former sites, or a future one. */
   void startRandomChange() {
     int site = cluster.drawSite();
-    if (environment.random.nextBoolean() && hasRemainingSiteBesides(site)) {
+    if (environment.random.nextBoolean()
+        && cluster.takeoverOperator.isFinalized()
+        && hasRemainingSiteBesides(site)) {
       removeSite(site);
     } else if (isRemaining(site)) {
       cluster.setSurplusSites(

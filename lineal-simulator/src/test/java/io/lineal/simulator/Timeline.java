@@ -5,9 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LostRange;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One key's versions, and the sites whose queues have them. */
@@ -118,14 +123,65 @@ final class Timeline {
     return lostCount;
   }
 
-  private void checkLoss(Commit lost, LostRange range) {
+  Collection<Commit> getCommits() {
+    return commits.values();
+  }
+
+  /** Continues from the highest version that survives, and returns how many that gives up. */
+  int finishTakeover(
+      Predicate<Commit.MutationId> survives, List<LostRange> ranges, SiteSet survivors) {
+    Commit kept =
+        commits.values().stream()
+            .filter(commit -> commit.ids.stream().anyMatch(survives))
+            .max(Comparator.comparingLong(commit -> commit.version.number()))
+            .orElse(Commit.NEVER_EXISTED);
+    int lostCount = 0;
+    for (Commit lost = latest; !kept.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
+      checkReported(lost, ranges);
+      lostCount++;
+    }
+    for (int site : survivors.toList()) {
+      require(
+          kept.descendsFrom(getCommit(loggedVersions[site])) || isLost(loggedVersions[site]),
+          "shipped write lost",
+          "%s continues from %s, but site %d has logged version %d",
+          key,
+          kept,
+          site,
+          loggedVersions[site]);
+    }
+    latest = kept;
+    commits.values().forEach(this::updateWrite);
+    return lostCount;
+  }
+
+  /** A client may repeat a lost write at a surviving site. */
+  private void updateWrite(Commit commit) {
+    Write write = commit.write;
+    if (write != null && latest.descendsFrom(commit)) {
+      write.version = commit.version.number();
+    } else if (write != null && write.version == commit.version.number()) {
+      write.lostVersions.add(write.version);
+      write.version = 0;
+    }
+  }
+
+  private void checkReported(Commit lost, List<LostRange> ranges) {
     require(
-        range.contains(lost.origin, lost.sequence) && lost.commitMillis >= range.lastCommitMillis(),
+        ranges.stream()
+            .anyMatch(
+                range ->
+                    range.contains(lost.origin, lost.sequence)
+                        && lost.commitMillis >= range.lastCommitMillis()),
         "loss not reported",
         "%s lost %s, which is outside %s",
         key,
         lost,
-        range);
+        ranges);
+  }
+
+  private void checkLoss(Commit lost, LostRange range) {
+    checkReported(lost, List.of(range));
     require(
         lost.write == null || !lost.write.acknowledged || lost.write.request.siteCount() < 2,
         "multi-site write lost",

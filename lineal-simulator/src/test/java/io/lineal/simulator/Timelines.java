@@ -12,6 +12,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.format.Succession;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -28,10 +29,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Each key's committed writes in version order, taken from the logs as their entries commit. */
 final class Timelines {
   final MembershipChecker membershipChecker = new MembershipChecker(this);
+
+  final TakeoverChecker takeoverChecker;
 
   private final Environment environment;
   private final InsertChecker insertChecker;
@@ -44,6 +49,7 @@ final class Timelines {
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
     this.insertChecker = new InsertChecker(environment);
+    this.takeoverChecker = new TakeoverChecker(environment, this);
     this.siteCount = siteCount;
     this.memberships =
         new ArrayList<>(
@@ -95,7 +101,8 @@ final class Timelines {
   }
 
   InsertRecord getInsertRecord(Key key) {
-    return memberships.stream()
+    return SiteSet.select(site -> !takeoverChecker.isTakenOver(site)).stream()
+        .mapToObj(memberships::get)
         .map(membership -> InsertChecker.findRecord(membership.insertTable(), key.toString()))
         .max(Comparator.comparingLong(InsertRecord::version))
         .orElseThrow();
@@ -144,16 +151,23 @@ final class Timelines {
       timelines.values().forEach(timeline -> timeline.startRebuild(site));
     }
     for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
-      recordChange(site, member, changes.next());
+      // An entry can have mutations that were ordered just before the site retired.
+      recordChange(
+          site, member.phase() == Member.Phase.RETIRED ? previous : member, changes.next());
     }
     membershipChecker.recordEntry(site, previous, entry);
+    takeoverChecker.recordEntry(site, entry.membership());
     if (!member.equals(previous)) {
       environment.trace("site %d commits %s", site, member);
     }
     if (member.phase() == Member.Phase.EXPORTING) {
       salvagedSites.add(site);
-    } else if (member.isServing() && previous.phase() == Member.Phase.REBUILDING) {
-      finishRebuild(entry.membership().lostRanges().getLast());
+    } else if (member.isServing()
+        && previous.phase() == Member.Phase.REBUILDING
+        && !takeoverChecker.isTakenOver(site)) {
+      LostRange range = entry.membership().findLostRange(site, member.incarnation());
+      // A site that rejoins reports no range, and so must lose nothing.
+      finishRebuild(range == null ? new LostRange(site, 0, 0, 0, LostRange.Kind.REBUILD) : range);
     }
   }
 
@@ -175,29 +189,118 @@ final class Timelines {
         change.getNextMasterSite());
     if (change.getOrigin() == site && change.isMutation()) {
       require(member.isServing(), "commit before the rebuild", "site %d is %s", site, member);
-      extendTimeline(key, change);
-    } else if (change.getOrigin() == site && change.getSequence() == member.getBaseSequence()) {
-      recordReissue(getTimeline(key), change, member.incarnation());
+      if (takeoverChecker.isTakenOver(site)) {
+        addLostCommit(key, change);
+      } else {
+        extendTimeline(key, change);
+      }
+      recordId(site, change);
+    } else if (isReissue(site, change)) {
+      recordReissue(site, getTimeline(key), change);
+      recordId(site, change);
     }
     getTimeline(key).recordLogged(site, change);
   }
 
-  private void recordReissue(Timeline timeline, Change copy, int incarnation) {
+  private void recordId(int site, Change change) {
+    getTimeline(change.getKey())
+        .getCommit(change.getVersion())
+        .ids
+        .add(new Commit.MutationId(change.getOrigin(), change.getSequence(), site));
+  }
+
+  private boolean isReissue(int site, Change change) {
+    Member origin = getMembership(site).getMember(change.getOrigin());
+    return change.getOrigin() == site
+        ? change.getSequence() == origin.getBaseSequence()
+        : origin.isDeclaredLost() && change.getSequence() >= origin.getBaseSequence();
+  }
+
+  private void recordReissue(int site, Timeline timeline, Change copy) {
     long number = copy.getVersion();
     if (timeline.hasVersion(number)) {
       environment.count(Coverage.REISSUE_OF_MOVED_RECORD);
     } else {
-      Commit base = timeline.getCommit(number - incarnation * Membership.VERSION_STEP);
+      Commit base =
+          findCommit(
+              copy,
+              commit ->
+                  commit.version.number() + computeReissueIncrease(site, copy, commit.version)
+                      == number);
       timeline.addCommit(
           new Commit(
-              base.version.withNumber(number),
+              base.version.moveTo(copy.getNextMasterSite()).withNumber(number),
               base,
               copy.getOrigin(),
               copy.getSequence(),
               Long.MAX_VALUE,
               null));
+      environment.count(Coverage.RAISE_ABOVE_LOST_IMPORTS, copy.getOrigin() == site ? 0 : 1);
     }
-    timeline.recordReissue(number);
+    if (copy.getOrigin() == site && !takeoverChecker.isTakenOver(site)) {
+      timeline.recordReissue(number);
+    }
+  }
+
+  private long computeReissueIncrease(int site, Change copy, Version base) {
+    Succession succession = getMembership(site).getSuccession();
+    if (succession.resolveMaster(base.masterSite()) == site) {
+      return base.masterSite() == site
+          ? getOwnMember(site).incarnation() * Membership.VERSION_STEP
+          : succession.getVersionIncrease(base.masterSite());
+    }
+    return succession.getLostSites().contains(base.masterSite())
+        ? succession.getVersionIncrease(base.masterSite())
+            - succession.getVersionIncrease(copy.getOrigin())
+            + Membership.VERSION_STEP / 2
+        : 0;
+  }
+
+  private Commit findCommit(Change change, Predicate<Commit> isBase) {
+    return getTimeline(change.getKey()).getCommits().stream()
+        .filter(commit -> commit.previous != null && isBase.test(commit))
+        .max(Comparator.comparingLong(commit -> commit.version.number()))
+        .orElseThrow(
+            () ->
+                new Violation(
+                    "no previous version",
+                    "%s has version %d",
+                    change.getKey(),
+                    change.getVersion()));
+  }
+
+  /** A site that was taken over while it was cut off still writes, but must reuse no version. */
+  private void addLostCommit(Key key, Change mutation) {
+    Commit previous =
+        mutation.getAfterSequence() == 0
+            ? Commit.NEVER_EXISTED
+            : findCommit(
+                mutation,
+                commit ->
+                    commit.hasId(mutation.getAfterOrigin(), mutation.getAfterSequence())
+                        && (mutation.getVersion() - commit.version.number())
+                                % Membership.VERSION_STEP
+                            == 1);
+    Write write = writesById.get(mutation.getWriteId());
+    if (write != null) {
+      write.lostVersions.add(mutation.getVersion());
+    }
+    getTimeline(key).addCommit(createCommit(mutation, previous, write));
+    environment.count(Coverage.WRITE_AFTER_TAKEOVER);
+  }
+
+  private static Commit createCommit(Change mutation, Commit previous, @Nullable Write write) {
+    Version version =
+        write == null
+            ? previous.version.moveTo(mutation.getNextMasterSite())
+            : previous.version.apply(write.request, mutation.getNextMasterSite());
+    return new Commit(
+        version.withNumber(mutation.getVersion()),
+        previous,
+        mutation.getOrigin(),
+        mutation.getSequence(),
+        mutation.getCommitTimeMillis(),
+        write);
   }
 
   private void finishRebuild(LostRange range) {
@@ -215,27 +318,26 @@ final class Timelines {
   private void extendTimeline(Key key, Change mutation) {
     Timeline timeline = getTimeline(key);
     Commit previous = timeline.getLatest();
-    checkOrder(mutation, previous.version);
-    Write write = writesById.get(mutation.getWriteId());
-    Version version;
-    if (write == null) {
-      checkDrainMove(mutation, previous.version);
-      version = previous.version.moveTo(mutation.getNextMasterSite());
+    boolean isInherited =
+        previous.previous != null && previous.version.masterSite() != mutation.getOrigin();
+    if (isInherited) {
+      takeoverChecker.checkFirstWrite(mutation, previous);
     } else {
+      checkOrder(mutation, previous.version);
+    }
+    Write write = writesById.get(mutation.getWriteId());
+    if (write == null) {
+      if (!isInherited) {
+        checkDrainMove(mutation, previous.version);
+      }
+    } else {
+      environment.count(Coverage.WRITE_TO_INHERITED_RECORD, isInherited ? 1 : 0);
       require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
       checkCommit(write, mutation, previous.version);
-      version = previous.version.apply(write.request, mutation.getNextMasterSite());
       write.version = mutation.getVersion();
     }
-    timeline.extend(
-        new Commit(
-            version.withNumber(mutation.getVersion()),
-            previous,
-            mutation.getOrigin(),
-            mutation.getSequence(),
-            mutation.getCommitTimeMillis(),
-            write));
-    environment.count(Coverage.MOVE, version.masterSite() == mutation.getOrigin() ? 0 : 1);
+    timeline.extend(createCommit(mutation, previous, write));
+    environment.count(Coverage.MOVE, mutation.getNextMasterSite() == mutation.getOrigin() ? 0 : 1);
   }
 
   private void checkOrder(Change mutation, Version previous) {

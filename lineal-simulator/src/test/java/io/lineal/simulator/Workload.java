@@ -86,6 +86,46 @@ final class Workload {
     }
   }
 
+  /** Schedules operations from {@code site}, even if it is no longer a part of the cluster. */
+  void scheduleOperationsAt(int site, int operationCount, long nanos) {
+    for (int index = 0; index < operationCount; index++) {
+      environment.loop.schedule(
+          environment.random.nextLong(nanos),
+          () -> issueOperationAt(site, KEYS.get(environment.random.nextInt(maxKeyCount))));
+    }
+  }
+
+  void moveKeysTo(int site) {
+    for (Key key : KEYS.subList(0, keyCount)) {
+      WriteRequest move =
+          new WriteRequest(
+              0,
+              key,
+              environment.loop.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+              environment.random.nextLong(),
+              Operation.MOVE,
+              Bytes.EMPTY,
+              WriteRequest.UNCONDITIONAL,
+              /* siteCount= */ 1,
+              site);
+      client.write(site, cluster.timelines.registerWrite(move));
+    }
+  }
+
+  /** K7: reads each key with the highest version that any session may have seen, lost or not. */
+  void readHighestVersions() {
+    for (Key key : cluster.timelines.getKeys()) {
+      long version =
+          cluster.timelines.getTimeline(key).getCommits().stream()
+              .mapToLong(commit -> commit.version.number())
+              .max()
+              .orElseThrow();
+      long deadline = environment.loop.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos();
+      client.read(
+          cluster.drawSite(), new ReadRequest(0, key, deadline, ReadLevel.MONOTONIC, version));
+    }
+  }
+
   private void issueOperation() {
     // Keys appear throughout the run, so that inserts race with faults too.
     if (keyCount < maxKeyCount && environment.drawBoolean(0.03)) {
@@ -97,6 +137,11 @@ final class Workload {
   private void issueOperationOn(Key key) {
     Version latest = cluster.timelines.getLatest(key);
     int site = environment.drawBoolean(localProbability) ? latest.masterSite() : cluster.drawSite();
+    issueOperationAt(site, key);
+  }
+
+  private void issueOperationAt(int site, Key key) {
+    Version latest = cluster.timelines.getLatest(key);
     long maxTimeout = Limits.MAX_TIMEOUT.toNanos();
     long timeout = Math.min(environment.drawDuration(30 * MILLISECOND, 3 * maxTimeout), maxTimeout);
     // The fastest clock must not read more than the maximum timeout.

@@ -1,7 +1,9 @@
 package io.lineal.simulator;
 
 import io.lineal.protocol.WriteRequest;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 
 /** One client write, across all its attempts. Its deadline is in simulated time. */
 final class Write {
@@ -12,6 +14,9 @@ final class Write {
 
   /** The version that it committed, or 0. */
   long version;
+
+  /** The versions that it committed at sites that were taken over, and that did not survive. */
+  final Set<Long> lostVersions = new HashSet<>();
 
   boolean acknowledged;
 

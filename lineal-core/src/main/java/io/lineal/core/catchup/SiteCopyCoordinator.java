@@ -1,6 +1,8 @@
 package io.lineal.core.catchup;
 
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
@@ -30,6 +32,9 @@ public final class SiteCopyCoordinator {
   private final Runnable onCopyEnded;
   private @Nullable SiteCopy copy;
   private long copySourceNanos;
+
+  /** The fenced sites whose writes the current copy may bring. */
+  private SiteSet mergedSites = SiteSet.EMPTY;
 
   /** Runs {@code onCopyEnded} after each copy, whether it has finished or was cancelled. */
   public SiteCopyCoordinator(
@@ -74,19 +79,20 @@ public final class SiteCopyCoordinator {
    * new base sequence: the source then hides such writes, or the copy omits them.
    */
   public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
-    for (int origin = 0; origin < membership.getPending().members().size(); origin++) {
-      if (origin != host.getSite()
-          && membership
-              .getPending()
-              .isRetired(origin, Math.max(base.get(origin), target.get(origin)))) {
-        return false;
-      }
-    }
-    return true;
+    return isCopyAllowed(base, target, SiteSet.EMPTY);
+  }
+
+  /** K4: like the other overload, for a takeover that merges the writes of {@code fencedSites}. */
+  public boolean isCopyAllowed(SequenceVector base, SequenceVector target, SiteSet fencedSites) {
+    Membership pending = membership.getPending();
+    SiteSet sealedSites =
+        SiteSet.select(
+            origin -> pending.isRetired(origin, Math.max(base.get(origin), target.get(origin))));
+    return fencedSites.with(host.getSite()).containsAll(sealedSites);
   }
 
   public void cancelCopyIfDisallowed() {
-    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget())) {
+    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget(), mergedSites)) {
       cancelCopy();
     }
   }
@@ -171,6 +177,18 @@ public final class SiteCopyCoordinator {
     copyReceiver.start(copy, COPY_RANGE_COUNT);
   }
 
+  /**
+   * K4: copies what this site lacks from {@code source}, with the writes of {@code fencedSites}.
+   */
+  public void startMerge(SourceSite source, SiteSet fencedSites, Runnable onFinished) {
+    mergedSites = fencedSites;
+    startCopy(
+        List.of(source),
+        replica.state().getProgress().cursor(),
+        source.getStatus().cursor(),
+        onFinished);
+  }
+
   private void cancelCopy() {
     copyReceiver.cancel();
     endCopy();
@@ -180,6 +198,7 @@ public final class SiteCopyCoordinator {
     LOGGER.info(
         "Partition {} replays from {}", host.settings().partition(), commitLog.getAppended());
     copy = null;
+    mergedSites = SiteSet.EMPTY;
     onCopyEnded.run();
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.core.feed;
 
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
@@ -104,13 +105,13 @@ final class EndFinder {
   private void confirmOwnEnd(long requestId, Consumer<EndReply> onConfirmed) {
     SequenceVector end = commitLog.getAppended().copy();
     end.raiseTo(replica.state().getProgress().required());
+    // K5: the base sequence of a lost site follows all its writes that survive.
+    Membership pending = replication.getMembership().getPending();
+    for (int site : pending.getSuccession().getLostSites().toList()) {
+      end.set(site, Math.max(end.get(site), pending.getMember(site).getBaseSequence()));
+    }
     EndReply reply =
-        new EndReply(
-            requestId,
-            host.getSite(),
-            host.scheduler().getWallMillis(),
-            end,
-            replication.getMembership().getPending());
+        new EndReply(requestId, host.getSite(), host.scheduler().getWallMillis(), end, pending);
     commitLog.addBarrier(() -> onConfirmed.accept(reply));
   }
 

@@ -2,7 +2,9 @@ package io.lineal.core.feed;
 
 import io.lineal.core.feed.FeedCursor.Snapshot;
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.EndReply;
@@ -85,7 +87,7 @@ public final class FeedSource {
     } else if (pendingPulls.size() == MAX_CONCURRENT_PULLS) {
       pull.onRefusal().accept(Status.OVERLOADED);
     } else {
-      new PendingPull(pull, position).scanRecords();
+      new PendingPull(pull, skipEmptyRanges(position)).scanRecords();
     }
   }
 
@@ -160,7 +162,30 @@ public final class FeedSource {
                     site.getSite(), site.getAppended(), site.getConfirmedMillis()));
       }
     }
+    for (int origin : findUnfinishedLostSites().toList()) {
+      watermarkMillis = Math.min(watermarkMillis, state.getLastCommitTimeMillis(origin) - 1);
+    }
     return new Mark(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
+  }
+
+  /** Returns the lost sites of which other survivors may have writes that this replica lacks. */
+  private SiteSet findUnfinishedLostSites() {
+    Membership pending = replication.getMembership().getPending();
+    return pending
+        .getSuccession()
+        .getLostSites()
+        .filter(origin -> pending.isRetired(origin, state.getProgress().cursor().get(origin)));
+  }
+
+  /** K5: a consumer that has every surviving mutation of a lost site needs no snapshot. */
+  private FeedCursor skipEmptyRanges(FeedCursor position) {
+    Membership membership = state.getMembership();
+    return membership.hasPassedLostRanges(state.getProgress().cursor())
+        ? new FeedCursor(
+            position.clusterId(),
+            membership.getSuccession().skipEmptyRanges(position.cursor()),
+            position.snapshot())
+        : position;
   }
 
   /** W4: returns true for a drained site that is silent, and whose mutations are all applied. */

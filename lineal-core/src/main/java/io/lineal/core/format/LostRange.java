@@ -1,26 +1,69 @@
 package io.lineal.core.format;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
- * F8: the sequences of {@code site} that a rebuild gave up. Those of their records that survived
- * were reissued with {@code endSequence}.
+ * F8: the sequences of {@code site} that a rebuild or a takeover gave up. Those of their records
+ * that survived were reissued with {@code endSequence}.
  *
  * @param lastSequence every mutation up to this one survived
  * @param endSequence the base sequence of the new incarnation
  * @param lastCommitMillis no mutation that the site committed before this time on its wall clock is
  *     in the range; 0 if no such time is known
  */
-public record LostRange(int site, long lastSequence, long endSequence, long lastCommitMillis) {
-  static LostRange read(ByteBuffer input) {
-    return new LostRange(input.get(), input.getLong(), input.getLong(), input.getLong());
+public record LostRange(
+    int site, long lastSequence, long endSequence, long lastCommitMillis, Kind kind) {
+  private static final Kind[] KINDS = Kind.values();
+
+  /** The kind shares the byte that had only the site in format version 2. */
+  private static final int SITE_BITS = 5;
+
+  /** The ordinals are stored in logs. */
+  public enum Kind {
+    REBUILD,
+    TAKEOVER,
+    /** K5: a takeover at which no survivor held a record of the range, so none was reissued. */
+    EMPTY_TAKEOVER
   }
 
+  static LostRange read(ByteBuffer input) {
+    int siteAndKind = input.get();
+    return new LostRange(
+        siteAndKind & ((1 << SITE_BITS) - 1),
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        KINDS[siteAndKind >> SITE_BITS]);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of Kind is part of the format.
   void write(ByteSink output) {
-    output.putByte(site).putLong(lastSequence).putLong(endSequence).putLong(lastCommitMillis);
+    output.putByte(kind.ordinal() << SITE_BITS | site);
+    output.putLong(lastSequence).putLong(endSequence).putLong(lastCommitMillis);
   }
 
   public boolean contains(int origin, long sequence) {
     return origin == site && sequence > lastSequence && sequence < endSequence;
+  }
+
+  public LostRange withKind(Kind newKind) {
+    return new LostRange(site, lastSequence, endSequence, lastCommitMillis, newKind);
+  }
+
+  /**
+   * Extends this range over those of {@code earlierRanges} whose end no site has reached, because
+   * single replicas may already hide them.
+   */
+  public LostRange includeUnreached(List<LostRange> earlierRanges) {
+    long sequence = lastSequence;
+    long millis = lastCommitMillis;
+    for (LostRange earlier : earlierRanges) {
+      if (earlier.contains(site, lastSequence)) {
+        sequence = Math.min(sequence, earlier.lastSequence);
+        millis = Math.min(millis, earlier.lastCommitMillis);
+      }
+    }
+    return new LostRange(site, sequence, endSequence, millis, kind);
   }
 }

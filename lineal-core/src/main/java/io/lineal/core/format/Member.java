@@ -3,9 +3,9 @@ package io.lineal.core.format;
 import java.nio.ByteBuffer;
 
 /**
- * One site's entry in a {@link Membership}. Only that site changes it.
+ * One site's entry in a {@link Membership}. Only that site changes it, until it is fenced.
  *
- * @param incarnation F8: the number of times that a rebuild of the site was ordered
+ * @param incarnation F8: the number of times that the site was fenced, or its rebuild was ordered
  * @param logId a random number that identifies the site's log, or 0 if the site is not known yet
  * @param revision raised by each change, so that the newer of two entries is known
  * @param restorePhase of a restore that was run at this site
@@ -16,8 +16,10 @@ public record Member(
     int revision,
     Phase phase,
     Drain drain,
-    RestorePhase restorePhase) {
-  static final Member UNKNOWN = new Member(0, 0, 0, Phase.JOINING, Drain.NONE, RestorePhase.NONE);
+    RestorePhase restorePhase,
+    TakeoverState takeover) {
+  static final Member UNKNOWN =
+      new Member(0, 0, 0, Phase.JOINING, Drain.NONE, RestorePhase.NONE, TakeoverState.NONE);
 
   private static final int INCARNATION_SHIFT = 48;
   private static final Phase[] PHASES = Phase.values();
@@ -26,6 +28,12 @@ public record Member(
 
   /** The drain and the restore phase share the byte that was a boolean in format version 2. */
   private static final int DRAIN_BITS = 4;
+
+  /** Is set in the byte of the phase if a {@link TakeoverState} follows. */
+  private static final int TAKEOVER_FLAG = 1 << 6;
+
+  /** The log ID of a site that is declared lost. Real ones are odd. */
+  private static final long FENCE_LOG_ID = 2;
 
   /** The ordinals are stored in logs: add new phases at the end. */
   public enum Phase {
@@ -42,7 +50,11 @@ public record Member(
     /** Every other site has logged the new log's ID. The site catches up with their records. */
     COPYING,
     /** The site has left the cluster for good, and the other sites have all its mutations. */
-    REMOVED
+    REMOVED,
+    /** K2: the site is declared lost. A site that has logged this imports nothing more of it. */
+    FENCED,
+    /** K6: the lost site's stream has an agreed end, and a successor masters its records. */
+    TAKEN_OVER
   }
 
   /** M6: the progress of a drain. The ordinals are stored in logs. */
@@ -59,21 +71,27 @@ public record Member(
     int incarnation = input.getInt();
     long logId = input.getLong();
     int revision = input.getInt();
-    Phase phase = PHASES[input.get()];
+    int phaseAndFlag = input.get();
     int states = input.get();
     return new Member(
         incarnation,
         logId,
         revision,
-        phase,
+        PHASES[phaseAndFlag & ~TAKEOVER_FLAG],
         DRAINS[states & ((1 << DRAIN_BITS) - 1)],
-        RESTORE_PHASES[states >> DRAIN_BITS]);
+        RESTORE_PHASES[states >> DRAIN_BITS],
+        (phaseAndFlag & TAKEOVER_FLAG) == 0 ? TakeoverState.NONE : TakeoverState.read(input));
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of each enum is part of the format.
   void write(ByteSink output) {
     output.putInt(incarnation).putLong(logId).putInt(revision);
-    output.putByte(phase.ordinal()).putByte(restorePhase.ordinal() << DRAIN_BITS | drain.ordinal());
+    boolean hasTakeover = !takeover.equals(TakeoverState.NONE);
+    output.putByte(phase.ordinal() | (hasTakeover ? TAKEOVER_FLAG : 0));
+    output.putByte(restorePhase.ordinal() << DRAIN_BITS | drain.ordinal());
+    if (hasTakeover) {
+      takeover.write(output);
+    }
   }
 
   public boolean isKnown() {
@@ -100,7 +118,11 @@ public record Member(
 
   /** Returns false if the other sites no longer wait for this one. */
   public boolean isActive() {
-    return phase != Phase.REMOVED;
+    return phase != Phase.REMOVED && !isDeclaredLost();
+  }
+
+  public boolean isDeclaredLost() {
+    return phase == Phase.FENCED || phase == Phase.TAKEN_OVER;
   }
 
   /** Returns true until the site first serves. It has then ordered and confirmed no write. */
@@ -122,15 +144,26 @@ public record Member(
     return incarnation == other.incarnation && logId == other.logId;
   }
 
-  /** Returns true if this entry is to replace {@code known}. Another log needs a rebuild to. */
+  /**
+   * Returns true if this entry replaces {@code known}. An entry of another log needs a later
+   * incarnation, except that a fence also replaces a rebuild that was ordered at the same time.
+   */
   public boolean supersedes(Member known) {
-    return isSameIncarnation(known)
-        ? revision > known.revision
-        : isKnown() && (!known.isKnown() || incarnation > known.incarnation);
+    if (isSameIncarnation(known)) {
+      return revision > known.revision;
+    }
+    return isKnown()
+        && (!known.isKnown()
+            || incarnation > known.incarnation
+            || (isDeclaredLost() && incarnation == known.incarnation));
   }
 
   /** Returns the sequence that the incarnation starts from. Earlier ones have only lower ones. */
   public long getBaseSequence() {
+    return getBaseSequence(incarnation);
+  }
+
+  static long getBaseSequence(int incarnation) {
     return (long) incarnation << INCARNATION_SHIFT;
   }
 
@@ -140,24 +173,62 @@ public record Member(
   }
 
   public Member withLogId(long newLogId) {
-    return new Member(incarnation, newLogId, revision + 1, phase, drain, restorePhase);
+    return new Member(incarnation, newLogId, revision + 1, phase, drain, restorePhase, takeover);
   }
 
   public Member withPhase(Phase newPhase) {
-    return new Member(incarnation, logId, revision + 1, newPhase, drain, restorePhase);
+    return new Member(incarnation, logId, revision + 1, newPhase, drain, restorePhase, takeover);
   }
 
   public Member withDrain(Drain newDrain) {
-    return new Member(incarnation, logId, revision + 1, phase, newDrain, restorePhase);
+    return new Member(incarnation, logId, revision + 1, phase, newDrain, restorePhase, takeover);
   }
 
   public Member withRestorePhase(RestorePhase newRestorePhase) {
-    return new Member(incarnation, logId, revision + 1, phase, drain, newRestorePhase);
+    return new Member(incarnation, logId, revision + 1, phase, drain, newRestorePhase, takeover);
   }
 
   public Member startRebuild(int newIncarnation) {
     Drain newDrain = isDrainOrdered() ? Drain.STARTED : Drain.NONE;
     return new Member(
-        newIncarnation, logId, revision + 1, Phase.REBUILDING, newDrain, restorePhase);
+        newIncarnation,
+        logId,
+        revision + 1,
+        Phase.REBUILDING,
+        newDrain,
+        restorePhase,
+        TakeoverState.NONE);
+  }
+
+  public Member withTakeover(TakeoverState newTakeover) {
+    return new Member(incarnation, logId, revision + 1, phase, drain, restorePhase, newTakeover);
+  }
+
+  /** K2: returns the next incarnation, which has no log. {@code firstVersion} is the cluster's. */
+  public Member createFence(long firstVersion) {
+    long fencedFirstVersion = isDeclaredLost() ? takeover.fencedFirstVersion() : firstVersion;
+    return new Member(
+        incarnation + 1,
+        FENCE_LOG_ID,
+        0,
+        Phase.FENCED,
+        Drain.NONE,
+        restorePhase,
+        TakeoverState.ofLostSite(fencedFirstVersion, 0));
+  }
+
+  /**
+   * If the finalizing site is lost too, another one finishes the same takeover. The cluster's
+   * {@code firstVersion} has then risen, so that entry has the higher revision.
+   */
+  public Member finishTakeover(int successorSite, long firstVersion) {
+    return new Member(
+        incarnation,
+        logId,
+        (int) (firstVersion / Membership.VERSION_STEP),
+        Phase.TAKEN_OVER,
+        drain,
+        restorePhase,
+        TakeoverState.ofLostSite(takeover.fencedFirstVersion(), successorSite));
   }
 }

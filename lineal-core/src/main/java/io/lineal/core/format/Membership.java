@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition knows about its sites. Every log entry has it, so it survives trimming, and
@@ -124,9 +125,35 @@ public record Membership(
     return stepCount * VERSION_STEP + 1;
   }
 
-  /** C5: returns false if {@code rebuilt} could raise a version into the next generation. */
-  public boolean hasVersionsFor(int site, Member rebuilt) {
-    return withMember(site, rebuilt).getFirstVersion() <= MAX_FIRST_VERSION;
+  /** C5: returns false if the losses of sites could raise a version into the next generation. */
+  public boolean hasVersionsLeft() {
+    return getFirstVersion() <= MAX_FIRST_VERSION;
+  }
+
+  public Succession getSuccession() {
+    return new Succession(this);
+  }
+
+  /** Returns true if both know of the same fences and rebuilds, and of the same ends of those. */
+  public boolean hasSameLosses(Membership other) {
+    return getFirstVersion() == other.getFirstVersion()
+        && lostRanges.size() == other.lostRanges.size()
+        && lostRanges.containsAll(other.lostRanges);
+  }
+
+  /** Returns the range that ends at the base sequence of {@code incarnation}, if it is known. */
+  public @Nullable LostRange findLostRange(int site, int incarnation) {
+    return lostRanges.stream()
+        .filter(
+            range ->
+                range.site() == site && range.endSequence() == Member.getBaseSequence(incarnation))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns true if {@code cursor} covers every surviving write of the lost incarnations. */
+  public boolean hasPassedLostRanges(SequenceVector cursor) {
+    return lostRanges.stream().allMatch(range -> cursor.covers(range.site(), range.endSequence()));
   }
 
   /** W5: returns true if {@code cursor} ends at a mutation that a rebuild has given up. */

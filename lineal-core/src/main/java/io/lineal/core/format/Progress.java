@@ -1,6 +1,8 @@
 package io.lineal.core.format;
 
+import io.lineal.protocol.Limits;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /**
  * How far a replica has applied its log, at an entry boundary. A checkpoint stores one (B8).
@@ -10,6 +12,8 @@ import java.nio.ByteBuffer;
  * @param required for each origin, the highest sequence that the log refers to
  * @param predecessors W1: for each origin, the highest sequence that a mutation may have followed
  *     before the cursor covered it
+ * @param copied K3: for each origin, the highest sequence of a record copy in the log, which may be
+ *     ahead of the cursor; or {@link #UNKNOWN_SEQUENCE}
  */
 public record Progress(
     long position,
@@ -17,11 +21,16 @@ public record Progress(
     SequenceVector cursor,
     SequenceVector required,
     SequenceVector predecessors,
-    Membership membership) {
+    Membership membership,
+    SequenceVector copied) {
+  public static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
+
   public static final int CHECKPOINT_FORMAT_VERSION = 4;
 
   /** Version 3 added values to a byte of {@link Member}, and 4 widened the stored results. */
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
+
+  private static final int COPIED_FORMAT_VERSION = 4;
 
   public static Progress createEmpty(int partition, SiteSet sites) {
     Membership membership = Membership.createInitial(partition, sites);
@@ -32,23 +41,37 @@ public record Progress(
         new SequenceVector(siteCount),
         new SequenceVector(siteCount),
         new SequenceVector(siteCount),
-        membership);
+        membership,
+        new SequenceVector());
   }
 
   public static Progress parseCheckpoint(byte[] metadata) {
-    return read(
+    ByteBuffer input =
         Formats.open(
-            metadata, MIN_CHECKPOINT_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint"));
+            metadata, MIN_CHECKPOINT_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint");
+    return read(input, /* hasCopied= */ metadata[0] >= COPIED_FORMAT_VERSION);
   }
 
   public static Progress read(ByteBuffer input) {
+    return read(input, /* hasCopied= */ true);
+  }
+
+  private static Progress read(ByteBuffer input, boolean hasCopied) {
     return new Progress(
         input.getLong(),
         input.getLong(),
         SequenceVector.read(input),
         SequenceVector.read(input),
         SequenceVector.read(input),
-        Membership.read(input));
+        Membership.read(input),
+        hasCopied ? SequenceVector.read(input) : createUnknownVector());
+  }
+
+  private static SequenceVector createUnknownVector() {
+    SequenceVector vector = new SequenceVector();
+    IntStream.range(0, Limits.MAX_SITE_COUNT)
+        .forEach(origin -> vector.set(origin, UNKNOWN_SEQUENCE));
+    return vector;
   }
 
   public byte[] encodeCheckpoint() {
@@ -63,6 +86,7 @@ public record Progress(
     required.write(output);
     predecessors.write(output);
     membership.write(output);
+    copied.write(output);
   }
 
   /** Returns how many of the imports that the log refers to the replica lacks. */

@@ -65,6 +65,10 @@ public record SiteSet(int mask) {
     return new SiteSet(mask & ~(1 << site));
   }
 
+  public SiteSet filter(IntPredicate filter) {
+    return select(site -> contains(site) && filter.test(site));
+  }
+
   public SiteSet union(SiteSet other) {
     return new SiteSet(mask | other.mask);
   }

@@ -2,6 +2,7 @@ package io.lineal.core.log;
 
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.DeadlineClock;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /** R2, F3: when a leader may act, and when it may answer {@code MONOTONIC} reads on its own. */
@@ -9,16 +10,21 @@ public final class Lease {
   // Clocks run within 1% of each other.
   private static final double DRIFT_FACTOR = 1.02;
 
+  /** Is well below the 11 s between a survivor's fence and the end of the takeover. */
+  private static final long MAX_COMMIT_AGE_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final Host host;
   private final long durationNanos;
   private final Supplier<LeaderPhase> phase;
   private long expiryNanos;
+  private long lastAppendNanos;
 
   public Lease(Host host, Supplier<LeaderPhase> phase) {
     this.host = host;
     this.phase = phase;
     this.durationNanos = host.settings().leaseDuration().toNanos();
     this.expiryNanos = host.getDeadlineClockNanos();
+    this.lastAppendNanos = expiryNanos;
   }
 
   /** Returns how long after fencing a new leader waits for a lease of {@code leaseNanos} to end. */
@@ -30,7 +36,7 @@ public final class Lease {
     return durationNanos;
   }
 
-  /** Returns true from the end of the takeover wait until the leader starts to hand over. */
+  /** Returns true from the end of the lease wait until the leader starts to hand over. */
   public boolean isActive() {
     return getPhase().isServing();
   }
@@ -44,12 +50,18 @@ public final class Lease {
     return isActive() ? expiryNanos - host.scheduler().getInputNanos() : 0;
   }
 
+  /** K2: returns false if another leader could have logged a whole takeover without this one. */
+  public boolean hasRecentCommit() {
+    return host.scheduler().getInputNanos() - lastAppendNanos < MAX_COMMIT_AGE_NANOS;
+  }
+
   public boolean needsRenewal(long remainingNanos) {
     return remainingNanos < durationNanos / 2;
   }
 
   /** {@code appendSentNanos} is on the deadline clock, so that a pause ends the lease. */
   void extend(long appendSentNanos) {
+    lastAppendNanos = appendSentNanos;
     expiryNanos = appendSentNanos + durationNanos - DeadlineClock.RESOLUTION_NANOS;
   }
 }

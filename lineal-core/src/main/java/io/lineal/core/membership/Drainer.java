@@ -2,26 +2,14 @@ package io.lineal.core.membership;
 
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.Host;
-import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
-import io.lineal.core.spi.Responder;
-import io.lineal.protocol.Bytes;
-import io.lineal.protocol.Key;
-import io.lineal.protocol.Limits;
-import io.lineal.protocol.Operation;
-import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.Status;
-import io.lineal.protocol.WriteRequest;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +24,10 @@ final class Drainer {
   private final MembershipController membership;
   private final Replication replication;
   private final MoveSubmitter moveSubmitter;
-  private long nextWriteId;
   private @Nullable Drain drain;
 
   Drainer(
       ReplicaView replica,
-      long epoch,
       CommitLog commitLog,
       Lease lease,
       MembershipController membership,
@@ -54,7 +40,6 @@ final class Drainer {
     this.membership = membership;
     this.replication = replication;
     this.moveSubmitter = moveSubmitter;
-    this.nextWriteId = host.settings().incarnation() + (epoch << Integer.SIZE);
   }
 
   void tick() {
@@ -65,8 +50,8 @@ final class Drainer {
       drain = new Drain(own);
     }
     if (drain != null && lease.isActive() && replica.state().isServing()) {
-      drain.advanceScan();
-      if (drain.walk.isFinished() && drain.listAwaitedSites().isEmpty()) {
+      drain.scan.step();
+      if (drain.scan.isFinished() && drain.listAwaitedSites().isEmpty()) {
         membership.setOwnMember(own.withDrain(Member.Drain.FINISHED));
       }
     }
@@ -94,49 +79,45 @@ final class Drainer {
     }
     return drain == null || !drain.isCurrent()
         ? condition
-        : condition.withProgress(drain.walk.getProgress(), drain.listAwaitedSites());
+        : condition.withProgress(drain.scan.getProgress(), drain.listAwaitedSites());
   }
 
-  /**
-   * One order to drain. One scan suffices, because it starts when no record can arrive any more.
-   */
-  private final class Drain {
+  /** One order to drain. */
+  private final class Drain implements MastershipScan.Policy {
     private final Member member;
-    private final PartitionWalk walk = new PartitionWalk(replica, this::canMove, this::movePage);
-
-    /** For each site that has logged the order, a sequence after its last move to this site. */
-    private final Map<Integer, Long> lastSequences = new HashMap<>();
+    private final MastershipScan scan =
+        new MastershipScan(replica, replication, moveSubmitter, this);
 
     private Drain(Member member) {
       this.member = member;
     }
 
     private boolean isCurrent() {
-      return member.equals(membership.getOwnMember());
+      return member.equals(membership.getOwnMember()) && scan.isCurrent();
     }
 
-    private void advanceScan() {
-      for (RemoteSite site : replication.getSites()) {
-        if (site.getMember().isServing()
-            && site.getMembership().getMember(host.getSite()).equals(member)) {
-          lastSequences.putIfAbsent(site.getSite(), site.getLastSequence());
-        }
-      }
-      walk.step();
+    @Override
+    public boolean isSourceSite(int site) {
+      return replica.state().resolveMaster(site) == host.getSite();
     }
 
-    private boolean canMove() {
+    @Override
+    public List<Integer> listTargetSites() {
+      return replication.listReceivingSites();
+    }
+
+    @Override
+    public boolean stopsMoves(Membership remote) {
+      return remote.getMember(host.getSite()).equals(member)
+          && remote.hasSameLosses(membership.getPending());
+    }
+
+    @Override
+    public boolean canContinue() {
       return isCurrent()
           && lease.isActive()
-          && replication.getSites().stream().allMatch(this::hasLastMove)
           && !membership.getCommitted().insertTable().hasMaster(host.getSite())
           && !membership.getPending().insertTable().hasMaster(host.getSite());
-    }
-
-    private boolean hasLastMove(RemoteSite site) {
-      Long sequence = lastSequences.get(site.getSite());
-      return sequence != null
-          && replica.state().getProgress().cursor().covers(site.getSite(), sequence);
     }
 
     /** M3: a site that lacks a move would still forward that record's requests to this site. */
@@ -149,61 +130,10 @@ final class Drainer {
       boolean lacksReceiver = replication.listReceivingSites().isEmpty();
       return replication.getSites().stream()
           .filter(
-              site -> walk.isFinished() ? !hasAllMoves(site) : lacksReceiver || !hasLastMove(site))
+              site ->
+                  scan.isFinished() ? !hasAllMoves(site) : lacksReceiver || !scan.hasLastMove(site))
           .map(RemoteSite::getSite)
           .toList();
-    }
-
-    private void movePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
-      List<Key> keys =
-          records.stream()
-              .filter(entry -> RecordFormat.getMasterSite(entry.record(), 0) == host.getSite())
-              .map(ScanPage.Entry::key)
-              .toList();
-      List<Integer> sites = replication.listReceivingSites();
-      if (keys.isEmpty() || sites.isEmpty()) {
-        onHandled.accept(keys.isEmpty());
-        return;
-      }
-      Responder replies = new PageReplies(keys.size(), onHandled);
-      for (Key key : keys) {
-        int site = sites.get(key.getSlot() % sites.size());
-        moveSubmitter.submitMove(createMove(key, site), replies);
-      }
-    }
-
-    private WriteRequest createMove(Key key, int site) {
-      return new WriteRequest(
-          0,
-          key,
-          host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
-          nextWriteId++,
-          Operation.MOVE,
-          Bytes.EMPTY,
-          WriteRequest.UNCONDITIONAL,
-          /* siteCount= */ 1,
-          site);
-    }
-  }
-
-  /** Reports, after the last reply, whether every record of a page has left. */
-  private static final class PageReplies implements Responder {
-    private final Consumer<Boolean> onHandled;
-    private int pendingCount;
-    private boolean succeeded = true;
-
-    private PageReplies(int pendingCount, Consumer<Boolean> onHandled) {
-      this.pendingCount = pendingCount;
-      this.onHandled = onHandled;
-    }
-
-    @Override
-    public void respond(
-        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
-      succeeded &= status == Status.OK || (status == Status.NOT_LEADER && recordLength > 0);
-      if (--pendingCount == 0) {
-        onHandled.accept(succeeded);
-      }
     }
   }
 }

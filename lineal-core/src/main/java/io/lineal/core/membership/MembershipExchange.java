@@ -7,6 +7,7 @@ import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.format.Succession;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
@@ -51,7 +52,9 @@ final class MembershipExchange {
         || !sender.isKnown()
         || !(sender.supersedes(known)
             || (sender.isSameIncarnation(known) && known.phase() != Phase.REMOVED))
-        || !(known.isKnown() || mayJoin(status))) {
+        || !(known.isKnown() || mayJoin(status))
+        || (known.isDeclaredLost() && !pending.getSuccession().canRejoin(status.site()))
+        || isRetiredBy(status.membership().getMember(host.getSite()).incarnation())) {
       return false;
     }
     if (sender.phase() == Phase.JOINING) {
@@ -97,7 +100,7 @@ final class MembershipExchange {
           membership.setOwnMember(own.withPhase(Phase.JOINING));
         }
       }
-      case COPYING, SERVING, RETIRED, REMOVED -> {}
+      case COPYING, SERVING, RETIRED, REMOVED, FENCED, TAKEN_OVER -> {}
     }
   }
 
@@ -161,11 +164,9 @@ final class MembershipExchange {
     return switch (condition.state()) {
       case JOINING ->
           isLost()
-              ? condition
-                  .withState(SiteCondition.State.LOST)
-                  .withProgress(0, listUnavailableSites())
+              ? condition.withState(SiteCondition.State.LOST).withProgress(0, listRebuildBlockers())
               : condition.withProgress(0, listUninformedSites());
-      case EXPORTING -> condition.withProgress(0, listUnavailableSites());
+      case EXPORTING -> condition.withProgress(0, listRebuildBlockers());
       case RESTORING ->
           condition.withProgress(
               0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.NONE));
@@ -208,6 +209,20 @@ final class MembershipExchange {
                 || !(site.getMember().isServing() || (isNew(site) && hasSource)));
   }
 
+  /** K9: returns the unavailable sites, or else those at which a takeover has not finished. */
+  private List<Integer> listRebuildBlockers() {
+    List<Integer> unavailableSites = listUnavailableSites();
+    return unavailableSites.isEmpty() ? listSites(this::isTakingOver) : unavailableSites;
+  }
+
+  private boolean isTakingOver(RemoteSite site) {
+    Succession succession = site.getMembership().getSuccession();
+    // Only the rebuild can withdraw a proposal of this site's lost log.
+    return !succession.getProposers().without(host.getSite()).isEmpty()
+        || !succession.getFencedSites().isEmpty()
+        || (getViewAt(site).isDeclaredLost() && !succession.canRejoin(host.getSite()));
+  }
+
   private List<Integer> listSites(Predicate<RemoteSite> filter) {
     return sites.stream().filter(filter).map(RemoteSite::getSite).toList();
   }
@@ -235,9 +250,18 @@ final class MembershipExchange {
 
   void retireIfBefore(int incarnation) {
     Member own = membership.getOwnMember();
-    if ((own.isAdmitted() || own.phase() == Phase.EXPORTING) && own.incarnation() < incarnation) {
+    if (isRetiredBy(incarnation) && own.phase() != Phase.RETIRED) {
       membership.setOwnMember(own.withPhase(Phase.RETIRED));
     }
+  }
+
+  /**
+   * T5: a site that knows of {@code incarnation} has a cursor that seems to confirm every write.
+   */
+  private boolean isRetiredBy(int incarnation) {
+    Member own = membership.getOwnMember();
+    return (own.isAdmitted() || own.phase() == Phase.EXPORTING || own.phase() == Phase.RETIRED)
+        && own.incarnation() < incarnation;
   }
 
   /** The log cannot be exported if no site has taken the copy that ended the last rebuild. */
@@ -253,7 +277,7 @@ final class MembershipExchange {
 
   /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
   private void startRebuild() {
-    if (listUnavailableSites().isEmpty() && hasVersionsLeft()) {
+    if (listRebuildBlockers().isEmpty() && hasVersionsLeft()) {
       if (membership.getOwnMember().isNew()) {
         adoptAgreedState();
       }
@@ -262,7 +286,10 @@ final class MembershipExchange {
   }
 
   private boolean hasVersionsLeft() {
-    return membership.getPending().hasVersionsFor(host.getSite(), createNextIncarnation());
+    return membership
+        .getPending()
+        .withMember(host.getSite(), createNextIncarnation())
+        .hasVersionsLeft();
   }
 
   private Member createNextIncarnation() {

@@ -168,7 +168,8 @@ final class Rebuilder {
     awaitingCommit = false;
     merged = merged.copy();
     merged.raiseTo(status.cursor());
-    lastCommitMillis = Math.max(lastCommitMillis, status.lastCommitMillis());
+    lastCommitMillis =
+        Math.max(lastCommitMillis, status.recovery().lastCommitMillis().get(host.getSite()));
     if (phase == Phase.MERGING) {
       unmergedSites.remove(site);
     }
@@ -185,18 +186,6 @@ final class Rebuilder {
   }
 
   /**
-   * Returns the sequence up to which every mutation has survived. The range of an earlier rebuild
-   * that no site has reached is included, because single replicas may already hide it.
-   */
-  private long getLastSequence() {
-    long mergedSequence = merged.get(host.getSite());
-    return membership.getPending().lostRanges().stream()
-        .filter(range -> range.site() == host.getSite() && range.endSequence() > mergedSequence)
-        .mapToLong(LostRange::lastSequence)
-        .reduce(mergedSequence, Math::min);
-  }
-
-  /**
    * A record that this site masters may have lost versions, so its version is raised. One that has
    * moved on keeps its version, but it leaves the lost range, which replicas hide.
    */
@@ -208,7 +197,12 @@ final class Rebuilder {
       int origin = RecordFormat.getOrigin(record, 0);
       long sequence = RecordFormat.getSequence(record, 0);
       boolean isReissued = origin == site && sequence == range.endSequence();
-      boolean isMastered = RecordFormat.getMasterSite(record, 0) == site;
+      boolean isMastered =
+          membership
+                  .getPending()
+                  .getSuccession()
+                  .resolveMaster(RecordFormat.getMasterSite(record, 0))
+              == site;
       if (!isReissued && (isMastered || range.contains(origin, sequence))) {
         commitLog.addCopy(
             Change.createCopy(entry.key(), reissueRecord(record, isMastered), List.of()));
@@ -221,35 +215,55 @@ final class Rebuilder {
     byte[] reissued = record.clone();
     RecordFormat.setLastMutation(reissued, host.getSite(), member.getBaseSequence());
     if (raisesVersion) {
-      // A multiple, because a lost incarnation may have raised the same version before.
       long version =
-          RecordFormat.getVersion(record, 0) + member.incarnation() * Membership.VERSION_STEP;
+          RecordFormat.getVersion(record, 0)
+              + getVersionIncrease(RecordFormat.getMasterSite(record, 0));
       RecordFormat.setState(reissued, version, host.getSite(), RecordFormat.isPresent(record, 0));
     }
     return reissued;
   }
 
+  /** A multiple of the step, because a lost incarnation may have raised the same version before. */
+  private long getVersionIncrease(int namedSite) {
+    return namedSite == host.getSite()
+        ? member.incarnation() * Membership.VERSION_STEP
+        : membership.getPending().getSuccession().getVersionIncrease(namedSite);
+  }
+
+  /** K9: returns true if {@code range} spans only a fenced incarnation, which wrote nothing. */
+  private boolean followsTakeover(LostRange range) {
+    LostRange previous =
+        membership.getPending().findLostRange(host.getSite(), member.incarnation() - 1);
+    return previous != null
+        && previous.kind() != LostRange.Kind.REBUILD
+        && range.lastSequence() >= previous.endSequence();
+  }
+
   private LostRange createLostRange() {
     return new LostRange(
-        host.getSite(), getLastSequence(), member.getBaseSequence(), lastCommitMillis);
+            host.getSite(),
+            merged.get(host.getSite()),
+            member.getBaseSequence(),
+            lastCommitMillis,
+            LostRange.Kind.REBUILD)
+        .includeUnreached(membership.getPending().lostRanges());
   }
 
   /** One entry has the sequence, the range and the phase, so no replica sees only a part. */
   private void finishRebuild() {
     LostRange range = createLostRange();
-    LOGGER.warn(
-        "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",
-        host.settings().partition(),
-        member.incarnation(),
-        range.lastSequence());
     SequenceVector base = new SequenceVector();
     SequenceVector target = base.copy();
     target.set(host.getSite(), range.endSequence());
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
-    membership.update(
-        pending ->
-            pending
-                .withLostRange(range)
-                .withMember(host.getSite(), member.withPhase(Member.Phase.SERVING)));
+    membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
+    if (!followsTakeover(range)) {
+      LOGGER.warn(
+          "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",
+          host.settings().partition(),
+          member.incarnation(),
+          range.lastSequence());
+      membership.update(pending -> pending.withLostRange(range));
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.PrefixRequest;
@@ -27,11 +28,11 @@ public final class SiteLifecycle {
   private final Drainer drainer;
   private final SiteAddition addition;
   private final SiteRemoval removal;
+  private final SiteTakeover takeover;
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
       ReplicaView replica,
-      long epoch,
       CommitLog commitLog,
       Lease lease,
       MembershipController membership,
@@ -45,10 +46,11 @@ public final class SiteLifecycle {
     this.exchange = new MembershipExchange(replica, membership, replication.getSites());
     this.insertMover = new InsertMover(replica, commitLog, membership, replication);
     this.prefixEditor = new PrefixEditor(replica, membership, replication);
-    this.drainer =
-        new Drainer(replica, epoch, commitLog, lease, membership, replication, moveSubmitter);
+    this.drainer = new Drainer(replica, commitLog, lease, membership, replication, moveSubmitter);
     this.addition = new SiteAddition(replica, membership, replication.getSites());
     this.removal = new SiteRemoval(replica, membership, replication.getSites());
+    this.takeover =
+        new SiteTakeover(replica, commitLog, lease, membership, replication, moveSubmitter);
     membership.setChangeListener(replication::updateSites);
   }
 
@@ -58,14 +60,13 @@ public final class SiteLifecycle {
   }
 
   public void handleCommand(SiteCommand command) {
-    if (command instanceof SiteCommand.Remove) {
-      removal.handleOrder();
+    switch (command) {
+      case SiteCommand.Remove _ -> removal.handleOrder();
+      case SiteCommand.Takeover(SiteSet lostSites) -> takeover.handleCommand(lostSites);
+      case SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite) when mayChangeInsertTable() ->
+          prefixEditor.requestHomeSite(prefix, homeSite);
+      default -> exchange.handleCommand(command);
     }
-    if (command instanceof SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite)
-        && mayChangeInsertTable()) {
-      prefixEditor.requestHomeSite(prefix, homeSite);
-    }
-    exchange.handleCommand(command);
   }
 
   public void handlePrefixRequest(PrefixRequest request) {
@@ -84,6 +85,10 @@ public final class SiteLifecycle {
   }
 
   public SiteCondition getCondition() {
+    return takeover.addTakeovers(getOwnCondition());
+  }
+
+  private SiteCondition getOwnCondition() {
     SiteCondition condition = exchange.getCondition();
     if (rebuilder != null) {
       return condition.withProgress(rebuilder.getProgress(), rebuilder.listAwaitedSites());
@@ -102,6 +107,7 @@ public final class SiteLifecycle {
     addition.tick();
     removal.tick();
     tickRebuilder();
+    takeover.tick();
     if (mayChangeInsertTable()) {
       insertMover.moveRecords();
     }

@@ -17,7 +17,7 @@ final class SiteRemoval {
   private @Nullable Departure departure;
 
   /** One order to leave, and a vector that covers every write that the site has confirmed (T5). */
-  private record Departure(Member member, SequenceVector confirmed) {}
+  private record Departure(Membership membership, SequenceVector confirmed) {}
 
   SiteRemoval(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
@@ -41,11 +41,16 @@ final class SiteRemoval {
 
   void tick() {
     Member own = membership.getOwnMember();
+    Membership committed = membership.getCommitted();
     // The other sites count this site's confirmations until it has committed the order.
-    if (!own.isLeaving() || !own.equals(membership.getCommitted().getMember(ownSite))) {
+    if (!own.isLeaving()
+        || !committed.equals(membership.getPending())
+        || committed.getSuccession().isTakeoverPending()) {
       departure = null;
-    } else if (departure == null || !departure.member().equals(own)) {
-      departure = new Departure(own, replica.state().getProgress().required());
+    } else if (departure == null
+        || !departure.membership().getMember(ownSite).equals(own)
+        || !departure.membership().hasSameLosses(committed)) {
+      departure = new Departure(committed, replica.state().getProgress().required());
     } else if (listAwaitedSites().isEmpty()) {
       membership.setOwnMember(own.withPhase(Member.Phase.REMOVED));
     }

@@ -4,6 +4,7 @@ import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
@@ -130,8 +131,6 @@ public sealed interface Message {
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
    * @param needsWatermark W4: true while a feed is read at the sender
    * @param membership as committed at {@code cursor}
-   * @param lastCommitMillis F8: when the receiver's site committed a mutation that {@code cursor}
-   *     covers, or 0
    */
   record SiteStatus(
       int site,
@@ -150,9 +149,26 @@ public sealed interface Message {
       boolean needsCheckpoint,
       boolean needsWatermark,
       Membership membership,
-      long lastCommitMillis,
+      RecoveryStatus recovery,
       RoundTripProbe probe)
       implements Message {}
+
+  /**
+   * The part of a {@link SiteStatus} that rebuilds and takeovers use.
+   *
+   * @param heardSites K1: the sites that the sender has heard from too recently to fence them
+   * @param retriesExpired K3: true if no write from before the latest fence can still be repeated
+   * @param required see {@link Progress#required}
+   * @param copied see {@link Progress#copied}
+   * @param lastCommitMillis for each origin, when it committed a mutation that the sender's cursor
+   *     covers, or 0
+   */
+  record RecoveryStatus(
+      SiteSet heardSites,
+      boolean retriesExpired,
+      SequenceVector required,
+      SequenceVector copied,
+      SequenceVector lastCommitMillis) {}
 
   /**
    * O4: the part of a {@link SiteStatus} that measures the round trip.

@@ -6,6 +6,7 @@ import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message.Candidacy;
 import io.lineal.core.message.Message.CopyPage;
@@ -22,6 +23,7 @@ import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
 import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.message.Message.Push;
+import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.message.Message.RoundTripProbe;
@@ -273,7 +275,12 @@ public final class MessageCodec {
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
     output.putBoolean(status.needsWatermark());
     status.membership().write(output);
-    output.putLong(status.lastCommitMillis());
+    RecoveryStatus recovery = status.recovery();
+    recovery.heardSites().write(output);
+    output.putBoolean(recovery.retriesExpired());
+    recovery.required().write(output);
+    recovery.copied().write(output);
+    recovery.lastCommitMillis().write(output);
     RoundTripProbe probe = status.probe();
     output.putLong(probe.sentNanos()).putLong(probe.echoEpoch()).putLong(probe.echoNanos());
   }
@@ -296,7 +303,12 @@ public final class MessageCodec {
         readBoolean(input),
         readBoolean(input),
         Membership.read(input),
-        input.getLong(),
+        new RecoveryStatus(
+            SiteSet.read(input),
+            readBoolean(input),
+            SequenceVector.read(input),
+            SequenceVector.read(input),
+            SequenceVector.read(input)),
         new RoundTripProbe(input.getLong(), input.getLong(), input.getLong()));
   }
 

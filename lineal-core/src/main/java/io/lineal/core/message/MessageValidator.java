@@ -44,7 +44,8 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.Push push -> checkEntry(LogEntry.parse(push.entry()));
       case Message.Heartbeat heartbeat -> {
         Progress applied = heartbeat.applied();
-        checkVectors(applied.cursor(), applied.required(), applied.predecessors());
+        checkVectors(
+            applied.cursor(), applied.required(), applied.predecessors(), applied.copied());
         checkMembership(applied.membership());
       }
       case Message.Pong pong -> checkSite(pong.site());
@@ -53,6 +54,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         checkRemoteSite(status.site());
         checkVectors(status.cursor(), status.predecessors(), status.appended());
         checkVectors(status.received(), status.checkpointed(), status.generations());
+        checkVectors(status.recovery().required(), status.recovery().copied());
         checkMembership(status.membership());
       }
       case Message.StreamBatch batch -> {
@@ -163,6 +165,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       checkSite(record.masterSite());
       checkVectors(record.after());
     }
+    membership.members().forEach(member -> checkSite(member.takeover().successorSite()));
     membership.lostRanges().forEach(range -> checkSite(range.site()));
   }
 

@@ -2,11 +2,13 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -20,12 +22,15 @@ public final class PartitionState {
   private final LostRecordFilter lostRecords;
   private final RecentWrites recentWrites;
   private final WriteExpiry writeExpiry;
+  private final FenceTimer fenceTimer;
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
   private SequenceVector predecessors;
+  private SequenceVector copied;
   private final long[] lastCommitTimeMillis;
   private Progress progress;
+  private SiteSet masteredSites = SiteSet.EMPTY;
   private boolean complete;
   private boolean serving;
   private boolean servingAllKeys;
@@ -41,11 +46,13 @@ public final class PartitionState {
     this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(host::getNanos);
     this.writeExpiry = new WriteExpiry(host);
+    this.fenceTimer = new FenceTimer(host);
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.predecessors = checkpoint.predecessors();
     this.lastCommitTimeMillis = new long[Limits.MAX_SITE_COUNT];
+    this.copied = checkpoint.copied();
     this.progress = checkpoint;
     deriveFromProgress();
   }
@@ -85,9 +92,39 @@ public final class PartitionState {
   /** M2, B6: returns true if this site masters {@code key}, whose committed header is given. */
   public boolean isMaster(Key key, byte[] header) {
     return serving
-        && RecordFormat.getMasterSite(header, 0) == host.getSite()
+        && masteredSites.contains(RecordFormat.getMasterSite(header, 0))
+        && (getMembership().lostRanges().isEmpty() || !isLostByEarlierTakeover(header))
         && (RecordFormat.getVersion(header, 0) > 0
             || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
+  }
+
+  /**
+   * K4: the merge after a second fence can bring a lost move before the version that replaced it.
+   */
+  private boolean isLostByEarlierTakeover(byte[] header) {
+    int origin = RecordFormat.getOrigin(header, 0);
+    return getMembership().getMember(origin).phase() == Member.Phase.FENCED
+        && getMembership().lostRanges().stream()
+            .anyMatch(range -> range.contains(origin, RecordFormat.getSequence(header, 0)));
+  }
+
+  /** K6: returns the site that masters a record whose header names {@code namedSite}. */
+  public int resolveMaster(int namedSite) {
+    return getMembership().lostRanges().isEmpty()
+        ? namedSite
+        : getMembership().getSuccession().resolveMaster(namedSite);
+  }
+
+  /** K3: bounds the copies of an older format's checkpoint by what {@code origin} has ordered. */
+  public void boundUnknownCopies(int origin, Membership remote, SequenceVector appended) {
+    if (copied.get(origin) == Progress.UNKNOWN_SEQUENCE && remote.getMember(origin).isServing()) {
+      setCopiedSequence(origin, appended.get(origin));
+    }
+  }
+
+  private void setCopiedSequence(int origin, long sequence) {
+    copied = copied.copy(); // Earlier progress shares it.
+    copied.set(origin, sequence);
   }
 
   /** W1: returns false if the cursor covers a mutation, but not its record's previous one. */
@@ -123,6 +160,10 @@ public final class PartitionState {
     return writeExpiry;
   }
 
+  public FenceTimer getFenceTimer() {
+    return fenceTimer;
+  }
+
   public HotKeyLimiter getHotKeyLimiter() {
     return hotKeyLimiter;
   }
@@ -151,6 +192,8 @@ public final class PartitionState {
     if (inSequence) {
       checkVersion(change, key, currentVersion);
       advanceCursor(change);
+    } else if (!copied.covers(change.getOrigin(), change.getSequence())) {
+      setCopiedSequence(change.getOrigin(), change.getSequence());
     }
     copiedBytes += inSequence ? 0 : change.getLength();
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
@@ -196,11 +239,8 @@ public final class PartitionState {
     }
   }
 
-  private static void checkVersion(Change mutation, Key key, long currentVersion) {
-    // F8: after a rebuild, a key's first version is 1 above a multiple of the step.
-    if (mutation.getVersion() > currentVersion + 1
-        && (mutation.getKind() != Change.Kind.IMAGE
-            || mutation.getVersion() % Membership.VERSION_STEP != 1)) {
+  private void checkVersion(Change mutation, Key key, long currentVersion) {
+    if (mutation.getVersion() > currentVersion + 1 && !maySkipVersions(mutation, currentVersion)) {
       throw new IllegalStateException(
           String.format(
               Locale.ROOT,
@@ -211,6 +251,18 @@ public final class PartitionState {
               key.getSlot(),
               currentVersion));
     }
+  }
+
+  /**
+   * F8, K7: after the loss of a site, an insert or an inherited record skips whole steps. A
+   * successor's incomplete replica may also lack the version that it has inherited.
+   */
+  private boolean maySkipVersions(Change mutation, long currentVersion) {
+    return mutation.getKind() == Change.Kind.IMAGE
+        && (mutation.getVersion() % Membership.VERSION_STEP == 1
+            || (mutation.getVersion() - currentVersion) % Membership.VERSION_STEP == 1
+            || (!getMembership().lostRanges().isEmpty()
+                && !cursor.covers(mutation.getAfterOrigin(), mutation.getAfterSequence())));
   }
 
   private void advanceCursor(Change mutation) {
@@ -269,6 +321,8 @@ public final class PartitionState {
     cursor.raiseTo(source.cursor());
     predecessors = predecessors.copy();
     predecessors.raiseTo(source.predecessors());
+    copied = copied.copy();
+    copied.raiseTo(source.copied());
     advanceTo(source.position(), source.loggedBytes(), source.required(), source.membership());
     history.clear();
   }
@@ -278,16 +332,27 @@ public final class PartitionState {
     SequenceVector required = progress.required().copy();
     required.raiseTo(newlyRequired);
     progress =
-        new Progress(position, loggedBytes, cursor.copy(), required, predecessors, membership);
+        new Progress(
+            position, loggedBytes, cursor.copy(), required, predecessors, membership, copied);
     deriveFromProgress();
   }
 
   private void deriveFromProgress() {
     complete = progress.isComplete();
     serving = getMembership().getMember(host.getSite()).isServing();
+    masteredSites = findInheritedSites().with(host.getSite());
     servingAllKeys = serving && complete;
     restoring = getMembership().getRestorePhase() == RestorePhase.STARTED;
     records.setInsertTable(getMembership().insertTable());
+    fenceTimer.update(getMembership());
     lostRecords.update(progress);
+  }
+
+  /** K6: a successor waits until it has the last versions that the lost sites wrote. */
+  private SiteSet findInheritedSites() {
+    Membership membership = getMembership();
+    return !membership.lostRanges().isEmpty() && membership.hasPassedLostRanges(progress.cursor())
+        ? membership.getSuccession().getInheritedSites(host.getSite())
+        : SiteSet.EMPTY;
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.spi.RecordReader.MutationFilter;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
@@ -13,6 +14,7 @@ public final class PartitionWalk {
   private static final int PAGE_BYTES = 256 << 10;
 
   private final ReplicaView replica;
+  private final MutationFilter filter;
   private final BooleanSupplier canContinue;
   private final PageHandler handler;
   private final int firstSlot;
@@ -28,9 +30,19 @@ public final class PartitionWalk {
   }
 
   public PartitionWalk(ReplicaView replica, BooleanSupplier canContinue, PageHandler handler) {
+    this(replica, (_, _) -> true, canContinue, handler);
+  }
+
+  /** Passes only the records that match {@code filter}. */
+  public PartitionWalk(
+      ReplicaView replica,
+      MutationFilter filter,
+      BooleanSupplier canContinue,
+      PageHandler handler) {
     int index = replica.host().settings().partition();
     int partitionCount = replica.host().settings().partitionCount();
     this.replica = replica;
+    this.filter = filter;
     this.canContinue = canContinue;
     this.handler = handler;
     this.firstSlot = Slots.getFirstSlot(index, partitionCount);
@@ -51,7 +63,7 @@ public final class PartitionWalk {
   public void step() {
     if (!busy && position != null && canContinue.getAsBoolean()) {
       busy = true;
-      replica.store().scan(position, PAGE_BYTES, (_, _) -> true, this::handlePage);
+      replica.store().scan(position, PAGE_BYTES, filter, this::handlePage);
     }
   }
 

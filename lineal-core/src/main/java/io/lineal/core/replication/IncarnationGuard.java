@@ -65,7 +65,7 @@ public final class IncarnationGuard {
       return "another site knows that this site was removed";
     }
     if (isReplaced()) {
-      return "another site knows of a later rebuild of this site";
+      return "another site knows of a later rebuild or takeover of this site";
     }
     return awaitingAnswer ? "asking the other sites whether this site was rebuilt" : "";
   }

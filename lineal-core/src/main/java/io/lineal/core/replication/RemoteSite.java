@@ -4,7 +4,9 @@ import io.lineal.core.catchup.SourceSite;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message;
+import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
@@ -57,7 +59,7 @@ public final class RemoteSite implements SourceSite {
             false,
             Membership.createInitial(
                 host.settings().partition(), host.settings().configuredSites()),
-            0,
+            new RecoveryStatus(SiteSet.EMPTY, false, zero, zero, zero),
             new RoundTripProbe(0, 0, 0));
     this.statusNanos = host.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
     this.contactNanos = statusNanos;

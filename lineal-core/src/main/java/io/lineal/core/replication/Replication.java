@@ -4,22 +4,29 @@ import io.lineal.core.ReplicaStatus.SiteLag;
 import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
+import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
 public final class Replication {
+  /** K1: twice the time that requests allow for a failover at another site. */
+  private static final long MIN_FENCE_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final ReplicaView replica;
   private final Host host;
   private final long logEpoch;
@@ -132,6 +139,29 @@ public final class Replication {
         .map(RemoteSite::getSite)
         .filter(site -> acceptsRecords(site) && !isLagging(site))
         .toList();
+  }
+
+  /** K1: returns the active sites that have not been silent for long enough to be fenced. */
+  public SiteSet getHeardSites() {
+    return SiteSet.select(
+        site ->
+            getSite(site).getSilenceNanos() < MIN_FENCE_SILENCE_NANOS
+                && sites.contains(getSite(site)));
+  }
+
+  public RecoveryStatus createRecoveryStatus() {
+    SequenceVector lastCommitMillis = new SequenceVector();
+    for (RemoteSite origin : remoteSites.getOrigins()) {
+      lastCommitMillis.set(
+          origin.getSite(), replica.state().getLastCommitTimeMillis(origin.getSite()));
+    }
+    Progress progress = replica.state().getProgress();
+    return new RecoveryStatus(
+        getHeardSites(),
+        replica.state().getFenceTimer().haveRetriesExpired(),
+        progress.required(),
+        progress.copied(),
+        lastCommitMillis);
   }
 
   public MembershipView getMembership() {
@@ -252,7 +282,7 @@ public final class Replication {
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
             watermarkClock.isRequestedLocally(),
             membership.getCommitted(),
-            replica.state().getLastCommitTimeMillis(site.getSite()),
+            createRecoveryStatus(),
             site.getRoundTripMeter().createProbe()));
   }
 

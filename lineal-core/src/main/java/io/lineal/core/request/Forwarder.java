@@ -1,12 +1,15 @@
 package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Membership;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.Host;
+import io.lineal.core.partition.PartitionState;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.RemoteCommit;
@@ -27,6 +30,7 @@ final class Forwarder {
   private static final long STREAM_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Host host;
+  private final PartitionState state;
   private final long epoch;
   private final CommitLog commitLog;
   private final Lease lease;
@@ -34,13 +38,14 @@ final class Forwarder {
   private final PendingCalls calls;
 
   Forwarder(
-      Host host,
+      ReplicaView replica,
       long epoch,
       CommitLog commitLog,
       Lease lease,
       Replication replication,
       PendingCalls calls) {
-    this.host = host;
+    this.host = replica.host();
+    this.state = replica.state();
     this.epoch = epoch;
     this.commitLog = commitLog;
     this.lease = lease;
@@ -76,14 +81,15 @@ final class Forwarder {
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
     Call.Forwarding last = calls.getForwarding(call);
-    if (call.routeSite == host.getSite()) {
+    int masterSite = state.resolveMaster(call.routeSite);
+    if (masterSite == host.getSite()) {
       // M2: the record is on its way here. The site that said so can send a copy.
       calls.watchKey(call);
       if (isRetryDue(last)) {
         sendRequest(call, last, last.site, last.routeVersion, localVersion);
       }
     } else if (last.site == Call.NO_SITE || isRetryDue(last)) {
-      sendRequest(call, last, call.routeSite, call.routeVersion, localVersion);
+      sendRequest(call, last, masterSite, call.routeVersion, localVersion);
     }
   }
 
@@ -100,6 +106,10 @@ final class Forwarder {
     }
     if (!lease.getPhase().forwardsWrites() && call.request instanceof WriteRequest) {
       return; // The client retries the write when the epoch ends.
+    }
+    if (!lease.hasRecentCommit()) {
+      calls.awaitBarrier(call); // A replaced leader must not trust a site that was taken over.
+      return;
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {
@@ -178,14 +188,13 @@ final class Forwarder {
     }
   }
 
-  /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild. */
+  /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild or takeover. */
   private void importCopy(Change copy) {
+    Membership pending = replication.getMembership().getPending();
     if (lease.isActive()
         && commitLog.hasRecordCopyCapacity()
-        && !replication
-            .getMembership()
-            .getPending()
-            .isRetired(copy.getOrigin(), copy.getSequence())) {
+        && !pending.isRetired(copy.getOrigin(), copy.getSequence())
+        && !pending.getMember(copy.getOrigin()).isDeclaredLost()) {
       commitLog.addCopy(copy);
     }
   }
@@ -225,7 +234,7 @@ final class Forwarder {
       call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
-    if (call.routeSite == host.getSite()) {
+    if (state.resolveMaster(call.routeSite) == host.getSite()) {
       awaitStream(attempt);
     } else {
       attempt.retryNanos = host.getNanos();

@@ -17,6 +17,7 @@ import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
@@ -45,6 +46,7 @@ public final class Router {
   private final RecordReplier replier;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
+  private long nextMoveId;
   private boolean renewingLease;
 
   public Router(
@@ -65,7 +67,8 @@ public final class Router {
     this.calls = new PendingCalls(replica, commitLog, this::routeCall);
     this.replier = new RecordReplier(replica, calls);
     this.sequencer = new Sequencer(replica, commitLog, replication, calls);
-    this.forwarder = new Forwarder(host, epoch, commitLog, lease, replication, calls);
+    this.nextMoveId = host.settings().incarnation() + (epoch << Integer.SIZE);
+    this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
 
   public void handleRequest(Request request, Responder responder) {
@@ -81,9 +84,21 @@ public final class Router {
     calls.submit(new Call(request, responder, host.getSite()));
   }
 
-  /** As a request from its destination, {@code move} is redirected if the record has left. */
-  public void submitMove(WriteRequest move, Responder responder) {
-    calls.submit(new Call(move, responder, move.masterSite()));
+  /** Moves a record that names {@code namedSite}, if this site still masters it. */
+  public void submitMove(Key key, int namedSite, int targetSite, Responder responder) {
+    WriteRequest move =
+        new WriteRequest(
+            0,
+            key,
+            host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+            nextMoveId++,
+            Operation.MOVE,
+            Bytes.EMPTY,
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            targetSite);
+    // As a request from another site, it is redirected, not forwarded, if the record has left.
+    calls.submit(new Call(move, responder, targetSite == host.getSite() ? namedSite : targetSite));
   }
 
   public void handleForward(int node, Forward forward) {
@@ -181,8 +196,13 @@ public final class Router {
       return RecordReader.NOT_CACHED;
     }
     boolean isUpdate = write.operation() == Operation.UPDATE;
-    return records.findOutline(
-        write.key(), isUpdate ? RecordFormat.HEADER_BYTES + write.fields().length : 0);
+    long handle =
+        records.findOutline(
+            write.key(), isUpdate ? RecordFormat.HEADER_BYTES + write.fields().length : 0);
+    // K7: the first write to an inherited record is logged in full.
+    return Records.isOutline(handle) && isInherited(records.peekHeader(handle))
+        ? RecordReader.NOT_CACHED
+        : handle;
   }
 
   /** The disk read for a write that is then refused would slow the replicas further. */
@@ -233,8 +253,28 @@ public final class Router {
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
     } else {
-      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, records.peekHeader(handle));
+      handleMissingVersion(call, records.peekHeader(handle));
     }
+  }
+
+  /** K7: a session may have seen a lost version of an inherited record, which a write passes. */
+  private void handleMissingVersion(Call call, byte[] header) {
+    int namedSite = RecordFormat.getMasterSite(header, 0);
+    if (namedSite == host.getSite()) {
+      calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, header);
+      return;
+    }
+    calls.suspend(call);
+    submitMove(
+        call.getKey(),
+        namedSite,
+        host.getSite(),
+        (_, status, _, _, _) -> {
+          calls.endSuspension(call);
+          if (status == Status.OK) {
+            calls.route(call); // Otherwise the next tick does, which limits the rate of attempts.
+          }
+        });
   }
 
   private boolean hasReadableVersion(ReadRequest read, long handle) {
@@ -291,7 +331,7 @@ public final class Router {
       calls.awaitReply(call);
       return false;
     }
-    if (!isBehindRoute && RecordFormat.getMasterSite(header, 0) == host.getSite()) {
+    if (!isBehindRoute && resolveMaster(header) == host.getSite()) {
       // B6: a new insert site waits for the earlier inserts.
       return replica.state().isMaster(call.getKey(), header);
     }
@@ -310,7 +350,7 @@ public final class Router {
    * the record can move again. A relayed request follows the record, and gains on it at each site.
    */
   private boolean shouldRelay(Call call, byte[] header) {
-    int masterSite = RecordFormat.getMasterSite(header, 0);
+    int masterSite = resolveMaster(header);
     return call.redirected
         && masterSite != call.clientSite
         && replication.getSite(masterSite).isReachable();
@@ -318,5 +358,13 @@ public final class Router {
 
   private boolean isForwarded(Call call) {
     return call.clientSite != host.getSite();
+  }
+
+  private int resolveMaster(byte[] header) {
+    return replica.state().resolveMaster(RecordFormat.getMasterSite(header, 0));
+  }
+
+  private boolean isInherited(byte[] header) {
+    return resolveMaster(header) != RecordFormat.getMasterSite(header, 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.Host;
@@ -172,7 +173,16 @@ final class Sequencer {
     if (pending != null) {
       return RecordFormat.getMasterSite(pending, 0) != host.getSite();
     }
-    return Records.isAbsent(handle) && isInsertRecordMoving(key);
+    if (Records.isAbsent(handle)) {
+      return isInsertRecordMoving(key);
+    }
+    // K9: an inherited record returns to its site when the rebuild of that site is logged.
+    Membership membership = replication.getMembership().getPending();
+    return !membership.lostRanges().isEmpty()
+        && membership
+                .getSuccession()
+                .resolveMaster(RecordFormat.getMasterSite(replica.records().peekHeader(handle), 0))
+            != host.getSite();
   }
 
   private boolean isInsertRecordMoving(Key key) {
@@ -199,6 +209,8 @@ final class Sequencer {
     if (host.isExpired(write.deadlineNanos())) {
       // T1: during a pause since the router's check, the write's ID may have expired.
       calls.failExpired(call);
+    } else if (!replication.getMembership().getPending().getMember(host.getSite()).isServing()) {
+      calls.fail(call, Status.NOT_LEADER); // F10: the site's retirement has not committed yet.
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
@@ -240,11 +252,7 @@ final class Sequencer {
       carried = List.of();
     }
     byte[] record = effect.record();
-    long version =
-        isInsert(previous)
-            ? host.settings().versionBase()
-                + replication.getMembership().getPending().getFirstVersion()
-            : RecordFormat.getVersion(previous, 0) + 1;
+    long version = computeNextVersion(previous);
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(
         record, host.getSite(), commitLog.getAppended().get(host.getSite()) + 1);
@@ -268,6 +276,18 @@ final class Sequencer {
     logSpace.countBytes(mutation.getLength());
     LocalCommit result = LocalCommit.create(write, record, effect.result());
     commitLog.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
+  }
+
+  /** C5, K7: an insert, or the first write to an inherited record, passes every lost version. */
+  private long computeNextVersion(byte[] previous) {
+    Membership membership = replication.getMembership().getPending();
+    if (isInsert(previous)) {
+      return host.settings().versionBase() + membership.getFirstVersion();
+    }
+    int namedSite = RecordFormat.getMasterSite(previous, 0);
+    long increase =
+        namedSite == host.getSite() ? 0 : membership.getSuccession().getVersionIncrease(namedSite);
+    return RecordFormat.getVersion(previous, 0) + 1 + increase;
   }
 
   private static boolean isInsert(byte[] previous) {
@@ -304,6 +324,7 @@ final class Sequencer {
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
             && RecordFormat.getMasterSite(record, 0) == host.getSite()
+            && RecordFormat.getMasterSite(previous, 0) == host.getSite()
             && !multiSite;
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)

@@ -64,14 +64,7 @@ public final class Leader implements Role, Appender.Listener {
         new Router(
             partition, writer.getEpoch(), appender, lease, replication, context.copySource());
     this.siteLifecycle =
-        new SiteLifecycle(
-            partition,
-            writer.getEpoch(),
-            appender,
-            lease,
-            membership,
-            replication,
-            router::submitMove);
+        new SiteLifecycle(partition, appender, lease, membership, replication, router::submitMove);
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);

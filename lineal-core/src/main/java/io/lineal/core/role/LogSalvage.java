@@ -61,7 +61,8 @@ final class LogSalvage implements Role, PartitionLog.Listener {
             partition.state().getProgress().cursor(),
             last.required(),
             partition.state().getProgress().predecessors(),
-            membership);
+            membership,
+            partition.state().getProgress().copied());
     onCommitted = () -> skipTo(end);
     writer.append(
         LogEntry.create(

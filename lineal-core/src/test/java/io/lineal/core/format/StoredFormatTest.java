@@ -52,6 +52,7 @@ class StoredFormatTest {
           + MUTATION;
   private static final String CHECKPOINT =
       "02" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
+  private static final String UNKNOWN_COPIES = "10" + "ffffffffffffff7f".repeat(16);
 
   @Test
   void writesLogEntryVersion4() {
@@ -99,7 +100,7 @@ class StoredFormatTest {
     assertThat(progress.cursor().toList()).containsExactly(7L, 9L);
     assertThat(progress.encodeCheckpoint())
         .asHexString()
-        .isEqualToIgnoringCase("04" + CHECKPOINT.substring(2));
+        .isEqualToIgnoringCase("04" + CHECKPOINT.substring(2) + UNKNOWN_COPIES);
   }
 
   @Property(seed = "1", tries = 200)
@@ -129,10 +130,24 @@ class StoredFormatTest {
     return new Membership(
         13,
         List.of(
-            new Member(1, 42, 3, Member.Phase.SERVING, Member.Drain.STARTED, RestorePhase.NONE),
-            new Member(0, 43, 2, Member.Phase.EXPORTING, Member.Drain.NONE, RestorePhase.NONE)),
+            new Member(
+                1,
+                42,
+                3,
+                Member.Phase.SERVING,
+                Member.Drain.STARTED,
+                RestorePhase.NONE,
+                TakeoverState.NONE),
+            new Member(
+                0,
+                43,
+                2,
+                Member.Phase.EXPORTING,
+                Member.Drain.NONE,
+                RestorePhase.NONE,
+                TakeoverState.NONE)),
         new InsertTable(List.of(InsertRecord.createDefault(5, 1, createVector()))),
-        List.of(new LostRange(0, 7, 1L << 48, 1000)),
+        List.of(new LostRange(0, 7, 1L << 48, 1000, LostRange.Kind.REBUILD)),
         2000);
   }
 

@@ -11,7 +11,9 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.format.TakeoverState;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -55,7 +57,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2978556355L);
+        .isEqualTo(880035477L);
   }
 
   private List<Message> createMessages() {
@@ -64,7 +66,13 @@ class MessageCodecTest {
         new Message.Heartbeat(
             drawLong(),
             new Progress(
-                drawLong(), drawLong(), drawVector(), drawVector(), drawVector(), drawMembership()),
+                drawLong(),
+                drawLong(),
+                drawVector(),
+                drawVector(),
+                drawVector(),
+                drawMembership(),
+                drawVector()),
             drawLong(),
             drawLong(),
             drawLong(),
@@ -119,7 +127,8 @@ class MessageCodecTest {
             random.nextBoolean(),
             random.nextBoolean(),
             drawMembership(),
-            drawLong(),
+            new Message.RecoveryStatus(
+                drawSiteSet(), random.nextBoolean(), drawVector(), drawVector(), drawVector()),
             new Message.RoundTripProbe(drawLong(), drawLong(), drawLong())),
         new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Forward(
@@ -188,7 +197,8 @@ class MessageCodecTest {
                         random.nextInt(),
                         drawElement(Member.Phase.values()),
                         drawElement(Member.Drain.values()),
-                        drawElement(RestorePhase.values())))
+                        drawElement(RestorePhase.values()),
+                        new TakeoverState(drawSiteSet(), drawLong(), drawLong(), drawSite())))
             .limit(3)
             .toList(),
         new InsertTable(
@@ -196,10 +206,21 @@ class MessageCodecTest {
                 InsertRecord.createDefault(drawLong(), drawSite(), drawVector()),
                 new InsertRecord(
                     KeyPrefix.of("é:"), drawSite(), drawLong(), drawSite(), drawVector()))),
-        Stream.generate(() -> new LostRange(drawSite(), drawLong(), drawLong(), drawLong()))
+        Stream.generate(
+                () ->
+                    new LostRange(
+                        drawSite(),
+                        drawLong(),
+                        drawLong(),
+                        drawLong(),
+                        drawElement(LostRange.Kind.values())))
             .limit(random.nextInt(3))
             .toList(),
         drawLong());
+  }
+
+  private SiteSet drawSiteSet() {
+    return SiteSet.select(_ -> random.nextBoolean());
   }
 
   private ScanPosition drawPosition() {

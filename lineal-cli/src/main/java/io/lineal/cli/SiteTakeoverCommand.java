@@ -1,0 +1,99 @@
+package io.lineal.cli;
+
+import io.lineal.cluster.Json;
+import io.lineal.cluster.SiteReport.Loss;
+import io.lineal.cluster.TakeoverAdmin;
+import io.lineal.cluster.TakeoverReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "takeover",
+    description = {
+      "Declares a site lost, and gives its records to the surviving sites.",
+      "--site names the lost site, or all of them, separated by commas."
+    })
+final class SiteTakeoverCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ClusterSelector cluster;
+
+  @Option(
+      names = "--yes",
+      description =
+          "Confirm that the site's clients are stopped, and that its unsent writes may be lost.")
+  private boolean confirmed;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      defaultValue = "1h",
+      description = "How long to wait until the records are writable. Default: ${DEFAULT-VALUE}.")
+  private Duration waitTimeout;
+
+  @Option(names = "--json", description = "Print the result as one JSON document.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter err = spec.commandLine().getErr();
+    try {
+      List<String> siteNames = cluster.readSiteNames();
+      if (!confirmed) {
+        err.printf(
+            """
+            A takeover of %s cannot be undone. Writes that no surviving site has received are lost.
+            Stop its clients first: a site that is only cut off still acknowledges writes, and those are lost too.
+            Then run this command again with --yes.
+            """,
+            String.join(", ", siteNames));
+        return ExitCode.USAGE;
+      }
+      printReports(
+          new TakeoverAdmin(
+                  cluster.readConfig().orElseThrow(),
+                  site -> cluster.connect(ClusterSelector.getSeeds(site)),
+                  waitTimeout,
+                  err::println)
+              .takeOver(siteNames));
+      return ExitCode.OK;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+  }
+
+  /** Describes {@code report} without its partition. */
+  static String formatReport(TakeoverReport report) {
+    if (report.step() == TakeoverReport.Step.FENCED) {
+      return report.site() + " fenced; its records are not writable yet";
+    }
+    return String.format(
+        Locale.ROOT,
+        "%s taken over by %s; %s",
+        report.site(),
+        report.successor(),
+        SiteCommand.formatLoss(Loss.create(report.lastSequence(), report.lastCommitMillis())));
+  }
+
+  private void printReports(List<TakeoverReport> reports) throws IOException {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      Json.print(out, Map.of("takeovers", reports));
+    } else {
+      reports.forEach(
+          report -> out.println("partition " + report.partition() + "  " + formatReport(report)));
+    }
+    out.flush();
+  }
+}

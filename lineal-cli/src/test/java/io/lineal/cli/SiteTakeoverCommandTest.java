@@ -1,0 +1,140 @@
+package io.lineal.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.LinealException;
+import io.lineal.client.Write;
+import io.lineal.cluster.FileTrees;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.config.NodeConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code site takeover}, on three small sites of real processes. */
+class SiteTakeoverCommandTest {
+  private static final long VERSION_STEP = 1_000_000_000;
+  private static final int WEST = 0;
+  private static final int EAST = 1;
+  private static final Write WRITE = Write.replace(Map.of("name", "Ada"));
+  private static final List<String> KEYS =
+      IntStream.range(0, 20).mapToObj(index -> "user" + index).toList();
+
+  private SecuredCluster secured;
+  private LocalCluster cluster;
+  private List<NodeConfig> westNodes;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    secured = new SecuredCluster(3, 1, 1);
+    cluster = secured.getCluster();
+    westNodes =
+        cluster.getConfig().getNodes().stream().filter(node -> node.site() == WEST).toList();
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    secured.close();
+  }
+
+  /** One test, because each step needs the state that the previous one took long to reach. */
+  @Test
+  void deadSiteIsTakenOverThenRetiresAndRejoins() throws IOException {
+    try (LinealClient east =
+        secured
+            .createBuilder(
+                cluster.getConfig().getSite(EAST).storageNodes().getFirst(),
+                secured.readAdminToken())
+            .connect()) {
+      for (String key : KEYS) {
+        repeatUntilPassed(() -> east.write(key, WRITE.withMasterSite(WEST).withSiteCount(3)));
+      }
+      checkRefusals();
+      killWest();
+      checkTakeover(east);
+      checkToolsWorkWithoutTheSite();
+      checkRetirementAndRejoin();
+      repeatUntilPassed(
+          () -> east.write(KEYS.getFirst(), WRITE.withMasterSite(WEST).withSiteCount(3)));
+      secured.runCommand("verify").assertSuccess();
+    }
+  }
+
+  private void checkRefusals() {
+    secured.runCommand("site", "takeover", "--yes").assertFailure(2, "--site");
+    runTakeover("nowhere").assertFailure(2, "nowhere");
+    secured
+        .runCommand("site", "takeover", "--site", "us-west")
+        .assertFailure(2, "Stop its clients first");
+    runTakeover("us-west").assertFailure(1, "refused: a surviving site still hears from us-west");
+  }
+
+  private void checkTakeover(LinealClient east) {
+    assertThat(runTakeover("us-west").assertSuccess().output().lines())
+        .hasSize(cluster.getConfig().partitionCount())
+        .allMatch(line -> line.matches("partition \\d+  us-west taken over by .* may be lost"));
+    for (String key : KEYS) {
+      assertThat(east.get(key).toMap()).containsEntry("name", "Ada");
+      assertThat(east.write(key, WRITE.withSiteCount(2)).version()).isGreaterThan(VERSION_STEP);
+      assertThat(east.write("new " + key, WRITE).version()).isEqualTo(VERSION_STEP + 1);
+    }
+    runTakeover("us-west").assertSuccess();
+  }
+
+  private void checkToolsWorkWithoutTheSite() {
+    CommandResult backup =
+        secured.runCommand("backup", cluster.getDirectory().resolve("backup"), "--site", "us-east");
+    assertThat(backup.assertSuccess().output()).contains("restorable from");
+    secured.runCommand("verify").assertSuccess();
+    assertThat(secured.runCommand("site", "status", "--site", "us-east").output())
+        .contains("us-west taken over by");
+  }
+
+  private void checkRetirementAndRejoin() throws IOException {
+    startWest();
+    repeatUntilPassed(
+        () ->
+            assertThat(secured.runCommand("site", "status", "--site", "us-west").output())
+                .contains("RETIRED")
+                .doesNotContain("SERVING"));
+    killWest();
+    for (NodeConfig node : westNodes) {
+      FileTrees.deleteTree(node.dataDirectory());
+    }
+    startWest();
+    repeatUntilPassed(
+        () -> secured.runCommand("site", "status", "--site", "us-west").assertSuccess());
+    CommandResult rebuild =
+        secured.runCommand("site", "rebuild", "--site", "us-west", "--wait", "4m");
+    assertThat(rebuild.assertSuccess().output()).containsOnlyOnce("may be lost");
+  }
+
+  private CommandResult runTakeover(String siteNames) {
+    return secured.runCommand("site", "takeover", "--site", siteNames, "--yes", "--wait", "4m");
+  }
+
+  private void killWest() throws IOException {
+    cluster.killNode(westNodes.stream().map(NodeConfig::name).toArray(String[]::new));
+  }
+
+  private void startWest() throws IOException {
+    for (NodeConfig node : westNodes) {
+      cluster.startNode(node.name());
+    }
+  }
+
+  /** A site that has just started refuses connections and requests. */
+  private static void repeatUntilPassed(ThrowingRunnable check) {
+    await()
+        .atMost(SecuredCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(LinealException.class)
+        .untilAsserted(check);
+  }
+}

@@ -1,0 +1,129 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.SiteCondition;
+import io.lineal.core.TakeoverCondition;
+import io.lineal.core.TakeoverCondition.LostSite;
+import io.lineal.core.TakeoverCondition.Step;
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
+import io.lineal.core.format.Succession;
+import io.lineal.core.log.CommitLog;
+import io.lineal.core.log.Lease;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.Replication;
+import org.jspecify.annotations.Nullable;
+
+/** K1 to K8: runs the steps of a takeover that fall to this site. */
+final class SiteTakeover {
+  private final ReplicaView replica;
+  private final Host host;
+  private final CommitLog commitLog;
+  private final Lease lease;
+  private final MembershipController membership;
+  private final Replication replication;
+  private final MoveSubmitter moveSubmitter;
+  private final FenceProposer proposer;
+  private @Nullable StreamFinalizer finalizer;
+  private @Nullable RecordAdopter adopter;
+
+  SiteTakeover(
+      ReplicaView replica,
+      CommitLog commitLog,
+      Lease lease,
+      MembershipController membership,
+      Replication replication,
+      MoveSubmitter moveSubmitter) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
+    this.lease = lease;
+    this.membership = membership;
+    this.replication = replication;
+    this.moveSubmitter = moveSubmitter;
+    this.proposer = new FenceProposer(replica, membership, replication);
+  }
+
+  void handleCommand(SiteSet lostSites) {
+    proposer.proposeFence(lostSites);
+  }
+
+  void tick() {
+    proposer.tick();
+    Membership pending = membership.getPending();
+    if (finalizer != null && !finalizer.isCurrent()) {
+      finalizer = null;
+    }
+    if (pending.getSuccession().getLostSites().isEmpty()
+        || !lease.isActive()
+        || !membership.getOwnMember().isServing()) {
+      return;
+    }
+    skipEmptyRanges();
+    if (pending.getSuccession().getFencedSites().isEmpty()) {
+      tickAdopter();
+    } else if (StreamFinalizer.selectSite(pending, host.settings().partition()) == host.getSite()) {
+      if (finalizer == null) {
+        finalizer = new StreamFinalizer(replica, commitLog, membership, replication, proposer);
+      }
+      finalizer.tick();
+    }
+  }
+
+  SiteCondition addTakeovers(SiteCondition condition) {
+    SiteSet lostSites = membership.getCommitted().getSuccession().getLostSites();
+    SiteCondition extended =
+        condition.withTakeover(
+            new TakeoverCondition(
+                replication.getHeardSites().toList(),
+                proposer.getRefusal(),
+                lostSites.stream().mapToObj(this::describeLostSite).toList()));
+    return finalizer == null
+        ? extended
+        : extended.withProgress(condition.progress(), finalizer.listAwaitedSites());
+  }
+
+  /** K5: a site that has every surviving mutation needs no copy to reach the end of a range. */
+  private void skipEmptyRanges() {
+    SequenceVector advanced =
+        membership.getPending().getSuccession().skipEmptyRanges(commitLog.getAppended());
+    for (int site : membership.getPending().getSuccession().getLostSites().toList()) {
+      if (!commitLog.getAppended().covers(site, advanced.get(site))) {
+        SequenceVector base = new SequenceVector();
+        SequenceVector target = new SequenceVector();
+        base.set(site, commitLog.getAppended().get(site));
+        target.set(site, advanced.get(site));
+        commitLog.addCopyEnd(base, target, /* predecessors= */ base);
+      }
+    }
+  }
+
+  private void tickAdopter() {
+    if (!RecordAdopter.isNeeded(membership.getPending(), host.getSite())) {
+      return;
+    }
+    if (adopter == null || !adopter.isCurrent()) {
+      adopter = new RecordAdopter(replica, lease, membership, replication, moveSubmitter);
+    }
+    adopter.tick();
+  }
+
+  private LostSite describeLostSite(int site) {
+    Membership committed = membership.getCommitted();
+    Succession succession = committed.getSuccession();
+    LostRange range = committed.findLostRange(site, committed.getMember(site).incarnation());
+    if (range == null
+        || !succession.getFencedSites().isEmpty()
+        || !committed.hasPassedLostRanges(replica.state().getProgress().cursor())) {
+      return new LostSite(site, Step.FENCED, site, 0, 0);
+    }
+    return new LostSite(
+        site,
+        succession.canRejoin(site) ? Step.FINISHED : Step.ADOPTING,
+        succession.resolveMaster(site),
+        range.lastSequence(),
+        range.lastCommitMillis());
+  }
+}

@@ -1,0 +1,295 @@
+package io.lineal.core.membership;
+
+import io.lineal.core.catchup.SiteCopyCoordinator;
+import io.lineal.core.format.LostRange;
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
+import io.lineal.core.log.CommitLog;
+import io.lineal.core.message.Message.RecoveryStatus;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
+import io.lineal.core.replication.Replication;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * K3 to K5: one leader's attempt to end the streams of the fenced sites, and to name their
+ * successor. A later leader, or another fence, starts again.
+ */
+final class StreamFinalizer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamFinalizer.class);
+
+  private final ReplicaView replica;
+  private final Host host;
+  private final CommitLog commitLog;
+  private final MembershipController membership;
+  private final Replication replication;
+  private final FenceProposer proposer;
+  private final SiteCopyCoordinator copier;
+  private final Membership initial;
+  private final SiteSet fencedSites;
+  private final List<RemoteSite> unmergedSites = new ArrayList<>();
+
+  /** For each origin, the highest sequence that any survivor's log refers to. */
+  private final SequenceVector required = new SequenceVector();
+
+  /** For each origin, the highest sequence that any surviving replica can hold. */
+  private final SequenceVector held = new SequenceVector();
+
+  private final SequenceVector lastCommitMillis = new SequenceVector();
+  private Phase phase = Phase.SEALING;
+  private boolean awaitingCommit;
+  private List<LostRange> ranges = List.of();
+  private @Nullable TakeoverReissue reissue;
+
+  private enum Phase {
+    /** Waits until every survivor has logged the same fences, so that what it holds is final. */
+    SEALING,
+    /** Copies from each survivor that may hold a write of a fenced site which this one lacks. */
+    MERGING,
+    /** Reissues records, if that is needed, and waits for the last retries to expire. */
+    FINISHING
+  }
+
+  StreamFinalizer(
+      ReplicaView replica,
+      CommitLog commitLog,
+      MembershipController membership,
+      Replication replication,
+      FenceProposer proposer) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.commitLog = commitLog;
+    this.membership = membership;
+    this.replication = replication;
+    this.proposer = proposer;
+    this.copier = replication.getSiteCopier();
+    this.initial = membership.getPending();
+    this.fencedSites = initial.getSuccession().getFencedSites();
+  }
+
+  /**
+   * Returns the site that finalizes {@code partition}: the first active one in an order that
+   * differs between partitions. It changes only if that site is lost too.
+   */
+  static int selectSite(Membership membership, int partition) {
+    int siteCount = membership.members().size();
+    return IntStream.range(partition, partition + siteCount)
+        .map(index -> index % siteCount)
+        .filter(
+            site -> membership.getMember(site).isActive() && !membership.getMember(site).isNew())
+        .findFirst()
+        .orElse(-1);
+  }
+
+  boolean isCurrent() {
+    Membership pending = membership.getPending();
+    return hasSameLostSites(pending)
+        && selectSite(pending, host.settings().partition()) == host.getSite();
+  }
+
+  /** Returns the survivors without which the attempt does not advance. */
+  List<Integer> listAwaitedSites() {
+    return replication.getSites().stream()
+        .filter(site -> !isSealed(site) || (unmergedSites.contains(site) && needsMerge(site)))
+        .map(RemoteSite::getSite)
+        .toList();
+  }
+
+  void tick() {
+    switch (phase) {
+      case SEALING -> awaitSeal();
+      case MERGING -> {
+        if (!awaitingCommit && !copier.isCopying()) {
+          mergeNextSite();
+        }
+      }
+      case FINISHING -> finishIfPossible();
+    }
+  }
+
+  private boolean hasSameLostSites(Membership other) {
+    SiteSet lostSites = initial.getSuccession().getLostSites();
+    return other.getSuccession().getLostSites().equals(lostSites)
+        && lostSites.stream()
+            .allMatch(
+                site ->
+                    other.getMember(site).isSameIncarnation(initial.getMember(site))
+                        && other.getMember(site).revision() == initial.getMember(site).revision());
+  }
+
+  private boolean isSealed(RemoteSite site) {
+    return !site.getMember().isRecovering() && hasSameLostSites(site.getMembership());
+  }
+
+  private void awaitSeal() {
+    List<RemoteSite> sites = replication.getSites();
+    if (!hasSameLostSites(membership.getCommitted()) || !sites.stream().allMatch(this::isSealed)) {
+      return;
+    }
+    if (!proposer.findUnreachedSites(sites).isEmpty()) {
+      proposer.proposeFence(SiteSet.EMPTY);
+      return;
+    }
+    addStatus(replication.createRecoveryStatus());
+    sites.forEach(site -> addStatus(site.getStatus().recovery()));
+    unmergedSites.addAll(sites);
+    phase = Phase.MERGING;
+  }
+
+  private void addStatus(RecoveryStatus status) {
+    required.raiseTo(status.required());
+    held.raiseTo(status.required());
+    held.raiseTo(status.copied());
+    lastCommitMillis.raiseTo(status.lastCommitMillis());
+  }
+
+  /**
+   * The site with the highest cursor comes first, because it often has all that the others hold.
+   */
+  private void mergeNextSite() {
+    List<RemoteSite> sources = unmergedSites.stream().filter(this::needsMerge).toList();
+    if (sources.isEmpty()) {
+      startFinishing();
+    }
+    sources.stream()
+        .filter(site -> site.isReachable() && isSealed(site))
+        .filter(site -> copier.isCopyAllowed(getCursor(), site.getStatus().cursor(), fencedSites))
+        .max(
+            Comparator.comparingLong(
+                site -> fencedSites.stream().mapToLong(site.getStatus().cursor()::get).sum()))
+        .ifPresent(site -> copier.startMerge(site, fencedSites, () -> finishCopy(site)));
+  }
+
+  /** To raise all records of the fenced sites, this site also needs every move to them. */
+  private boolean needsMerge(RemoteSite site) {
+    return !isCovered(required) || !isCovered(site.getStatus().recovery().copied());
+  }
+
+  private boolean isCovered(SequenceVector sequences) {
+    return fencedSites.stream().allMatch(site -> getCursor().covers(site, sequences.get(site)));
+  }
+
+  private void finishCopy(RemoteSite site) {
+    awaitingCommit = true;
+    commitLog.addBarrier(
+        () -> {
+          awaitingCommit = false;
+          unmergedSites.remove(site);
+        });
+  }
+
+  private void startFinishing() {
+    ranges = fencedSites.stream().mapToObj(this::createLostRange).toList();
+    if (ranges.stream().anyMatch(range -> held.get(range.site()) > range.lastSequence())) {
+      ranges = ranges.stream().map(range -> range.withKind(LostRange.Kind.TAKEOVER)).toList();
+      boolean lacksImports =
+          ranges.stream().anyMatch(range -> required.get(range.site()) > range.lastSequence());
+      reissue =
+          new TakeoverReissue(
+              replica,
+              commitLog,
+              initial,
+              ranges,
+              lacksImports,
+              () -> isCurrent() && replication.hasCopyCapacity());
+    }
+    phase = Phase.FINISHING;
+  }
+
+  private LostRange createLostRange(int site) {
+    long lastSequence = getCursor().get(site);
+    // A time belongs to its site's cursor, which imports by reference can take back in a failover.
+    long millis =
+        required.get(site) > lastSequence
+            ? replica.state().getLastCommitTimeMillis(site)
+            : lastCommitMillis.get(site);
+    return new LostRange(
+            site,
+            lastSequence,
+            initial.getMember(site).getBaseSequence(),
+            millis,
+            LostRange.Kind.EMPTY_TAKEOVER)
+        .includeUnreached(membership.getPending().lostRanges());
+  }
+
+  private void finishIfPossible() {
+    SequenceVector lastSequences = new SequenceVector();
+    ranges.forEach(range -> lastSequences.set(range.site(), range.lastSequence()));
+    // B9: no origin is left from which imports by reference could be fetched again.
+    boolean isDurable =
+        host.settings().importsByValue() || replica.getCheckpoint().cursor().covers(lastSequences);
+    if (!isDurable) {
+      replica.requestCheckpoint();
+    }
+    if (reissue != null) {
+      reissue.step();
+    }
+    if (isDurable && (reissue == null || reissue.isFinished()) && haveRetriesExpired()) {
+      selectSuccessor().ifPresent(successorSite -> finishTakeover(lastSequences, successorSite));
+    }
+  }
+
+  /** T1: the lost sites' write IDs are gone, so no retry of a surviving write may be left. */
+  private boolean haveRetriesExpired() {
+    return replica.state().getFenceTimer().haveRetriesExpired()
+        && replication.getSites().stream()
+            .allMatch(site -> isSealed(site) && site.getStatus().recovery().retriesExpired());
+  }
+
+  private OptionalInt selectSuccessor() {
+    return IntStream.concat(
+            IntStream.of(host.getSite()),
+            replication.getSites().stream().mapToInt(RemoteSite::getSite))
+        .filter(site -> replication.acceptsRecords(site) && !initial.getMember(site).isNew())
+        .findFirst();
+  }
+
+  /** One entry has the sequences, the ranges and the successor, so no replica sees only a part. */
+  private void finishTakeover(SequenceVector lastSequences, int successorSite) {
+    SequenceVector target = new SequenceVector();
+    for (LostRange range : ranges) {
+      LOGGER.warn(
+          "Partition {} gives the records of site {} to site {}; writes after sequence {} may be lost",
+          host.settings().partition(),
+          range.site(),
+          successorSite,
+          range.lastSequence());
+      target.set(
+          range.site(),
+          reissue == null ? range.endSequence() : TakeoverReissue.getRaisedSequence(range));
+    }
+    commitLog.addCopyEnd(lastSequences, target, /* predecessors= */ lastSequences);
+    ranges.forEach(
+        range -> membership.update(pending -> addTakeover(pending, range, successorSite)));
+  }
+
+  private static Membership addTakeover(Membership pending, LostRange range, int successorSite) {
+    Member takenOver =
+        pending.getMember(range.site()).finishTakeover(successorSite, pending.getFirstVersion());
+    return pending
+        .withLostRange(range)
+        .withMember(range.site(), takenOver)
+        .withInsertTable(
+            pending
+                .insertTable()
+                .mapRecords(
+                    record ->
+                        record.masterSite() == range.site()
+                            ? record.moveTo(successorSite, range.endSequence())
+                            : record));
+  }
+
+  private SequenceVector getCursor() {
+    return replica.state().getProgress().cursor();
+  }
+}

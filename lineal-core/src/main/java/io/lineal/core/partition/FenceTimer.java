@@ -1,0 +1,34 @@
+package io.lineal.core.partition;
+
+import io.lineal.core.format.Membership;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * T1: measures how long a replica has known the latest fence. A standby does so too, so that a
+ * failover does not restart the wait of a takeover.
+ */
+public final class FenceTimer {
+  private final Host host;
+
+  /** Each fence raises it. */
+  private long firstVersion;
+
+  private long retryExpiryNanos;
+
+  FenceTimer(Host host) {
+    this.host = host;
+  }
+
+  /** Returns true if no client can still repeat a write that precedes the latest fence. */
+  public boolean haveRetriesExpired() {
+    return host.hasReached(retryExpiryNanos);
+  }
+
+  void update(Membership committed) {
+    if (committed.getFirstVersion() != firstVersion) {
+      firstVersion = committed.getFirstVersion();
+      retryExpiryNanos =
+          host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.lineal.simulator;
+
+import static io.lineal.core.format.Membership.VERSION_STEP;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.TakeoverCondition.Reason;
+import io.lineal.core.TakeoverCondition.Refusal;
+import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** K1 to K9: site 0 of five is taken over, and site 1 succeeds it. Imports are by reference. */
+class TakeoverScenarioTest extends ScriptedScenario {
+  private static final Key NEW_KEY = Key.of("new");
+
+  TakeoverScenarioTest() {
+    super(
+        new Configuration(
+            List.of(2, 2, 2, 2, 2),
+            /* importsByValue= */ false,
+            /* suspicionTimeout= */ Duration.ofMillis(250),
+            /* leaseDuration= */ Duration.ofMillis(150),
+            /* historyBytes= */ 1 << 20,
+            /* memoryBytes= */ 1L << 30,
+            /* retentionBytes= */ 1 << 20,
+            /* maxLogBytes= */ 1 << 30,
+            FaultRates.NONE));
+  }
+
+  /** The move makes site 2 log the record, so that no restart forgets version 3. */
+  @BeforeEach
+  void insertRecordThatAllSitesKeep() {
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    awaitVersion(moveKey(KEY, 2));
+    assertThat(awaitVersion(moveKey(KEY, 0))).isEqualTo(3);
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void isRefusedWhileOneSurvivorHearsTheSite() {
+    var _ =
+        cluster.network.cutLinks(
+            (source, target) -> source.site == 0 && target.site > 1, /* buffersMessages= */ false);
+
+    assertThat(awaitRefusal(2, 0)).isEqualTo(new Refusal(Reason.STILL_HEARD, List.of(0)));
+  }
+
+  @Test
+  void isRefusedWithoutEverySurvivorAndWithoutAMajority() {
+    IntStream.range(0, 3).forEach(this::cutOff);
+
+    assertThat(awaitRefusal(4, 0, 1))
+        .isEqualTo(new Refusal(Reason.SURVIVOR_UNAVAILABLE, List.of(2)));
+    assertThat(awaitRefusal(4, 0, 1, 2)).isEqualTo(new Refusal(Reason.NO_MAJORITY, List.of(3, 4)));
+  }
+
+  @Test
+  void recordsAreWritableBeforeAnyIsCopiedOrAllAreScanned() {
+    List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("key" + index)).toList();
+    keys.forEach(key -> awaitVersion(update(0, key, "name")));
+    liveness.checkConvergence();
+    FeedConsumer feed = new FeedConsumer(cluster);
+    feed.checkContents();
+    cutOff(0);
+
+    takeOver(0);
+    environment.loop.runFor(SECOND / 2);
+    List<Client.Call> calls = keys.stream().map(key -> update(3, key, "email")).toList();
+
+    assertThat(calls).allMatch(call -> awaitVersion(call) > VERSION_STEP);
+    assertThat(cluster.takeoverOperator.isIdle()).isFalse();
+    assertThat(cluster.nodes).allMatch(node -> node.getStatus().counters().completedCopies() == 0);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    feed.checkContents();
+    assertThat(environment.getCoverage())
+        .doesNotContainKeys(Coverage.FEED_SKIP, Coverage.FEED_RESTART);
+  }
+
+  /** T1: the retry is within its deadline, and the successor does not know its write ID. */
+  @Test
+  void retryOfSurvivingWriteIsNotAppliedAgain() {
+    Write write =
+        createWrite(KEY, Operation.UPDATE, encodeField("once"), WriteRequest.AUTOMATIC_MASTER);
+    awaitVersion(client.write(0, write));
+    environment.loop.runFor(SECOND / 5);
+    cutOff(0);
+    environment.loop.schedule(8 * SECOND, () -> client.write(1, write));
+
+    takeOver(0);
+    environment.loop.runFor(TIMEOUT);
+
+    assertThat(write.version).isEqualTo(4);
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 5);
+  }
+
+  /** T5: the survivors' cursors have passed every sequence that the site can use. */
+  @Test
+  void returningSiteDoesNotTakeTheSurvivorsCursorsAsConfirmation() {
+    Runnable heal = cluster.network.isolateSite(0);
+    takeOver(0);
+    environment.loop.runFor(SECOND);
+    cluster
+        .selectLeader(0)
+        .crash(); // A new leader first assumes that the other sites are reachable.
+    waitUntil(() -> cluster.getNodes(0).stream().anyMatch(Node::isLeader));
+    Write write =
+        createWrite(
+            KEY,
+            Operation.UPDATE,
+            encodeField("lost"),
+            /* siteCount= */ 2,
+            WriteRequest.AUTOMATIC_MASTER);
+    Client.Call call = client.write(0, write);
+    waitUntil(() -> !write.lostVersions.isEmpty());
+
+    heal.run();
+    waitUntil(call::isDone);
+
+    assertThat(call.getFinalReply()).isNull();
+    assertThat(cluster.selectLeader(0).getStatus().readable()).isFalse();
+  }
+
+  /** The replaced leader reaches only the lost site, and has had no reason to append. */
+  @Test
+  void replacedLeaderDoesNotReadFromTheLostSite() {
+    environment.loop.runFor(20 * SECOND);
+    Node replaced = cluster.selectLeader(2);
+    var _ = cluster.getLog(2).startSilence(process -> process == replaced.getProcess());
+    var _ =
+        cluster.network.cutLinks(
+            (source, target) ->
+                (source.site == 0 || source == replaced)
+                    != (target.site == 0 || target == replaced),
+            /* buffersMessages= */ false);
+    takeOver(0);
+    awaitVersion(update(1, KEY, "password"));
+
+    List<Status> statuses = new ArrayList<>();
+    cluster.replyChecker.submitRead(
+        replaced,
+        new ReadRequest(0, KEY, environment.loop.getNanos() + TIMEOUT, ReadLevel.LATEST, 0),
+        reply -> statuses.add(reply.status()));
+    waitUntil(() -> !statuses.isEmpty());
+
+    assertThat(statuses).doesNotContain(Status.OK);
+  }
+
+  @Test
+  void writesThatOnlyAStandbyHasStayLost() {
+    loseWritesExceptAtStandbyOfSiteOne();
+
+    takeOver(0);
+    cluster.getNodes(1).getLast().getProcess().resume();
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(environment.getCoverage())
+        .containsKeys(Coverage.HIDDEN_INSERT, Coverage.RAISE_ABOVE_LOST_IMPORTS);
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name");
+    assertThat(awaitVersion(update(3, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
+  }
+
+  @Test
+  void takeoverSurvivesACrashOfAllSurvivors() {
+    awaitVersion(update(0, KEY, "imported"));
+    liveness.checkConvergence();
+    cutOff(0);
+    takeOver(0);
+
+    cluster.nodes.forEach(Node::crash);
+    cluster.nodes.forEach(Node::start);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "imported");
+  }
+
+  /**
+   * The other sites learn of the end of the stream, but the copy that leads there never arrives.
+   */
+  @Test
+  void siteIsFencedAgainIfItsFinalizerIsLostWithTheReissuedRecords() {
+    loseWritesExceptAtStandbyOfSiteOne();
+    takeOver(0);
+    waitUntil(() -> !cluster.timelines.getMembership(2).lostRanges().isEmpty());
+    cutOff(1);
+    cluster.getNodes(1).getLast().getProcess().resume();
+    long lostVersion = awaitVersion(update(1, KEY, "lost"));
+
+    takeOver(1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.REPEATED_FENCE);
+    assertThat(awaitVersion(update(3, KEY, "kept"))).isGreaterThan(lostVersion);
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "kept");
+  }
+
+  /** Leaves that standby paused, and its leader without the imports that the log refers to. */
+  private void loseWritesExceptAtStandbyOfSiteOne() {
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source.site < 2 && target.site >= 2, /* buffersMessages= */ false);
+    awaitVersion(update(0, NEW_KEY, "lost"));
+    awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("lost"), /* masterSite= */ 2));
+    environment.loop.runFor(SECOND / 2);
+    cluster.getNodes(1).getLast().getProcess().pause();
+    cutOff(0);
+    restartWithEmptyDisks(List.of(cluster.getNodes(1).getFirst()));
+    environment.loop.runFor(SECOND);
+    heal.run();
+  }
+
+  private void cutOff(int site) {
+    var _ = cluster.network.isolateSite(site);
+  }
+
+  /** Returns as soon as one site has committed the end of the stream. */
+  private void takeOver(int site) {
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(4, SiteSet.EMPTY.with(site));
+    assertThat(
+            environment.loop.runUntil(
+                () -> cluster.timelines.takeoverChecker.isTakenOver(site), 30 * SECOND))
+        .isTrue();
+    withdraw.run();
+  }
+
+  private Refusal awaitRefusal(int proposer, Integer... sites) {
+    Runnable withdraw =
+        cluster.takeoverOperator.orderTakeover(proposer, SiteSet.of(List.of(sites)));
+    environment.loop.runFor(20 * SECOND);
+    withdraw.run();
+    assertThat(cluster.takeoverOperator.getLostSites().toList()).isEmpty();
+    return cluster.selectLeader(proposer).getStatus().siteCondition().takeover().refusal();
+  }
+
+  private Client.Call moveKey(Key key, int site) {
+    return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
+  }
+}
