@@ -182,6 +182,22 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void removalWaitsForTheRebuildOfAnotherSite() {
+    SimulatedProcess standby = startLeavingWithPausedStandby(2);
+    stallStreams(Set.of(0, 2), Set.of(1));
+    long version = awaitVersion(update(0, KEY, "kept"));
+    environment.loop.runFor(SECOND);
+    destroySiteZero();
+    environment.loop.runFor(2 * SECOND);
+    standby.resume();
+    environment.loop.runFor(TIMEOUT);
+
+    rebuildSiteZero();
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + version);
+  }
+
+  @Test
   void leavingSiteConfirmsNoWrite() {
     startLeavingWithPausedStandby(0);
     int master = cluster.timelines.getMasterSite(KEY);
@@ -198,10 +214,6 @@ class SiteChangeScenarioTest extends ScriptedScenario {
     cluster.operator.drain(0);
     waitUntil(() -> cluster.operator.isDrained(0));
     destroySiteZero();
-    waitUntil(() -> getState(0) == State.LOST);
-    environment.loop.runFor(SECOND);
-    cluster.network.isolateSite(0);
-    restartWithEmptyDisks(cluster.getNodes(0));
 
     cluster.siteChanger.removeSite(0);
     environment.loop.runFor(TIMEOUT);

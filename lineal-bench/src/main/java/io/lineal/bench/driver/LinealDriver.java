@@ -61,6 +61,11 @@ public final class LinealDriver implements Driver {
     this.config = config;
     this.share = share;
     this.resources = resources;
+    if (config.getSiteNames().size() != config.sites().size()) {
+      throw new IOException(
+          "the benchmark needs site IDs from 0 without gaps, but the cluster has "
+              + config.sites().stream().map(SiteConfig::id).toList());
+    }
     for (SiteConfig site : config.sites()) {
       try {
         clients.add(createBuilder(site.id()).connect());

@@ -23,6 +23,7 @@ final class Exporter {
     this.subscriber = subscriber;
   }
 
+  /** A3: a site reports that it is catching up until it serves, so no record moves to a new one. */
   boolean isLagging() {
     OutboundStream stream = streamsByOrigin.get(replica.host().getSite());
     return stream == null || stream.isLagging() || subscriber.getStatus().catchingUp();

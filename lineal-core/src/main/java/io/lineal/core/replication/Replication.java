@@ -117,9 +117,7 @@ public final class Replication {
 
   /** M5, S6: returns true if a mutation committed now would not reach {@code site} promptly. */
   public boolean isLagging(int site) {
-    return !getSite(site).isReachable()
-        || membership.getPending().getMember(site).isNew()
-        || exportersBySite.get(site).isLagging();
+    return !getSite(site).isReachable() || exportersBySite.get(site).isLagging();
   }
 
   /** S6: returns true if this site's import of the mutations of {@code site} is backlogged. */
