@@ -183,6 +183,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
 
   @Test
   void removalWaitsForTheRebuildOfAnotherSite() {
+    awaitVersion(write(1, OTHER_KEY, Operation.MOVE, Bytes.EMPTY, 2));
     SimulatedProcess standby = startLeavingWithPausedStandby(2);
     stallStreams(Set.of(0, 2), Set.of(1));
     long version = awaitVersion(update(0, KEY, "kept"));
@@ -219,6 +220,51 @@ class SiteChangeScenarioTest extends ScriptedScenario {
     environment.loop.runFor(TIMEOUT);
 
     assertThat(cluster.timelines.getOwnMember(0).isActive()).isTrue();
+  }
+
+  @Test
+  void emptySiteDoesNotLearnTheMembersFromTheRemovedSite() {
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    cluster.operator.drain(1);
+    waitUntil(() -> cluster.operator.isDrained(1));
+    cluster.selectLeader(1).run(replica -> replica.handleCommand(new SiteCommand.Remove()));
+    waitUntil(() -> getState(1) == State.REMOVED);
+    cluster.setActive(1, false);
+    int site = cluster.siteChanger.addSite(1);
+    liveness.checkSitesServing();
+
+    Runnable heal = cluster.network.isolateSite(site);
+    destroySiteZero();
+    environment.loop.runFor(TIMEOUT);
+
+    assertThat(getState(0)).isEqualTo(State.JOINING);
+    heal.run();
+    rebuildSiteZero();
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void rebuildWaitsForTheLastMoveOfTheRemovedSite() {
+    awaitVersion(write(0, KEY, Operation.MOVE, Bytes.EMPTY, 2));
+    awaitVersion(write(2, KEY, Operation.MOVE, Bytes.EMPTY, 0));
+    environment.loop.runFor(SECOND);
+    Node leader = cluster.getNodes(1).getFirst();
+    SimulatedDisk oldDisk = leader.getDisk().createCrashImage(environment);
+    cluster.siteChanger.removeSite(2);
+    waitUntil(() -> !cluster.timelines.getMembership(1).getMember(2).isActive());
+    Node standby = cluster.getNodes(1).getLast();
+    cluster.getNodes(1).forEach(Node::crash);
+    leader.replaceDisk(oldDisk);
+    destroySiteZero();
+    leader.start();
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(STALL_NANOS);
+
+    assertThat(getState(0)).isEqualTo(State.REBUILDING);
+    standby.start();
+    liveness.checkSitesServing();
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
   }
 
   @Test

@@ -196,7 +196,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   @Override
   public void addImport(Change mutation) {
     boolean critical = mutation.getNextMasterSite() == host.getSite() || mutation.isMultiSite();
-    addImportedChange(mutation, critical || host.settings().importsByValue());
+    // A5: a former site cannot send a mutation again.
+    addImportedChange(
+        mutation,
+        critical
+            || host.settings().importsByValue()
+            || !membership.getMember(mutation.getOrigin()).isActive());
     countItem(
         critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
     appended.set(mutation.getOrigin(), mutation.getSequence());

@@ -70,9 +70,11 @@ final class MembershipExchange {
 
   /** A1: once the cluster has an ID, a further site needs an order, here or at another site. */
   private boolean mayJoin(SiteStatus status) {
-    return membership.getPending().clusterId() == 0
-        || admittedSites.contains(status.site())
-        || status.membership().clusterId() != 0;
+    if (membership.getPending().clusterId() == 0) {
+      // The membership of a removed site lacks the sites that were added later.
+      return status.membership().getMember(status.site()).isActive();
+    }
+    return admittedSites.contains(status.site()) || status.membership().clusterId() != 0;
   }
 
   void tick() {
@@ -107,6 +109,9 @@ final class MembershipExchange {
   /** F9: the first site names the cluster. Only its first log gets here without an ID. */
   private void joinCluster(Member own) {
     if (membership.getPending().clusterId() != 0) {
+      if (sites.stream().allMatch(site -> site.getMember().phase() == Phase.JOINING)) {
+        return; // No site can confirm that this log is the first of its site.
+      }
       adoptAgreedState();
     } else if (sites.stream().allMatch(site -> site.getSite() > host.getSite())) {
       membership.update(pending -> pending.withClusterId(host.settings().queueId()));
@@ -277,7 +282,7 @@ final class MembershipExchange {
 
   /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
   private void startRebuild() {
-    if (listRebuildBlockers().isEmpty() && hasVersionsLeft()) {
+    if (!sites.isEmpty() && listRebuildBlockers().isEmpty() && hasVersionsLeft()) {
       if (membership.getOwnMember().isNew()) {
         adoptAgreedState();
       }

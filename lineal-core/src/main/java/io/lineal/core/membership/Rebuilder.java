@@ -6,6 +6,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.Host;
@@ -148,6 +149,7 @@ final class Rebuilder {
                 site ->
                     site.isReachable()
                         && (site.getMember().isServing() || site.getMember().isNew()))
+            .filter(site -> phase == Phase.MERGING || hasRemovedOrigins(site))
             .filter(site -> copier.isCopyAllowed(merged, site.getStatus().cursor()))
             .findFirst();
     if (source.isPresent()) {
@@ -162,6 +164,16 @@ final class Rebuilder {
             commitLog.addBarrier(() -> finishCopy(site, status));
           });
     }
+  }
+
+  /** A5: an incomplete replica may lack a move to this site, and no merge asks a removed origin. */
+  private boolean hasRemovedOrigins(RemoteSite source) {
+    SequenceVector required = new SequenceVector();
+    sites.forEach(site -> required.raiseTo(site.getStatus().recovery().required()));
+    return SiteSet.select(
+            origin -> membership.getPending().getMember(origin).phase() == Member.Phase.REMOVED)
+        .stream()
+        .allMatch(origin -> source.hasApplied(origin, required.get(origin)));
   }
 
   private void finishCopy(RemoteSite site, SiteStatus status) {
