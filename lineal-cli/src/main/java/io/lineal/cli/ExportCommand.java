@@ -36,7 +36,8 @@ final class ExportCommand extends TransferCommand {
 
   @Option(
       names = "--partial",
-      description = "Export although the identity has excluded fields, which the output lacks.")
+      description =
+          "Export although the identity has excluded fields or keys, which the output lacks.")
   private boolean partial;
 
   @Override

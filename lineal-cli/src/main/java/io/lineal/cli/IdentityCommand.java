@@ -13,6 +13,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class IdentityCommand {
   record Entry(
       String name,
       List<String> rights,
+      List<String> keyPrefixes,
       List<String> excludedFields,
       boolean readsLatest,
       @Nullable String defaultReadLevel,
@@ -44,6 +46,13 @@ final class IdentityCommand {
         split = ",",
         description = "Any of read, write and admin. Without rights: status and metrics only.")
     private List<String> rights = new ArrayList<>();
+
+    @Option(
+        names = "--key-prefixes",
+        paramLabel = "PREFIX[,PREFIX...]",
+        description =
+            "Limits the identity to the keys that start with one of these. Default: all keys.")
+    private List<String> keyPrefixes = new ArrayList<>();
 
     @Option(
         names = "--exclude-fields",
@@ -83,6 +92,8 @@ final class IdentityCommand {
       return new Identity(
           name,
           rights.stream().map(Right::parse).collect(Collectors.toSet()),
+          // Picocli would split "," into no prefix, which allows all keys.
+          keyPrefixes.stream().flatMap(list -> Arrays.stream(list.split(",", -1))).toList(),
           excludedFields,
           readsLatest,
           new ConsistencyRules(
@@ -141,9 +152,12 @@ final class IdentityCommand {
     } else {
       for (Entry entry : entries) {
         out.printf(
-            "%-24s rights %s  excluded fields %s  expires %s%s%n",
+            "%-24s rights %s  %sexcluded fields %s  expires %s%s%n",
             entry.name(),
             entry.rights(),
+            entry.keyPrefixes().isEmpty()
+                ? ""
+                : ClientCommand.escapeText("key prefixes " + entry.keyPrefixes() + "  "),
             ClientCommand.escapeText(entry.excludedFields().toString()),
             Objects.requireNonNullElse(entry.expires(), "never"),
             formatConsistency(entry));
@@ -171,6 +185,7 @@ final class IdentityCommand {
     return new Entry(
         identity.name(),
         identity.listRightNames(),
+        identity.keyPrefixes(),
         identity.excludedFields(),
         identity.readsLatest(),
         defaultLevel == null ? null : ConsistencyRules.formatLevel(defaultLevel),

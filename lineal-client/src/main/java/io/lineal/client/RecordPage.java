@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param records may be empty although {@code next} is not null
  * @param next where to resume, or null at the end
- * @param restricted true if the identity has excluded fields, so the records may be incomplete
+ * @param restricted true if the identity has excluded fields or keys, so the records may be
+ *     incomplete
  */
 public record RecordPage(
     List<VersionedRecord> records, @Nullable ScanPosition next, boolean restricted) {}

@@ -37,6 +37,10 @@ public record ChangePage(
    */
   public record Entry(Kind kind, Key key, long timeMillis, byte[] record) {}
 
+  public ChangePage withPosition(byte[] newPosition) {
+    return new ChangePage(entries, newPosition, skipped, current, timeMillis, watermarkMillis);
+  }
+
   public ChangePage withEntries(List<Entry> newEntries) {
     return new ChangePage(newEntries, position, skipped, current, timeMillis, watermarkMillis);
   }

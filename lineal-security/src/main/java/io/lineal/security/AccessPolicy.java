@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
@@ -26,11 +27,17 @@ public final class AccessPolicy {
   /** For nodes, and for every client of a cluster without security. It logs only admin commands. */
   public static final AccessPolicy UNRESTRICTED =
       new AccessPolicy(
-          "node", EnumSet.allOf(Right.class), List.of(), false, ConsistencyRules.INHERITED);
+          "node",
+          EnumSet.allOf(Right.class),
+          List.of(),
+          List.of(),
+          false,
+          ConsistencyRules.INHERITED);
 
   /** For a request that has not been authenticated. */
   public static final AccessPolicy ANONYMOUS =
-      new AccessPolicy("anonymous", Set.of(), List.of(), false, ConsistencyRules.INHERITED);
+      new AccessPolicy(
+          "anonymous", Set.of(), List.of(), List.of(), false, ConsistencyRules.INHERITED);
 
   private static final Logger AUDIT = LoggerFactory.getLogger("io.lineal.audit");
 
@@ -39,6 +46,7 @@ public final class AccessPolicy {
 
   private final String name;
   private final Set<Right> rights = EnumSet.noneOf(Right.class);
+  private final KeyScope keyScope;
   private final List<byte[]> excludedNames;
   private final boolean readsLatest;
   private final ConsistencyRules consistency;
@@ -48,11 +56,13 @@ public final class AccessPolicy {
   AccessPolicy(
       String name,
       Set<Right> rights,
+      List<String> keyPrefixes,
       List<String> excludedFields,
       boolean readsLatest,
       ConsistencyRules consistency) {
     this.name = name;
     this.rights.addAll(rights);
+    this.keyScope = new KeyScope(keyPrefixes);
     this.excludedNames = excludedFields.stream().map(field -> field.getBytes(UTF_8)).toList();
     this.readsLatest = readsLatest;
     this.consistency = consistency;
@@ -73,6 +83,15 @@ public final class AccessPolicy {
 
   public boolean hasExcludedFields() {
     return !excludedNames.isEmpty();
+  }
+
+  public KeyScope getKeyScope() {
+    return keyScope;
+  }
+
+  /** Returns true if some fields or keys are hidden from this identity. */
+  public boolean isRestricted() {
+    return hasExcludedFields() || keyScope.isLimited();
   }
 
   public boolean hasRight(Right right) {
@@ -98,11 +117,17 @@ public final class AccessPolicy {
     checkRight(Right.ADMIN);
   }
 
+  public void checkRead(Key key) {
+    checkRight(Right.READ);
+    checkKey(key);
+  }
+
   /** Checks a write whose fields have been validated. */
   public void checkWrite(WriteRequest write) {
     if (this == UNRESTRICTED) {
       return;
     }
+    checkKey(write.key());
     if (write.operation() != Operation.MOVE) {
       checkRight(Right.WRITE);
       if (hasExcludedFields()) {
@@ -118,24 +143,24 @@ public final class AccessPolicy {
     }
   }
 
-  /** A backup without the excluded fields would lose them unnoticed, so it is refused. */
+  /** A backup without the excluded fields or keys would lose them unnoticed, so it is refused. */
   public void checkBackup() {
     if (isAuditDue(backupAuditNanos)) {
       AUDIT.info(
           "identity={} operation=BACKUP allowed={}",
           name,
-          hasRight(Right.ADMIN) && !hasExcludedFields());
+          hasRight(Right.ADMIN) && !isRestricted());
     }
     checkRight(Right.ADMIN);
-    if (hasExcludedFields()) {
-      throw createRefusal("cannot take a backup, which would lack its excluded fields");
+    if (isRestricted()) {
+      throw createRefusal("cannot take a backup, which would lack its excluded fields or keys");
     }
   }
 
-  /** Digests without the excluded fields would pass replicas that differ in those. */
+  /** Digests without the excluded fields or keys would pass replicas that differ in those. */
   public void checkDigests() {
-    if (hasExcludedFields()) {
-      throw createRefusal("cannot compare replicas, because it has excluded fields");
+    if (isRestricted()) {
+      throw createRefusal("cannot compare replicas, because it has excluded fields or keys");
     }
   }
 
@@ -147,6 +172,12 @@ public final class AccessPolicy {
       return Arrays.copyOf(record, recordLength);
     }
     return RecordFormat.selectFields(record, field -> !isExcluded(field));
+  }
+
+  private void checkKey(Key key) {
+    if (!keyScope.contains(key)) {
+      throw createRefusal("has no right to this key, which lacks its key prefixes");
+    }
   }
 
   /** The decision never depends on the stored record, so a refusal reveals nothing about it. */

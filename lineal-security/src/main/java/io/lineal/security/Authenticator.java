@@ -75,6 +75,7 @@ public final class Authenticator {
           new AccessPolicy(
               identity.name(),
               identity.rights(),
+              identity.keyPrefixes(),
               identity.excludedFields(),
               identity.readsLatest(),
               identity.consistency()));

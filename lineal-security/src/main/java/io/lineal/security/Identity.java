@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A service identity.
  *
+ * @param keyPrefixes the starts of the keys that it may use, or none for all keys
  * @param excludedFields the fields that it can neither read nor change
  * @param readsLatest true if {@code LATEST} is required of its Redis reads
  * @param tokenHash from {@link Tokens#computeHash}
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Identity(
     String name,
     Set<Right> rights,
+    List<String> keyPrefixes,
     List<String> excludedFields,
     boolean readsLatest,
     ConsistencyRules consistency,
@@ -27,6 +29,7 @@ public record Identity(
   public Identity {
     Checks.checkName(name);
     rights = Set.copyOf(rights);
+    keyPrefixes = keyPrefixes.stream().map(KeyScope::checkPrefix).toList();
     excludedFields = List.copyOf(excludedFields);
     for (String field : excludedFields) {
       // "a, b" would otherwise exclude " b", and leave b readable.

@@ -50,6 +50,9 @@ final class IdentityFile {
           .append(identity.readsLatest())
           .append("\ntoken_sha256 = ")
           .append(quoteText(identity.tokenHash()));
+      if (!identity.keyPrefixes().isEmpty()) {
+        text.append("\nkey_prefixes = ").append(formatArray(identity.keyPrefixes()));
+      }
       appendConsistency(text, identity.consistency());
       if (identity.expiry() != null) {
         text.append("\nexpires = ").append(quoteText(identity.expiry().toString()));
@@ -89,6 +92,7 @@ final class IdentityFile {
     section.checkKeys(
         "name",
         "rights",
+        "key_prefixes",
         "excluded_fields",
         "reads_latest",
         "default_read_level",
@@ -98,6 +102,7 @@ final class IdentityFile {
         "expires");
     String name = section.getValue("name", Checks::checkName);
     List<Right> rights = section.findValues("rights", Right::parse).orElse(List.of());
+    Optional<List<String>> prefixes = section.findValues("key_prefixes", KeyScope::checkPrefix);
     List<String> fields = section.findValues("excluded_fields", text -> text).orElse(List.of());
     boolean readsLatest = section.findValue("reads_latest", Units::parseBoolean).orElse(false);
     ConsistencyRules consistency = readConsistency(section);
@@ -108,11 +113,20 @@ final class IdentityFile {
             new Identity(
                 name,
                 Set.copyOf(rights),
+                prefixes.map(IdentityFile::checkNotEmpty).orElse(List.of()),
                 fields,
                 readsLatest,
                 consistency,
                 tokenHash,
                 expiry.orElse(null)));
+  }
+
+  /** An empty list reads as "no key", but an identity without prefixes has all keys. */
+  private static List<String> checkNotEmpty(List<String> prefixes) {
+    if (prefixes.isEmpty()) {
+      throw new IllegalArgumentException("key_prefixes is empty; omit it to allow all keys");
+    }
+    return prefixes;
   }
 
   private static ConsistencyRules readConsistency(TomlSection section) {

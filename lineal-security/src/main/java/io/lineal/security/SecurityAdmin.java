@@ -132,6 +132,7 @@ public final class SecurityAdmin implements Closeable {
             "admin",
             EnumSet.allOf(Right.class),
             List.of(),
+            List.of(),
             false,
             ConsistencyRules.INHERITED,
             Tokens.computeHash(token),

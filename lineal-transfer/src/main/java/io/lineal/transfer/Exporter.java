@@ -51,7 +51,9 @@ public final class Exporter {
   private final Consumer<Progress> listener;
   private long recordCount;
 
-  /** Unless {@code partial} is true, an export fails if the identity has excluded fields. */
+  /**
+   * Unless {@code partial} is true, an export fails if the identity has excluded fields or keys.
+   */
   public Exporter(
       LinealClient client, RowFormatter formatter, boolean partial, Consumer<Progress> listener) {
     this.partial = partial;
@@ -139,7 +141,7 @@ public final class Exporter {
     RecordPage page = client.scan(position, limit);
     if (page.restricted() && !partial) {
       throw new IOException(
-          "the identity has excluded fields, which the export would lack;"
+          "the identity has excluded fields or keys, which the export would lack;"
               + " use another identity, or pass --partial");
     }
     return page;

@@ -84,6 +84,7 @@ public final class AccessProbe implements AutoCloseable {
           new Identity(
               "reader",
               Set.of(Right.READ),
+              /* keyPrefixes= */ List.of(),
               List.of(AccessCheck.EXCLUDED_FIELD),
               /* readsLatest= */ false,
               ConsistencyRules.INHERITED,

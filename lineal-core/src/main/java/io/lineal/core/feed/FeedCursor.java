@@ -8,6 +8,7 @@ import io.lineal.protocol.Slots;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,14 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("the feed position is invalid: it is truncated", e);
     }
+  }
+
+  /** Returns this position with {@code mapper} applied to where its snapshot, if any, resumes. */
+  public FeedCursor mapScanPosition(UnaryOperator<ScanPosition> mapper) {
+    return snapshot == null
+        ? this
+        : new FeedCursor(
+            clusterId, cursor, new Snapshot(snapshot.base(), mapper.apply(snapshot.next())));
   }
 
   public byte[] encode() {

@@ -14,7 +14,6 @@ import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.protocol.Key;
-import io.lineal.security.Right;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
 import java.io.InputStream;
@@ -75,8 +74,8 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   }
 
   private CompletableFuture<Response> locateKey(ApiRequest request) {
-    request.caller().policy().checkRight(Right.READ);
     Key key = request.getKey();
+    request.caller().policy().checkRead(key);
     return monitor
         .locate(key)
         .thenApply(
@@ -89,7 +88,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   }
 
   private CompletableFuture<Response> getReplicaVersion(ApiRequest request) {
-    request.caller().policy().checkRight(Right.READ);
+    request.caller().policy().checkRead(request.getKey());
     return node.client()
         .getAdmin()
         .getFromNodeAsync(node.self().id(), request.getKey())

@@ -14,6 +14,7 @@ import io.lineal.frontend.monitor.RequestTimers.Operation;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.security.KeyScope;
 import io.lineal.security.Right;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ public final class RecordService {
   /** Reads a record. The result may complete on a replica's thread, so callbacks must be short. */
   public CompletableFuture<VersionedRecord> read(
       Caller caller, Key key, ReadOptions options, @Nullable Session session) {
-    caller.policy().checkRight(Right.READ);
+    caller.policy().checkRead(key);
     long now = System.nanoTime();
     return timers.measureRead(
         now,
@@ -93,6 +94,7 @@ public final class RecordService {
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {
     caller.policy().checkRight(Right.READ);
+    KeyScope scope = caller.policy().getKeyScope();
     return timers.measure(
         Operation.SCAN,
         System.nanoTime(),
@@ -101,8 +103,11 @@ public final class RecordService {
             .thenApply(
                 page ->
                     new RecordPage(
-                        page.records().stream().map(caller::admitRecord).toList(),
-                        page.next(),
-                        caller.policy().hasExcludedFields())));
+                        page.records().stream()
+                            .filter(record -> scope.contains(record.getKey()))
+                            .map(caller::admitRecord)
+                            .toList(),
+                        page.next() == null ? null : scope.maskPosition(page.next()),
+                        caller.policy().isRestricted())));
   }
 }

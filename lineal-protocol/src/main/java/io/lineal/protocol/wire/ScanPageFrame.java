@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Answers a {@link ScanFrame}.
  *
- * @param restricted true if the connection's identity has excluded fields, which the page omits
+ * @param restricted true if the connection's identity has excluded fields or keys, which the page
+ *     omits
  */
 public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) implements Frame {
   public ScanPageFrame(long requestId, ScanPage page) {

@@ -37,7 +37,7 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
     Consumer<Frame> onAnswer;
     try {
       position = RequestValidator.validatePull(pull.request(), partitionCount);
-      onAnswer = authorizer.authorizePull(pull.request(), sender);
+      onAnswer = authorizer.authorizePull(pull.request(), partitionCount, sender);
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(pull.requestId(), e));
       return;

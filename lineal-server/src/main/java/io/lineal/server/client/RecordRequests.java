@@ -42,7 +42,8 @@ final class RecordRequests {
     try {
       request = RequestValidator.validateRead(read.request(), nowNanos);
       if (authorizer != null) {
-        AccessPolicy policy = authorizer.getReadPolicy();
+        AccessPolicy policy = authorizer.principal().getPolicy();
+        policy.checkRead(request.key());
         responder = RequestAuthorizer.filterReply(policy, target);
         rules = policy.getConsistency(clusterRules);
       }

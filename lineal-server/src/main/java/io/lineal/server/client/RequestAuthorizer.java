@@ -1,5 +1,6 @@
 package io.lineal.server.client;
 
+import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
@@ -9,6 +10,7 @@ import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.security.AccessPolicy;
+import io.lineal.security.KeyScope;
 import io.lineal.security.Principal;
 import io.lineal.security.Right;
 import java.util.List;
@@ -38,7 +40,7 @@ record RequestAuthorizer(Principal principal) {
     if (scan.digestsOnly()) {
       policy.checkDigests();
     }
-    if (!policy.hasExcludedFields()) {
+    if (!policy.isRestricted()) {
       return target;
     }
     return frame ->
@@ -49,49 +51,58 @@ record RequestAuthorizer(Principal principal) {
   }
 
   /** Like {@link #authorizeScan}, for a pull. */
-  Consumer<Frame> authorizePull(PullRequest pull, Consumer<Frame> target) {
+  Consumer<Frame> authorizePull(PullRequest pull, int partitionCount, Consumer<Frame> target) {
     AccessPolicy policy = getReadPolicy();
     if (pull.forBackup()) {
       policy.checkBackup();
     }
-    if (!policy.hasExcludedFields()) {
+    if (!policy.isRestricted()) {
       return target;
     }
     return frame ->
         target.accept(
             frame instanceof ChangePageFrame reply
-                ? new ChangePageFrame(reply.requestId(), filterPage(reply.page(), policy))
+                ? new ChangePageFrame(
+                    reply.requestId(),
+                    filterPage(reply.page(), pull.partition(), partitionCount, policy))
                 : frame);
   }
 
-  AccessPolicy getReadPolicy() {
+  private AccessPolicy getReadPolicy() {
     AccessPolicy policy = principal.getPolicy();
     policy.checkRight(Right.READ);
     return policy;
   }
 
-  private static ChangePage filterPage(ChangePage page, AccessPolicy policy) {
-    return page.withEntries(
-        page.entries().stream()
-            .map(
-                entry ->
-                    new ChangePage.Entry(
-                        entry.kind(),
-                        entry.key(),
-                        entry.timeMillis(),
-                        policy.removeExcludedFields(entry.record(), entry.record().length)))
-            .toList());
+  private static ChangePage filterPage(
+      ChangePage page, int partition, int partitionCount, AccessPolicy policy) {
+    KeyScope scope = policy.getKeyScope();
+    FeedCursor position = FeedCursor.parse(page.position(), partition, partitionCount);
+    return page.withPosition(position.mapScanPosition(scope::maskPosition).encode())
+        .withEntries(
+            page.entries().stream()
+                .filter(entry -> scope.contains(entry.key()))
+                .map(
+                    entry ->
+                        new ChangePage.Entry(
+                            entry.kind(),
+                            entry.key(),
+                            entry.timeMillis(),
+                            policy.removeExcludedFields(entry.record(), entry.record().length)))
+                .toList());
   }
 
   private static ScanPage filterPage(ScanPage page, AccessPolicy policy) {
+    KeyScope scope = policy.getKeyScope();
     List<ScanPage.Entry> entries =
         page.entries().stream()
+            .filter(entry -> scope.contains(entry.key()))
             .map(
                 entry ->
                     new ScanPage.Entry(
                         entry.key(),
                         policy.removeExcludedFields(entry.record(), entry.record().length)))
             .toList();
-    return new ScanPage(entries, page.next());
+    return new ScanPage(entries, page.next() == null ? null : scope.maskPosition(page.next()));
   }
 }
