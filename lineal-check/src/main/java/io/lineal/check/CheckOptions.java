@@ -9,11 +9,13 @@ import java.util.function.Consumer;
  *
  * @param duration rounds of faults repeat for at least this long
  * @param backgroundRate background writes per second, over all sites
+ * @param recordCount the small records that are loaded before a takeover or a new site
  * @param outputDirectory where a failed run keeps its history and node logs, in a new directory
  */
 public record CheckOptions(
     long seed,
     Duration duration,
     int backgroundRate,
+    int recordCount,
     Path outputDirectory,
     Consumer<String> progress) {}

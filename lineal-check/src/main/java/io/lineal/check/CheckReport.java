@@ -57,7 +57,7 @@ public record CheckReport(
     List<String> problems = new ArrayList<>(runProblems);
     problems.addAll(HistoryChecker.findCoverageProblems(history));
     Map<String, Long> counts = countCalls(history);
-    counts.putAll(HistoryChecker.countBatchesAndHashCommands(history));
+    counts.putAll(HistoryChecker.countRequiredCalls(history));
     counts.putAll(SiteCheck.countCalls(history));
     counts.putAll(runCounts);
     WriteGaps gaps = new WriteGaps(history);

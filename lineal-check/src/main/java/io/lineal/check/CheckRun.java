@@ -65,6 +65,7 @@ public final class CheckRun implements AutoCloseable {
   private final StatusMonitor monitor;
   private final FaultLog log;
   private final HashWorkload hashes;
+  private final Workload workload;
   private @Nullable OutageProbes outageProbes;
 
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
@@ -72,6 +73,16 @@ public final class CheckRun implements AutoCloseable {
     this.options = options;
     endpoints = new Endpoints(config, options.seed());
     hashes = new HashWorkload(endpoints, recorder, runId);
+    workload =
+        new Workload(
+            endpoints,
+            recorder,
+            runId,
+            hashes,
+            options.seed(),
+            options.backgroundRate(),
+            Math.clamp(
+                Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
     monitor = new StatusMonitor(config, endpoints);
     log = new FaultLog(recorder, options.progress());
   }
@@ -121,7 +132,9 @@ public final class CheckRun implements AutoCloseable {
               run.endpoints,
               run.monitor,
               run.log,
+              run.workload,
               run.runId,
+              options.recordCount(),
               options.seed());
       Concurrently.Step faults = () -> scenario.injectFaults(context, options.duration());
       CheckReport report =
@@ -181,10 +194,7 @@ public final class CheckRun implements AutoCloseable {
   }
 
   private void runWorkload(Concurrently.Step faults) throws InterruptedException {
-    Workload workload = new Workload(endpoints, recorder, runId, hashes, options.seed());
-    workload.startTasks(
-        options.backgroundRate(),
-        Math.clamp(Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
+    workload.startTasks();
     if (outageProbes != null) {
       workload.startProbes(outageProbes);
     }
@@ -223,7 +233,7 @@ public final class CheckRun implements AutoCloseable {
 
   private void auditAndWrite() throws IOException, InterruptedException {
     options.progress().accept("Auditing every replica");
-    List<Integer> sites = new ArrayList<>(config.sites().stream().map(SiteConfig::id).toList());
+    List<Integer> sites = new ArrayList<>(endpoints.listSiteIds());
     for (Fault fault : recorder.getFaults()) {
       if (fault.kind() == Fault.Kind.DESTROY_SITE) {
         sites.removeIf(fault::affectsSite);
@@ -233,7 +243,7 @@ public final class CheckRun implements AutoCloseable {
     }
     audits.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
     // F6: the records that a destroyed site mastered cannot be written.
-    if (sites.size() == config.sites().size()) {
+    if (sites.size() == endpoints.listSiteIds().size()) {
       RequiredWrites writes = new RequiredWrites(endpoints, recorder, runId);
       writes.writeHotKeys();
       writes.writeTravelKey();

@@ -22,6 +22,7 @@ public final class SandboxedRun {
       long seed,
       long durationMillis,
       int backgroundRate,
+      int recordCount,
       Path outputDirectory) {}
 
   private SandboxedRun() {}
@@ -35,6 +36,7 @@ public final class SandboxedRun {
             options.seed(),
             options.duration().toMillis(),
             options.backgroundRate(),
+            options.recordCount(),
             options.outputDirectory().toAbsolutePath());
     try (SandboxProcess process = SandboxProcess.create()) {
       Files.writeString(process.getDirectory().resolve(PARAMETER_FILE), Json.format(parameters));
@@ -57,6 +59,7 @@ public final class SandboxedRun {
               parameters.seed(),
               Duration.ofMillis(parameters.durationMillis()),
               parameters.backgroundRate(),
+              parameters.recordCount(),
               parameters.outputDirectory(),
               System.out::println);
       Sandbox sandbox =

@@ -38,6 +38,7 @@ import picocli.CommandLine.Spec;
 final class CheckCommand implements Callable<Integer> {
   private static final int MAX_DURATION_SECONDS = 3600;
   private static final int MAX_RATE = 100_000;
+  private static final int MAX_RECORD_COUNT = 10_000_000;
 
   private static final class Mode {
     @Option(
@@ -84,6 +85,13 @@ final class CheckCommand implements Callable<Integer> {
       defaultValue = "1000",
       description = "Background writes per second. Default: 1000.")
   private int rate;
+
+  @Option(
+      names = "--records",
+      paramLabel = "N",
+      defaultValue = "200000",
+      description = "Small records to load before a takeover or a new site. Default: 200000.")
+  private int recordCount;
 
   @Option(
       names = "--sites",
@@ -151,9 +159,15 @@ final class CheckCommand implements Callable<Integer> {
     }
     checkRange("--duration", durationSeconds, MAX_DURATION_SECONDS);
     checkRange("--rate", rate, MAX_RATE);
+    checkRange("--records", recordCount, MAX_RECORD_COUNT);
     CheckOptions options =
         new CheckOptions(
-            seed, Duration.ofSeconds(durationSeconds), rate, outputDirectory, this::printProgress);
+            seed,
+            Duration.ofSeconds(durationSeconds),
+            rate,
+            recordCount,
+            outputDirectory,
+            this::printProgress);
     if (mode.configFile != null) {
       return CheckRun.runExternal(ClusterConfig.read(mode.configFile), options);
     }

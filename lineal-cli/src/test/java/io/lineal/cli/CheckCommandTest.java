@@ -90,7 +90,13 @@ final class CheckCommandTest {
             Response.createForRead(0, 0, Map.of()));
     Path file = directory.resolve(CheckRun.HISTORY_FILE);
     new History(
-            History.FORMAT_VERSION, List.of(), Set.of(), List.of(), List.of(staleRead), List.of())
+            History.FORMAT_VERSION,
+            List.of(),
+            Set.of(),
+            List.of(),
+            List.of(staleRead),
+            List.of(),
+            List.of())
         .write(file);
     CommandResult result = runCommand("check", "--history", file);
     assertThat(result.exitCode()).isOne();

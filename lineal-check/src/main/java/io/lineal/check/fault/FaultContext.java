@@ -2,6 +2,7 @@ package io.lineal.check.fault;
 
 import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.load.Workload;
 import io.lineal.check.sandbox.Sandbox;
 import io.lineal.check.verify.Violation;
 import io.lineal.cluster.ClusterOptions;
@@ -32,7 +33,9 @@ public final class FaultContext {
   final Endpoints endpoints;
   final StatusMonitor monitor;
   final FaultLog log;
+  final Workload workload;
   final String runId;
+  final int recordCount;
   final NodeFaults nodes;
   final WanFaults wan;
   final RandomGenerator random;
@@ -49,7 +52,9 @@ public final class FaultContext {
       Endpoints endpoints,
       StatusMonitor monitor,
       FaultLog log,
+      Workload workload,
       String runId,
+      int recordCount,
       long seed)
       throws IOException {
     this.cluster = cluster;
@@ -58,7 +63,9 @@ public final class FaultContext {
     this.endpoints = endpoints;
     this.monitor = monitor;
     this.log = log;
+    this.workload = workload;
     this.runId = runId;
+    this.recordCount = recordCount;
     config = cluster.getConfig();
     nodes = new NodeFaults(cluster, log);
     wan = new WanFaults(config, cluster.getWan(), log);

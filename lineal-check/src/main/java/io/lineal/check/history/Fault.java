@@ -33,6 +33,15 @@ public record Fault(
     REBUILD_SITE,
     DRAIN_SITE,
     SWITCH_OFF_SITE,
+    /** All nodes of a site are killed, and a takeover follows. */
+    LOSE_SITE,
+    TAKE_OVER_SITE,
+    REFUSED_TAKEOVER,
+    /** The interval lies within the time in which every node of a lost site must have retired. */
+    RETIRED_SITE,
+    ADD_SITE,
+    REMOVE_SITE,
+    CHANGE_PREFIX,
     CUT_SITE,
     CUT_LINK,
     CUT_ONE_WAY,

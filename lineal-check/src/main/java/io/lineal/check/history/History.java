@@ -31,8 +31,9 @@ public record History(
     Set<Integer> copiedSites,
     List<PartitionReport> audits,
     List<Call> calls,
-    List<HashCall> hashCalls) {
-  public static final int FORMAT_VERSION = 3;
+    List<HashCall> hashCalls,
+    List<LostRange> lostRanges) {
+  public static final int FORMAT_VERSION = 4;
 
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
@@ -43,8 +44,9 @@ public record History(
           .build();
 
   public History {
-    // Format 1 has no hash commands.
+    // Format 1 has no hash commands, and formats 1 to 3 have no lost ranges.
     hashCalls = Objects.requireNonNullElse(hashCalls, List.of());
+    lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
   }
 
   public static History read(Path file) throws IOException {

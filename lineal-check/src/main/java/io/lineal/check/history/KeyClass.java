@@ -10,6 +10,8 @@ public enum KeyClass {
   COUNTER,
   /** Created by concurrent inserts at several sites. */
   INSERT,
+  /** Inserted once, under a prefix that names the inserting site. */
+  TOKEN,
   /** One per site and partition, written continuously to measure outages. */
   PROBE,
   /** Many per site and partition, which one probe writes in turn, so that they are not cached. */

@@ -26,7 +26,7 @@ record BatchWorkload(Endpoints endpoints, Recorder recorder, String runId) {
             .limit(random.nextInt(2, MAX_MULTI_READ_KEY_COUNT))
             .mapToObj(index -> KeyClass.HOT.createKey(runId, index))
             .toList();
-    Level level = new RequestGenerator(random, endpoints.getConfig().sites().size()).drawLevel();
+    Level level = new RequestGenerator(random, endpoints.listSiteIds()).drawLevel();
     recorder.sendMultiRead(endpoints.drawMultiReader(random), keys, level, cookie);
   }
 

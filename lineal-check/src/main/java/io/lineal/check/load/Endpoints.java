@@ -17,11 +17,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -32,9 +33,11 @@ public final class Endpoints implements AutoCloseable {
   private final ClusterConfig config;
   private final FaultyRelay relay;
   private final Connector connector;
+  private final Connector relayConnector;
   private final HttpClient httpClient;
-  private final List<LinealClient> directClients = new ArrayList<>();
-  private final List<LinealClient> relayedClients = new ArrayList<>();
+  private final Map<Integer, LinealClient> directClients = new ConcurrentHashMap<>();
+  private final Map<Integer, LinealClient> relayedClients = new ConcurrentHashMap<>();
+  private final List<SiteConfig> sites = new CopyOnWriteArrayList<>();
   private final Map<StorageNodeConfig, RedisEndpoint> redisEndpoints = new ConcurrentHashMap<>();
 
   public Endpoints(ClusterConfig config, long seed) throws IOException {
@@ -45,23 +48,43 @@ public final class Endpoints implements AutoCloseable {
     this.config = config;
     this.connector = connector;
     httpClient = connector.createHttpClient();
-    Connector relayConnector = connector.forRelay();
+    relayConnector = connector.forRelay();
     relay = new FaultyRelay(relayConnector, connector, seed);
     try {
-      for (SiteConfig site : config.sites()) {
-        List<String> seeds = listSeeds(site);
-        directClients.add(connectClient(connector, seeds));
-        relayedClients.add(
-            connectClient(relayConnector, seeds.stream().map(relay::getRelayAddress).toList()));
-      }
+      config.sites().forEach(this::addSite);
     } catch (RefusedException e) {
       close();
       throw new IOException("cannot connect to every site: " + e.getMessage(), e);
     }
   }
 
+  /** Connects to {@code site}, and includes it in the traffic. */
+  void addSite(SiteConfig site) {
+    directClients.put(site.id(), connectSite(site));
+    relayedClients.put(
+        site.id(),
+        connectClient(
+            relayConnector, listSeeds(site).stream().map(relay::getRelayAddress).toList()));
+    sites.add(site);
+  }
+
+  /** Starts no more traffic at {@code site}, and moves no record there. Its clients stay open. */
+  public void removeSite(int site) {
+    sites.removeIf(other -> other.id() == site);
+  }
+
+  /** Returns the sites that get traffic. */
+  public List<Integer> listSiteIds() {
+    return sites.stream().map(SiteConfig::id).toList();
+  }
+
+  /** Returns a new client, which the caller must close. */
+  public LinealClient connectSite(SiteConfig site) {
+    return connectClient(connector, listSeeds(site));
+  }
+
   public LinealClient getClient(int site) {
-    return directClients.get(site);
+    return Objects.requireNonNull(directClients.get(site));
   }
 
   public HttpClient getHttpClient() {
@@ -92,22 +115,21 @@ public final class Endpoints implements AutoCloseable {
   BatchEndpoint getEndpoint(Protocol protocol, StorageNodeConfig node) {
     return switch (protocol) {
       case JAVA -> getJavaEndpoint(node.site());
-      case RELAYED -> new JavaEndpoint(relayedClients.get(node.site()), protocol, null);
+      case RELAYED ->
+          new JavaEndpoint(Objects.requireNonNull(relayedClients.get(node.site())), protocol, null);
       case HTTP -> new HttpEndpoint(connector, httpClient, node);
       case REDIS -> getRedisEndpoint(node);
     };
   }
 
   BatchEndpoint drawEndpoint(RandomGenerator random, Protocol protocol, String key) {
-    return protocol == Protocol.REDIS
-        ? drawRedisEndpoint(random, key)
-        : getEndpoint(protocol, drawNode(random));
+    return routeKey(protocol, drawNode(random), key);
   }
 
-  /** Returns the key's leader at some site, because any other node answers with a redirect. */
-  RedisEndpoint drawRedisEndpoint(RandomGenerator random, String key) {
-    StorageNodeConfig node = drawNode(random);
-    return getRedisEndpoint(findLeader(node.site(), key).orElse(node));
+  /** Redis gets the key's leader at the site of {@code node}, because any other node redirects. */
+  BatchEndpoint routeKey(Protocol protocol, StorageNodeConfig node, String key) {
+    return getEndpoint(
+        protocol, protocol == Protocol.REDIS ? findLeader(node.site(), key).orElse(node) : node);
   }
 
   /** The relay would close the connection during most multi-reads, so none passes through it. */
@@ -118,8 +140,9 @@ public final class Endpoints implements AutoCloseable {
         : new HttpEndpoint(connector, httpClient, node);
   }
 
-  private StorageNodeConfig drawNode(RandomGenerator random) {
-    List<StorageNodeConfig> nodes = config.getStorageNodes();
+  StorageNodeConfig drawNode(RandomGenerator random) {
+    List<StorageNodeConfig> nodes =
+        sites.stream().flatMap(site -> site.storageNodes().stream()).toList();
     return nodes.get(random.nextInt(nodes.size()));
   }
 
@@ -171,8 +194,8 @@ public final class Endpoints implements AutoCloseable {
 
   @Override
   public void close() {
-    directClients.forEach(LinealClient::close);
-    relayedClients.forEach(LinealClient::close);
+    directClients.values().forEach(LinealClient::close);
+    relayedClients.values().forEach(LinealClient::close);
     redisEndpoints.values().forEach(RedisEndpoint::close);
     httpClient.shutdownNow();
     relay.close();

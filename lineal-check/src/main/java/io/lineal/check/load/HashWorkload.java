@@ -59,7 +59,8 @@ public final class HashWorkload {
     int index = commandCount.getAndIncrement();
     String key = KeyClass.HASH.createKey(runId, index / COMMANDS_PER_KEY);
     sendCommand(
-        endpoints.drawRedisEndpoint(random, key), drawCommand(random, key, "value-" + index));
+        endpoints.drawEndpoint(random, Protocol.REDIS, key),
+        drawCommand(random, key, "value-" + index));
   }
 
   /**
@@ -81,7 +82,8 @@ public final class HashWorkload {
     RandomGenerator random = new SplittableRandom(index);
     List<String> read = List.of("HGETALL", keyClass.createKey(runId, index));
     for (int attempt = 1; ; attempt++) {
-      HashCall call = sendCommand(endpoints.drawRedisEndpoint(random, read.get(1)), read);
+      HashCall call =
+          sendCommand(endpoints.drawEndpoint(random, Protocol.REDIS, read.get(1)), read);
       if (call.outcome() == Outcome.OK) {
         return;
       }

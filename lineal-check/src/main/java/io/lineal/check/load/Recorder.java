@@ -4,6 +4,7 @@ import io.lineal.check.history.Call;
 import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
+import io.lineal.check.history.LostRange;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.client.SessionToken;
@@ -25,6 +26,7 @@ public final class Recorder {
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final Queue<HashCall> hashCalls = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final Queue<LostRange> lostRanges = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
 
   public long getElapsedNanos() {
@@ -33,6 +35,10 @@ public final class Recorder {
 
   public void addFault(Fault fault) {
     faults.add(fault);
+  }
+
+  public void addLostRange(LostRange range) {
+    lostRanges.add(range);
   }
 
   public List<Fault> getFaults() {
@@ -50,7 +56,8 @@ public final class Recorder {
         copiedSites,
         audits,
         List.copyOf(calls),
-        List.copyOf(hashCalls));
+        List.copyOf(hashCalls),
+        List.copyOf(lostRanges));
   }
 
   long createId() {

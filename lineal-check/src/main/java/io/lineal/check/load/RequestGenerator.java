@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Draws requests for hot keys, limited to what each interface reports unambiguously. */
-record RequestGenerator(RandomGenerator random, int siteCount) {
+record RequestGenerator(RandomGenerator random, List<Integer> siteIds) {
   private static final List<String> FIELDS = List.of("password", "privacy", "email");
   private static final List<Level> LEVELS =
       List.of(Level.DEFAULT, Level.ANY, Level.MONOTONIC, Level.LATEST);
@@ -21,7 +21,7 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
         protocol == Protocol.REDIS
             ? addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion)
             : createWrite(protocol, key, newestVersion);
-    return siteCount > 1 && random.nextInt(8) == 0 ? write.withSiteCount(2) : write;
+    return siteIds.size() > 1 && random.nextInt(8) == 0 ? write.withSiteCount(2) : write;
   }
 
   Level drawLevel() {
@@ -50,7 +50,7 @@ record RequestGenerator(RandomGenerator random, int siteCount) {
       case 5, 6 ->
           isHttp
               ? Request.createReplace(key, drawField())
-              : Request.createMove(key, random.nextInt(siteCount));
+              : Request.createMove(key, siteIds.get(random.nextInt(siteIds.size())));
       default ->
           addVersionCondition(Request.createUpdate(key, drawField(), List.of()), newestVersion);
     };

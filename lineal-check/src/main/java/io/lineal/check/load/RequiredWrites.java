@@ -3,7 +3,6 @@ package io.lineal.check.load;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
-import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,32 +26,32 @@ public final class RequiredWrites {
 
   /** Fails if an interrupted move has left a hot key without a master. */
   public void writeHotKeys() throws IOException, InterruptedException {
-    int siteCount = endpoints.getConfig().sites().size();
+    List<Integer> sites = endpoints.listSiteIds();
     Concurrently.runSteps(
         IntStream.range(0, Workload.HOT_KEY_COUNT)
             .<Concurrently.Step>mapToObj(
                 index ->
                     () ->
                         writeUntilAcknowledged(
-                            KeyClass.HOT.createKey(runId, index), index % siteCount))
+                            KeyClass.HOT.createKey(runId, index), sites.get(index % sites.size())))
             .toList());
   }
 
   /** P15: writes one key from each site in turn, until it has moved there. */
   public void writeTravelKey() throws IOException, InterruptedException {
     String key = KeyClass.TRAVEL.createKey(runId, 0);
-    for (SiteConfig site : endpoints.getConfig().sites()) {
-      writeUntilMoved(key, site.id());
+    for (int site : endpoints.listSiteIds()) {
+      writeUntilMoved(key, site);
     }
   }
 
   /** A probe measures the outages of its site only if that site masters it. */
   public void createProbeKeys() throws IOException, InterruptedException {
     List<Concurrently.Step> steps = new ArrayList<>();
-    for (SiteConfig site : endpoints.getConfig().sites()) {
+    for (int site : endpoints.listSiteIds()) {
       for (int partition = 0; partition < endpoints.getConfig().partitionCount(); partition++) {
-        String key = endpoints.createProbeKey(runId, site.id(), partition);
-        steps.add(() -> writeUntilMoved(key, site.id()));
+        String key = endpoints.createProbeKey(runId, site, partition);
+        steps.add(() -> writeUntilMoved(key, site));
       }
     }
     Concurrently.runSteps(steps);

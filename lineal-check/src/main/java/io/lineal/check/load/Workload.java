@@ -6,6 +6,7 @@ import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Request.Level;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.util.List;
 import java.util.Optional;
@@ -30,10 +31,23 @@ public final class Workload {
   private final TaskScheduler scheduler;
   private final BatchWorkload batches;
   private final HashWorkload hashes;
-  private final int siteCount;
+  private final int backgroundRate;
+  private final double scale;
 
+  /**
+   * Creates the traffic without starting it.
+   *
+   * @param backgroundRate background writes per second, over all initial sites
+   * @param scale the factor for all other rates, at most 1
+   */
   public Workload(
-      Endpoints endpoints, Recorder recorder, String runId, HashWorkload hashes, long seed) {
+      Endpoints endpoints,
+      Recorder recorder,
+      String runId,
+      HashWorkload hashes,
+      long seed,
+      int backgroundRate,
+      double scale) {
     this.hashes = hashes;
     batches = new BatchWorkload(endpoints, recorder, runId);
     this.endpoints = endpoints;
@@ -41,44 +55,70 @@ public final class Workload {
     this.runId = runId;
     config = endpoints.getConfig();
     scheduler = new TaskScheduler(seed);
-    siteCount = config.sites().size();
+    this.backgroundRate = backgroundRate;
+    this.scale = scale;
   }
 
-  /**
-   * Starts the traffic.
-   *
-   * @param backgroundRate background writes per second, over all sites
-   * @param scale the factor for all other rates, at most 1
-   */
-  public void startTasks(int backgroundRate, double scale) {
+  public void startTasks() {
     scheduler.scheduleTask(20, (int) (40 * scale), this::runSession);
     scheduler.scheduleTask(
         100 * scale,
         (int) (100 * scale),
         random -> visitKey(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
-    scheduler.scheduleLowPriorityTask(30 * scale, 100, this::insertRecord);
+    scheduler.scheduleLowPriorityTask(30 * scale, 100, random -> insertRecord(random, ""));
     scheduler.scheduleLowPriorityTask(
         8 * scale, 20, random -> batches.sendMultiRead(random, new Endpoint.Cookie(0)));
     scheduler.scheduleLowPriorityTask(20 * scale, 50, batches::sendPipeline);
     scheduler.scheduleLowPriorityTask(50 * scale, 100, hashes::sendRandomCommand);
     scheduler.scheduleLowPriorityTask(50 * scale, 100, hashes::sendCounterCommand);
-    for (StorageNodeConfig node : config.getStorageNodes()) {
+    config.sites().forEach(this::startSiteTasks);
+  }
+
+  /** Gives a new site the same traffic as each of the others. */
+  public void addSite(SiteConfig site) {
+    endpoints.addSite(site);
+    startSiteTasks(site);
+  }
+
+  /**
+   * Adds the inserts of each site under its {@link #getTokenPrefix}, and more concurrent inserts.
+   */
+  public void startPrefixInserts() {
+    scheduler.scheduleLowPriorityTask(200 * scale, 400, this::insertToken);
+    scheduler.scheduleLowPriorityTask(
+        400 * scale, 800, random -> insertRecord(random, "-" + random.nextInt(16)));
+  }
+
+  public String getTokenPrefix(int site) {
+    return KeyClass.TOKEN.createKey(runId, site + "-");
+  }
+
+  private void startSiteTasks(SiteConfig site) {
+    for (StorageNodeConfig node : site.storageNodes()) {
       scheduler.scheduleLowPriorityTask(
-          60 * scale, (int) (400 * scale), random -> readAtNode(random, node));
+          60 * scale, (int) (400 * scale), bindToSite(site, random -> readAtNode(random, node)));
     }
-    for (int site = 0; site < siteCount; site++) {
-      Endpoint endpoint = endpoints.getJavaEndpoint(site);
-      scheduler.scheduleLowPriorityTask(
-          (double) backgroundRate / siteCount,
-          1000,
-          random -> writeBackgroundRecord(random, endpoint));
-      for (int partition = 0; partition < config.partitionCount(); partition++) {
-        Request probe =
-            Request.createUpdate(
-                endpoints.createProbeKey(runId, site, partition), List.of(), List.of());
-        scheduler.scheduleTask(50 * scale, 1, _ -> recorder.sendRequest(endpoint, probe));
+    Endpoint endpoint = endpoints.getJavaEndpoint(site.id());
+    scheduler.scheduleLowPriorityTask(
+        (double) backgroundRate / config.sites().size(),
+        1000,
+        bindToSite(site, random -> writeBackgroundRecord(random, endpoint)));
+    for (int partition = 0; partition < config.partitionCount(); partition++) {
+      Request probe =
+          Request.createUpdate(
+              endpoints.createProbeKey(runId, site.id(), partition), List.of(), List.of());
+      scheduler.scheduleTask(
+          50 * scale, 1, bindToSite(site, _ -> recorder.sendRequest(endpoint, probe)));
+    }
+  }
+
+  /** Returns a task that does nothing once {@code site} is removed from the endpoints. */
+  private TaskScheduler.Task bindToSite(SiteConfig site, TaskScheduler.Task task) {
+    return random -> {
+      if (endpoints.listSiteIds().contains(site.id())) {
+        task.run(random);
       }
-    }
+    };
   }
 
   public void startProbes(OutageProbes probes) {
@@ -107,7 +147,7 @@ public final class Workload {
   private void visitKey(RandomGenerator random, String key, Endpoint.Cookie cookie)
       throws InterruptedException {
     Endpoint endpoint = drawEndpoint(random, key, cookie.sessionId == 0);
-    RequestGenerator generator = new RequestGenerator(random, siteCount);
+    RequestGenerator generator = new RequestGenerator(random, endpoints.listSiteIds());
     for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_VISIT);
         remaining > 0 && !scheduler.isStopped();
         remaining--) {
@@ -121,12 +161,27 @@ public final class Workload {
     }
   }
 
-  private void insertRecord(RandomGenerator random) throws InterruptedException {
+  private void insertRecord(RandomGenerator random, String keySuffix) throws InterruptedException {
     String key =
-        KeyClass.INSERT.createKey(runId, recorder.getElapsedNanos() / INSERT_INTERVAL_NANOS);
-    Endpoint endpoint = drawEndpoint(random, key, false);
+        KeyClass.INSERT.createKey(
+            runId, recorder.getElapsedNanos() / INSERT_INTERVAL_NANOS + keySuffix);
+    insertAndRead(random, drawEndpoint(random, key, false), key);
+  }
+
+  private void insertToken(RandomGenerator random) throws InterruptedException {
+    StorageNodeConfig node = endpoints.drawNode(random);
+    String key = getTokenPrefix(node.site()) + recorder.createId();
+    insertAndRead(random, endpoints.routeKey(drawProtocol(random, true), node, key), key);
+  }
+
+  /** Redis can only ask for version 0, which is that of a key that never existed. */
+  private void insertAndRead(RandomGenerator random, Endpoint endpoint, String key)
+      throws InterruptedException {
     recorder.sendRequest(
-        endpoint, Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
+        endpoint,
+        endpoint.getProtocol() == Protocol.REDIS
+            ? Request.createUpdate(key, List.of("email"), List.of()).withCondition(0)
+            : Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
     recorder.sendRequest(
         endpoint,
         Request.createRead(key, random.nextBoolean() ? Level.LATEST : Level.MONOTONIC, 0));
@@ -135,7 +190,8 @@ public final class Workload {
   /** These reads also reach a frozen leader after its successor has acknowledged writes. */
   private void readAtNode(RandomGenerator random, StorageNodeConfig node)
       throws InterruptedException {
-    int probeSite = random.nextBoolean() ? node.site() : random.nextInt(siteCount);
+    List<Integer> sites = endpoints.listSiteIds();
+    int probeSite = random.nextBoolean() ? node.site() : sites.get(random.nextInt(sites.size()));
     String key =
         random.nextBoolean()
             ? drawHotKey(runId, random)
@@ -168,21 +224,23 @@ public final class Workload {
           case 1 -> Request.createUpdate(key, List.of("password"), List.of());
           case 2 ->
               Request.createUpdate(key, List.of("privacy"), List.of())
-                  .withSiteCount(Math.min(2, siteCount));
+                  .withSiteCount(Math.min(2, config.sites().size()));
           default -> Request.createUpdate(key, List.of(FieldValues.LARGE_FIELD), List.of());
         });
   }
 
   /** Redis connections carry no session token. */
   private Endpoint drawEndpoint(RandomGenerator random, String key, boolean allowsRedis) {
-    Protocol protocol =
-        switch (random.nextInt(allowsRedis ? 5 : 3)) {
-          case 0 -> Protocol.JAVA;
-          case 1 -> Protocol.RELAYED;
-          case 2 -> Protocol.HTTP;
-          default -> Protocol.REDIS;
-        };
-    return endpoints.drawEndpoint(random, protocol, key);
+    return endpoints.drawEndpoint(random, drawProtocol(random, allowsRedis), key);
+  }
+
+  private static Protocol drawProtocol(RandomGenerator random, boolean allowsRedis) {
+    return switch (random.nextInt(allowsRedis ? 5 : 3)) {
+      case 0 -> Protocol.JAVA;
+      case 1 -> Protocol.RELAYED;
+      case 2 -> Protocol.HTTP;
+      default -> Protocol.REDIS;
+    };
   }
 
   static String drawHotKey(String runId, RandomGenerator random) {

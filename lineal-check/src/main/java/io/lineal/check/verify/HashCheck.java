@@ -8,6 +8,7 @@ import io.lineal.check.history.Response.Outcome;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,7 +32,9 @@ final class HashCheck {
   }
 
   void checkKeys() {
+    Optional<Takeover> takeover = Takeover.findIn(history);
     history.hashCalls().stream()
+        .map(call -> takeover.isPresent() ? takeover.get().normalizeCall(call) : call)
         .filter(call -> call.outcome() != Outcome.REFUSED)
         .collect(Collectors.groupingBy(HashCall::getKey))
         .values()

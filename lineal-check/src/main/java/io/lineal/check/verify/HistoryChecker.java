@@ -43,6 +43,7 @@ public final class HistoryChecker {
     new MajorityCheck(history, violations::add).checkWrites();
     new OutageCheck(history, violations::add).checkGaps();
     new RestartCheck(history, violations::add).checkCalls();
+    new SiteChangeCheck(history).checkCalls(violations::add);
     MastershipCheck mastership = new MastershipCheck(history, violations::add);
     mastership.checkMoves();
     mastership.checkFailoverScaling();
@@ -62,7 +63,8 @@ public final class HistoryChecker {
         .allMatch(protocol -> writeCounts.getOrDefault(protocol, 0L) >= MIN_SENT_WRITE_COUNT);
   }
 
-  public static Map<String, Long> countBatchesAndHashCommands(History history) {
+  /** Returns the counts of the kinds of call without which {@code history} proves too little. */
+  public static Map<String, Long> countRequiredCalls(History history) {
     Map<Boolean, Long> batchCounts =
         history.calls().stream()
             .filter(call -> call.batchId() != 0 && call.hasVersion())
@@ -79,6 +81,7 @@ public final class HistoryChecker {
     if (history.format() > 2) {
       counts.put("successful_counter_writes", countSuccessfulCommands(history, KeyClass.COUNTER));
     }
+    counts.putAll(new SiteChangeCheck(history).countCalls());
     return counts;
   }
 
@@ -115,7 +118,7 @@ public final class HistoryChecker {
                 calls.size()));
       }
     }
-    countBatchesAndHashCommands(history)
+    countRequiredCalls(history)
         .forEach(
             (name, count) -> {
               if (count == 0 && history.format() > 1) {

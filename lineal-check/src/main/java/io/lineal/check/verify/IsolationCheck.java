@@ -38,10 +38,14 @@ final class IsolationCheck {
     }
   }
 
+  /** A takeover gives the records of the cut site a second master, which raises their versions. */
   private void checkSingleMaster(Fault cut, List<Call> calls) {
+    boolean hasTakeover = Takeover.findIn(history).isPresent();
     Map<String, Call> firstWrites = new HashMap<>();
     for (Call write : calls) {
-      if (write.isAcknowledgedWrite()) {
+      boolean isTakenOver =
+          hasTakeover && write.site() != cut.site() && RebuiltTimeline.isRaised(write.getVersion());
+      if (write.isAcknowledgedWrite() && !isTakenOver) {
         Call first = firstWrites.computeIfAbsent(write.getKey(), _ -> write);
         if ((first.site() == cut.site()) != (write.site() == cut.site())) {
           violations.accept(

@@ -18,7 +18,7 @@ final class RebuiltTimeline {
   static final long VERSION_STEP = 1_000_000_000;
 
   /** A condition that no version meets, like one from before the rebuild. */
-  private static final long OBSOLETE_CONDITION = Long.MAX_VALUE / 2;
+  static final long OBSOLETE_CONDITION = Long.MAX_VALUE / 2;
 
   private final List<Call> calls;
   private final Optional<Fault> destruction;
@@ -97,10 +97,10 @@ final class RebuiltTimeline {
   }
 
   /** The condition keeps the write at its own version, if it has any. */
-  private static Call makeIndeterminate(Call write) {
+  static Call makeIndeterminate(Call write) {
     return write.withResult(
         write.request().withCondition(write.getVersion() - 1),
-        Response.createFailure(Response.Outcome.UNKNOWN, "acknowledged by a destroyed site"));
+        Response.createFailure(Response.Outcome.UNKNOWN, "acknowledged by a lost site"));
   }
 
   private static Call removeStep(Call call) {
@@ -125,7 +125,7 @@ final class RebuiltTimeline {
     return isRaised(version) ? version - VERSION_STEP : version;
   }
 
-  private static boolean isRaised(long version) {
+  static boolean isRaised(long version) {
     return version >= VERSION_STEP;
   }
 }

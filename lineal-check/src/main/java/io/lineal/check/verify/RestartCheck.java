@@ -35,20 +35,22 @@ final class RestartCheck {
   }
 
   /** A Redis Cluster client follows {@code MOVED}. */
-  private static boolean hasFailed(Call call) {
+  static boolean hasFailed(Call call) {
     Response response = call.response();
     return !call.hasVersion() && !response.detail().equals("MOVED");
   }
 
-  /**
-   * A call that ended before the first restart was not affected. The relay injects faults of its
-   * own, and a {@code REPLICA} read is for one node only.
-   */
+  /** The relay injects faults of its own, and a {@code REPLICA} read is for one node only. */
+  static boolean canAlwaysSucceed(Call call) {
+    return call.protocol() != Call.Protocol.RELAYED
+        && call.request().level() != Request.Level.REPLICA
+        && call.request().minVersion() != Request.UNREACHED_VERSION;
+  }
+
+  /** A call that ended before the first restart was not affected. */
   private boolean mustSucceed(Call call) {
     return call.endNanos() >= restarts.getFirst().startNanos()
-        && call.protocol() != Call.Protocol.RELAYED
-        && call.request().level() != Request.Level.REPLICA
-        && call.request().minVersion() != Request.UNREACHED_VERSION
+        && canAlwaysSucceed(call)
         && restarts.stream().noneMatch(restart -> isSentToRemovedNode(call, restart));
   }
 

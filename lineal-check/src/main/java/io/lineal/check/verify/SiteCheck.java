@@ -11,15 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** The promises of {@code site drain} (M6) and {@code site rebuild} (F8). */
+/**
+ * The promises of {@code site drain} (M6), {@code site rebuild} (F8) and {@code site takeover}
+ * (P26).
+ */
 public final class SiteCheck {
   private final History history;
   private final Consumer<Violation> violations;
   private final List<Fault> drains;
   private final List<Fault> rebuilds;
   private final Optional<Fault> destruction;
+  private final Optional<Takeover> takeover;
 
   SiteCheck(History history, Consumer<Violation> violations) {
     this.history = history;
@@ -27,13 +32,26 @@ public final class SiteCheck {
     drains = history.findFaults(Fault.Kind.DRAIN_SITE);
     rebuilds = history.findFaults(Fault.Kind.REBUILD_SITE);
     destruction = history.findFaults(Fault.Kind.DESTROY_SITE).stream().findFirst();
+    takeover = Takeover.findIn(history);
   }
 
-  /** Returns the figures of the drains and rebuilds in {@code history}, if it has any. */
+  /**
+   * Returns the figures of the drains, rebuilds and takeovers in {@code history}, if it has any.
+   */
   public static Map<String, Long> countCalls(History history) {
     SiteCheck check = new SiteCheck(history, _ -> {});
+    if (check.takeover.isPresent()) {
+      return Map.of(
+          "acknowledged_writes_in_the_lost_range",
+          check.sumOverKeys(
+              calls ->
+                  new TakenOverTimeline(calls, check.takeover.orElseThrow()).countExemptWrites()));
+    }
     if (!check.rebuilds.isEmpty()) {
-      return Map.of("acknowledged_writes_lost_with_the_site", check.countLostWrites());
+      return Map.of(
+          "acknowledged_writes_lost_with_the_site",
+          check.sumOverKeys(
+              calls -> new RebuiltTimeline(calls, check.destruction).countLostWrites()));
     }
     long writeCount =
         history.findFaults(Fault.Kind.SWITCH_OFF_SITE).stream()
@@ -45,30 +63,36 @@ public final class SiteCheck {
   /** Returns one key's calls as the other checks need them: with a write for every version. */
   List<Call> normalizeCalls(List<Call> calls) {
     List<Call> normalized = calls;
-    if (!rebuilds.isEmpty()) {
+    if (takeover.isPresent()) {
+      TakenOverTimeline timeline = new TakenOverTimeline(calls, takeover.get());
+      timeline.checkKey(violations);
+      normalized = timeline.normalizeCalls();
+    } else if (!rebuilds.isEmpty()) {
       RebuiltTimeline timeline = new RebuiltTimeline(calls, destruction);
       timeline.checkKey(violations);
       normalized = timeline.normalizeCalls();
     }
     List<Call> withMoves = new ArrayList<>(normalized);
     for (int index = 0; index < drains.size(); index++) {
-      withMoves.add(createDrainMove(-1 - index, calls.getFirst().getKey(), drains.get(index)));
+      Fault drain = drains.get(index);
+      withMoves.add(
+          createUnreportedMove(-1 - index, calls.getFirst().getKey(), drain, drain.endNanos()));
     }
     return withMoves;
   }
 
-  /** A drain moves each record at most once, and tells no client. */
-  private static Call createDrainMove(long id, String key, Fault drain) {
+  /** A drain or a takeover moves each record at most once, and tells no client. */
+  static Call createUnreportedMove(long id, String key, Fault command, long endNanos) {
     return new Call(
         id,
         0,
         Call.Protocol.JAVA,
-        drain.site(),
+        command.site(),
         "",
         Request.createMove(key, Fault.ALL_SITES),
-        drain.startNanos(),
-        drain.endNanos(),
-        Response.createFailure(Response.Outcome.UNKNOWN, "the move of a drain"));
+        command.startNanos(),
+        endNanos,
+        Response.createFailure(Response.Outcome.UNKNOWN, "a move by " + command.kind()));
   }
 
   void checkAvailability() {
@@ -111,9 +135,9 @@ public final class SiteCheck {
         .forEach(violations);
   }
 
-  private long countLostWrites() {
+  private long sumOverKeys(ToLongFunction<List<Call>> counter) {
     return history.calls().stream().collect(Collectors.groupingBy(Call::getKey)).values().stream()
-        .mapToLong(calls -> new RebuiltTimeline(calls, destruction).countLostWrites())
+        .mapToLong(counter)
         .sum();
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import io.lineal.check.history.LostRange;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Request.Level;
 import io.lineal.check.history.Response;
@@ -28,6 +29,7 @@ final class HistoryBuilder {
   private final List<PartitionReport> audits = new ArrayList<>();
   private final Set<Integer> copiedSites = new HashSet<>();
   private final List<HashCall> hashCalls = new ArrayList<>();
+  private final List<LostRange> lostRanges = new ArrayList<>();
   private Protocol protocol = Protocol.JAVA;
   private long batchId;
   private int site;
@@ -127,13 +129,20 @@ final class HistoryBuilder {
     return this;
   }
 
+  /** Reports that the current site's writes from now on may be lost. */
+  HistoryBuilder addLostRange() {
+    lostRanges.add(new LostRange(site, 0, 1, nowNanos));
+    return this;
+  }
+
   HistoryBuilder addCopy() {
     copiedSites.add(site);
     return this;
   }
 
   History build() {
-    return new History(History.FORMAT_VERSION, faults, copiedSites, audits, calls, hashCalls);
+    return new History(
+        History.FORMAT_VERSION, faults, copiedSites, audits, calls, hashCalls, lostRanges);
   }
 
   List<String> findViolatedProperties() {
