@@ -172,6 +172,10 @@ final class CheckCommand implements Callable<Integer> {
       return CheckRun.runExternal(ClusterConfig.read(mode.configFile), options);
     }
     Scenario scenario = parseScenario(Objects.requireNonNull(mode.scenarioName));
+    if (scenario.takesSiteOver() && siteCount != null && siteCount < 3) {
+      throw new ParameterException(
+          spec.commandLine(), "--sites is " + siteCount + "; a takeover needs at least 3");
+    }
     return CheckRun.runScenario(scenario, createClusterOptions(scenario), options);
   }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CheckCommandTest {
@@ -53,15 +54,27 @@ final class CheckCommandTest {
   void sandboxScenarioPasses(String scenario) throws IOException {
     assumeThat(Sandbox.findMissingFacilities(Scenario.parse(scenario).getSandboxFeatures()))
         .isEmpty();
+    assertShortRunPasses(scenario, 1, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site-takeover, 3", "site-replace, 2", "prefix-inserts, 2"})
+  void siteChangeScenarioPasses(String scenario, int siteCount) {
+    assertShortRunPasses(scenario, siteCount, 10);
+  }
+
+  private static void assertShortRunPasses(String scenario, int siteCount, int durationSeconds) {
     CommandResult result =
         runCommand(
             "check",
             "--scenario",
             scenario,
+            "--records",
+            5000,
             "--sites",
-            1,
+            siteCount,
             "--duration",
-            1,
+            durationSeconds,
             "--rate",
             100,
             "--output-directory",
@@ -109,6 +122,8 @@ final class CheckCommandTest {
     runCommand("check", "--scenario", "flood").assertFailure(2, "unknown scenario 'flood'");
     runCommand("check", "--scenario", "random", "--duration", 0)
         .assertFailure(2, "--duration is 0");
+    runCommand("check", "--scenario", "site-takeover", "--sites", 2)
+        .assertFailure(2, "--sites is 2");
     runCommand("check", "--history", Files.writeString(directory.resolve("text"), "text"))
         .assertFailure(1, "cannot read the history");
   }

@@ -62,7 +62,7 @@ final class AddressScenarios {
       context.log.recordFault(
           Kind.NEW_ADDRESS, node.name(), node.site(), () -> moveNode(context, node));
       PartialScenarios.waitForRejoin(context, node);
-      SiteConfig site = context.config.sites().get(node.site());
+      SiteConfig site = context.config.getSite(node.site());
       NodeConfig other =
           node instanceof StorageNodeConfig
               ? site.storageNodes().getLast()

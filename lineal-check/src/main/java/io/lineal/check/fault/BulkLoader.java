@@ -11,12 +11,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Inserts small records that one partition's leader masters. Only the audit covers them. */
 final class BulkLoader {
+  static final String FIELD = "name";
+
   private static final int BATCH_SIZE = 10_000;
   private static final int MAX_FAILED_BATCH_COUNT = 20;
 
@@ -32,7 +36,7 @@ final class BulkLoader {
 
   void loadUntil(long recordCount) throws IOException {
     Write write =
-        Write.replace(Map.of("name", "value"))
+        Write.replace(Map.of(FIELD, "value"))
             .withMasterSite(client.getSite())
             .withTimeout(Duration.ofSeconds(10));
     int failedBatchCount = 0;
@@ -61,6 +65,21 @@ final class BulkLoader {
         .filter(VersionedRecord::isPresent)
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns about {@code keyCount} keys, spread evenly over the load. */
+  List<Key> sampleKeys(int keyCount) {
+    long stride = Math.max(1, nextIndex / keyCount);
+    return LongStream.iterate(0, index -> index < nextIndex, index -> index + stride)
+        .mapToObj(
+            first ->
+                LongStream.range(first, nextIndex)
+                    .mapToObj(BulkLoader::createKey)
+                    .filter(this::isInPartition)
+                    .findFirst())
+        .flatMap(Optional::stream)
+        .distinct()
+        .toList();
   }
 
   private static Key createKey(long index) {

@@ -151,7 +151,7 @@ public final class FaultContext {
     long initialValue = monitor.sumCounter(name, site);
     step.run();
     waitForEvent(
-        "an increase of %s at %s".formatted(name, config.sites().get(site).name()),
+        "an increase of %s at %s".formatted(name, config.getSite(site).name()),
         () -> monitor.sumCounter(name, site) > initialValue);
   }
 
@@ -173,7 +173,7 @@ public final class FaultContext {
 
   /** Returns the queue nodes of {@code site} in random order. */
   List<QueueNodeConfig> drawQueueNodes(int site) {
-    List<QueueNodeConfig> queueNodes = new ArrayList<>(config.sites().get(site).queueNodes());
+    List<QueueNodeConfig> queueNodes = new ArrayList<>(config.getSite(site).queueNodes());
     Collections.shuffle(queueNodes, random);
     return queueNodes;
   }

@@ -135,6 +135,6 @@ final class MembershipScenarios {
   }
 
   private SiteConfig getSite() {
-    return context.cluster.getConfig().sites().get(site);
+    return context.cluster.getConfig().getSite(site);
   }
 }

@@ -161,7 +161,7 @@ record NodeFaults(LocalCluster cluster, FaultLog log) {
   }
 
   private String getSiteName(int site) {
-    return cluster.getConfig().sites().get(site).name();
+    return cluster.getConfig().getSite(site).name();
   }
 
   private static void copyTree(Path source, Path destination) throws IOException {

@@ -40,7 +40,7 @@ final class NodeScenarios {
   /** The cut ensures that acknowledged writes exist only at this site when its memory is lost. */
   static void crashBeforePublication(FaultContext context)
       throws IOException, InterruptedException {
-    SiteConfig site = context.config.sites().get(context.drawSite());
+    SiteConfig site = context.config.getSite(context.drawSite());
     context.log.recordFault(
         Fault.Kind.KILL,
         "storage nodes of " + site.name(),
@@ -116,7 +116,7 @@ final class NodeScenarios {
 
   /** Returns one site's queue nodes and its storage nodes, each in random order. */
   private static List<List<NodeConfig>> drawNodeGroups(FaultContext context) {
-    SiteConfig site = context.config.sites().get(context.drawSite());
+    SiteConfig site = context.config.getSite(context.drawSite());
     List<List<NodeConfig>> groups =
         List.of(new ArrayList<>(site.queueNodes()), new ArrayList<>(site.storageNodes()));
     groups.forEach(group -> Collections.shuffle(group, context.random));

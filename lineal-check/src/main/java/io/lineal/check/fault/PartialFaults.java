@@ -101,7 +101,7 @@ record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, Fa
   }
 
   private SiteConfig getSite(NodeConfig node) {
-    return cluster.getConfig().sites().get(node.site());
+    return cluster.getConfig().getSite(node.site());
   }
 
   private static <T> List<T> listOthers(List<T> nodes, T excluded) {

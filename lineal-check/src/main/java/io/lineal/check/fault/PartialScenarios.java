@@ -38,7 +38,7 @@ final class PartialScenarios {
     failLeader(
         context,
         (leader, duration) -> {
-          List<QueueNodeConfig> queueNodes = context.config.sites().get(leader.site()).queueNodes();
+          List<QueueNodeConfig> queueNodes = context.config.getSite(leader.site()).queueNodes();
           context
               .getPartialFaults()
               .cutFromQueue(leader, context.drawElement(queueNodes), duration);

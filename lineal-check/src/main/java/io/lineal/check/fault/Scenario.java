@@ -55,6 +55,30 @@ public enum Scenario {
   STORAGE_REBUILD(
       "Wipes all storage nodes of a site and rebuilds it; no write may be lost (one round)",
       SiteScenarios::rebuildStorage),
+  SITE_TAKEOVER(
+      "Kills a site and takes it over; all keys must be writable within 30 s (one round)",
+      TakeoverScenarios::takeOverDeadSite),
+  CUT_OFF_TAKEOVER(
+      "Takes over a site that is cut off; it returns, retires and rejoins empty (one round)",
+      TakeoverScenarios::takeOverCutOffSite),
+  INTERRUPTED_TAKEOVER(
+      "Kills a leader at each surviving site during a takeover (one round)",
+      TakeoverScenarios::interruptTakeover),
+  DRAINING_TAKEOVER(
+      "Kills a site while it moves its records away, and takes it over (one round)",
+      TakeoverScenarios::takeOverDuringMoves),
+  LAGGING_TAKEOVER(
+      "Takes a site over while a surviving site is far behind (one round)",
+      TakeoverScenarios::takeOverWithLaggingSite),
+  PREFIX_INSERTS(
+      "Inserts under prefixes during outages of sites and changes of a prefix's site (one round)",
+      PrefixScenario::runRound),
+  SITE_ADD_REMOVE(
+      "Adds a site and removes it again; no request may fail (one round)",
+      SiteSetScenarios::addAndRemoveSite),
+  SITE_REPLACE(
+      "Adds a site and removes the first one; no request may fail (one round)",
+      SiteSetScenarios::replaceFirstSite),
   FAILOVER_SCALING(
       "Compares failovers with 200,000 and 2 million records (one round)",
       NodeScenarios::sampleFailovers),
@@ -63,7 +87,10 @@ public enum Scenario {
       FeedScenario::runRound),
   FEED_REBUILD(
       "Destroys a site whose last writes only a feed and a backup have, and rebuilds it (one round)",
-      FeedRebuildScenario::runRound),
+      FeedLossScenario::rebuildSite),
+  FEED_TAKEOVER(
+      "As feed-rebuild, but takes the site over and leaves it dead (one round)",
+      FeedLossScenario::takeOverSite),
   BACKUP_RESTORE(
       "Restores a backup to the moment before a mass delete, on 500 more ports (one round)",
       RestoreScenario::runRound),
@@ -184,6 +211,11 @@ public enum Scenario {
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
   public void injectFaults(FaultContext context, Duration duration)
       throws IOException, InterruptedException {
+    if (runsOnceAfterDuration()) {
+      Thread.sleep(duration);
+      round.runRound(context);
+      return;
+    }
     if (this == ROLLING_RESTART || this == SITE_DRAIN || hasBoundedOutage()) {
       Thread.sleep(WARM_UP_DURATION);
     }
@@ -191,14 +223,6 @@ public enum Scenario {
     if (this == FEED_RESUME || this == BACKUP_RESTORE) {
       round.runRound(context);
       context.waitUntilReady();
-      return;
-    }
-    if (this == SITE_DESTROYED
-        || this == SITE_REBUILD
-        || this == STORAGE_REBUILD
-        || this == FEED_REBUILD) {
-      Thread.sleep(duration);
-      round.runRound(context);
       return;
     }
     do {
@@ -214,6 +238,34 @@ public enum Scenario {
     return overrunNanos < 0
         || (overrunNanos < MAX_OVERRUN.toNanos()
             && !HistoryChecker.hasEnoughWrites(context.log.recorder().getCalls()));
+  }
+
+  private boolean runsOnceAfterDuration() {
+    return switch (this) {
+      case SITE_DESTROYED,
+          SITE_REBUILD,
+          STORAGE_REBUILD,
+          FEED_REBUILD,
+          SITE_ADD_REMOVE,
+          SITE_REPLACE,
+          PREFIX_INSERTS ->
+          true;
+      default -> takesSiteOver();
+    };
+  }
+
+  /** Returns true if the scenario needs three sites, so that the survivors are a majority. */
+  public boolean takesSiteOver() {
+    return switch (this) {
+      case SITE_TAKEOVER,
+          CUT_OFF_TAKEOVER,
+          INTERRUPTED_TAKEOVER,
+          DRAINING_TAKEOVER,
+          LAGGING_TAKEOVER,
+          FEED_TAKEOVER ->
+          true;
+      default -> false;
+    };
   }
 
   private boolean loadsRecords() {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 
 /** Reads all records and tombstones of an idle site, without the change feed. */
 final class SiteRecords {
@@ -21,8 +22,14 @@ final class SiteRecords {
 
   static Map<Key, VersionedRecord> scanSite(LinealClient client)
       throws IOException, InterruptedException {
-    Admin admin = client.getAdmin();
     Map<Key, VersionedRecord> records = new HashMap<>();
+    scanSite(client, record -> records.put(record.getKey(), record));
+    return records;
+  }
+
+  static void scanSite(LinealClient client, Consumer<VersionedRecord> onRecord)
+      throws IOException, InterruptedException {
+    Admin admin = client.getAdmin();
     for (int partition = 0; partition < admin.getPartitionCount(); partition++) {
       int node = admin.getReplicas(partition).getFirst();
       ScanPosition position =
@@ -30,7 +37,7 @@ final class SiteRecords {
       while (position != null) {
         try {
           RecordPage page = admin.scanNodeAsync(node, position, PAGE_RECORD_COUNT).get();
-          page.records().forEach(record -> records.put(record.getKey(), record));
+          page.records().forEach(onRecord);
           position = page.next();
         } catch (ExecutionException e) {
           throw new IOException(
@@ -38,6 +45,5 @@ final class SiteRecords {
         }
       }
     }
-    return records;
   }
 }

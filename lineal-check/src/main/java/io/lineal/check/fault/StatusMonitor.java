@@ -5,6 +5,7 @@ import io.lineal.check.history.Fault;
 import io.lineal.check.load.Endpoints;
 import io.lineal.cluster.Json;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -37,7 +38,11 @@ public final class StatusMonitor implements AutoCloseable {
     executor =
         Executors.newScheduledThreadPool(
             config.getStorageNodes().size(), Thread.ofVirtual().factory());
-    for (StorageNodeConfig node : config.getStorageNodes()) {
+    config.sites().forEach(this::addSite);
+  }
+
+  void addSite(SiteConfig site) {
+    for (StorageNodeConfig node : site.storageNodes()) {
       var _ =
           executor.scheduleWithFixedDelay(
               () -> pollNode(node), 0, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);

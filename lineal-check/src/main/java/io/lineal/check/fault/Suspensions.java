@@ -80,7 +80,7 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
           };
       context.log.recordFault(
           Kind.SUSPEND_CLIENT,
-          "at " + context.config.sites().get(site).name(),
+          "at " + context.config.getSite(site).name(),
           site,
           () -> Concurrently.runSteps(List.of(suspend, writeWithoutReplies)));
     }

@@ -85,6 +85,6 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
   }
 
   private String getSiteName(int site) {
-    return config.sites().get(site).name();
+    return config.getSite(site).name();
   }
 }

@@ -1,6 +1,7 @@
 package io.lineal.check.fault;
 
 import io.lineal.check.history.Fault;
+import io.lineal.check.load.Concurrently;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
@@ -76,8 +77,17 @@ final class WanScenarios {
     destroySite(context, context.drawSite());
   }
 
-  /** T5: the last writes of the destroyed site reach only one other site, and then none. */
   static void destroySite(FaultContext context, int site) throws IOException, InterruptedException {
+    cutSiteInStages(
+        context,
+        site,
+        () ->
+            context.nodes.wipeNodes(Fault.Kind.DESTROY_SITE, site, context.nodes.listNodes(site)));
+  }
+
+  /** T5: the last writes before {@code killSite} reach only one other site, and then none. */
+  static void cutSiteInStages(FaultContext context, int site, Concurrently.Step killSite)
+      throws IOException, InterruptedException {
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));
     unreachedSites.remove(/* element */ context.drawElement(unreachedSites));
     context.wan.cutOneWay(
@@ -90,8 +100,7 @@ final class WanScenarios {
               context.wan.listOtherSites(site),
               () -> {
                 Thread.sleep(context.drawDuration(300, 600));
-                context.nodes.wipeNodes(
-                    Fault.Kind.DESTROY_SITE, site, context.nodes.listNodes(site));
+                killSite.run();
                 context.nodes.restartProxy();
               });
         });

@@ -70,7 +70,7 @@ public final class ClientProcess implements Endpoint, Closeable {
   @SuppressWarnings("SystemOut") // The parent process reads the responses from there.
   public static void main(String[] arguments) throws IOException {
     ClusterConfig config = ClusterConfig.read(Path.of(arguments[0]));
-    SiteConfig site = config.sites().get(Integer.parseInt(arguments[1]));
+    SiteConfig site = config.getSite(Integer.parseInt(arguments[1]));
     try (LinealClient client =
         Endpoints.connectClient(Connector.forCluster(config), Endpoints.listSeeds(site))) {
       JavaEndpoint endpoint = new JavaEndpoint(client, Call.Protocol.JAVA, null);

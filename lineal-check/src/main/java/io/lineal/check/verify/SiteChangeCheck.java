@@ -139,6 +139,7 @@ final class SiteChangeCheck {
             name,
             history.calls().stream()
                 .filter(RestartCheck::canAlwaysSucceed)
+                .filter(call -> call.request().level() != Request.Level.AUDIT)
                 .filter(filter)
                 .toList()));
   }

@@ -29,7 +29,12 @@ public final class SiteCheck {
   SiteCheck(History history, Consumer<Violation> violations) {
     this.history = history;
     this.violations = violations;
-    drains = history.findFaults(Fault.Kind.DRAIN_SITE);
+    drains =
+        history.faults().stream()
+            .filter(
+                fault ->
+                    fault.kind() == Fault.Kind.DRAIN_SITE || fault.kind() == Fault.Kind.REMOVE_SITE)
+            .toList();
     rebuilds = history.findFaults(Fault.Kind.REBUILD_SITE);
     destruction = history.findFaults(Fault.Kind.DESTROY_SITE).stream().findFirst();
     takeover = Takeover.findIn(history);
@@ -57,7 +62,9 @@ public final class SiteCheck {
         history.findFaults(Fault.Kind.SWITCH_OFF_SITE).stream()
             .mapToLong(outage -> check.listWritesElsewhere(outage).size())
             .sum();
-    return check.drains.isEmpty() ? Map.of() : Map.of("writes_while_switched_off", writeCount);
+    return history.findFaults(Fault.Kind.DRAIN_SITE).isEmpty()
+        ? Map.of()
+        : Map.of("writes_while_switched_off", writeCount);
   }
 
   /** Returns one key's calls as the other checks need them: with a write for every version. */

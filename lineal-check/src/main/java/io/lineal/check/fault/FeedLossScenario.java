@@ -3,6 +3,7 @@ package io.lineal.check.fault;
 import io.lineal.backup.Backup;
 import io.lineal.backup.RestorePoint;
 import io.lineal.check.history.Fault;
+import io.lineal.check.load.Concurrently;
 import io.lineal.check.verify.FeedCheck;
 import io.lineal.check.verify.RecordComparison;
 import io.lineal.client.ChangeBatch;
@@ -24,9 +25,10 @@ import java.util.function.BiPredicate;
 
 /**
  * W5: one consumer and a backup receive writes that are then lost with their site, and another
- * consumer does not. After the rebuild, all three must end with exactly the store's records.
+ * consumer does not. After a rebuild or a takeover, all three must end with exactly the store's
+ * records.
  */
-final class FeedRebuildScenario {
+final class FeedLossScenario {
   private static final int LOST_SITE = 0;
   private static final int SURVIVING_SITE = 1;
 
@@ -38,19 +40,33 @@ final class FeedRebuildScenario {
   private final FeedConsumer affectedConsumer;
   private final FeedConsumer unaffectedConsumer;
 
-  private FeedRebuildScenario(FaultContext context) {
+  private FeedLossScenario(FaultContext context) {
     this.context = context;
     this.backupDirectory = context.cluster.getDirectory().resolve("backup");
     this.affectedConsumer = new FeedConsumer(context.endpoints.getClient(LOST_SITE));
     this.unaffectedConsumer = new FeedConsumer(context.endpoints.getClient(SURVIVING_SITE));
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
-    new FeedRebuildScenario(context).destroyAndRebuildSite();
+  static void rebuildSite(FaultContext context) throws IOException, InterruptedException {
+    List<NodeConfig> nodes = context.nodes.listNodes(LOST_SITE);
+    new FeedLossScenario(context)
+        .loseSite(() -> context.nodes.wipeNodes(Fault.Kind.DESTROY_SITE, LOST_SITE, nodes));
+    SiteScenarios.rebuild(context, context.config.getSite(LOST_SITE), nodes);
   }
 
-  private void destroyAndRebuildSite() throws IOException, InterruptedException {
-    List<NodeConfig> nodes = context.nodes.listNodes(LOST_SITE);
+  static void takeOverSite(FaultContext context) throws IOException, InterruptedException {
+    SiteTakeover takeover = new SiteTakeover(context, context.config.getSite(LOST_SITE));
+    Instant lossTime = Instant.now();
+    FeedLossScenario scenario = new FeedLossScenario(context);
+    scenario.loseSite(takeover::killSite);
+    scenario.affectedConsumer.client = context.endpoints.getClient(SURVIVING_SITE);
+    Thread.sleep(TakeoverScenarios.SILENCE_DURATION);
+    takeover.takeOverSite(lossTime);
+    Thread.sleep(TakeoverScenarios.TRAFFIC_DURATION);
+    takeover.abandonSite();
+  }
+
+  private void loseSite(Concurrently.Step killSite) throws IOException, InterruptedException {
     takeBackup(SURVIVING_SITE);
     affectedConsumer.consumeUntilCurrent();
     unaffectedConsumer.consumeUntilCurrent();
@@ -66,10 +82,9 @@ final class FeedRebuildScenario {
               (_, batch) ->
                   batch.getEvents().stream().anyMatch(event -> event.getKey().equals(LOST_KEY)));
           takeBackup(LOST_SITE);
-          context.nodes.wipeNodes(Fault.Kind.DESTROY_SITE, LOST_SITE, nodes);
+          killSite.run();
           context.nodes.restartProxy();
         });
-    SiteScenarios.rebuild(context, context.config.sites().get(LOST_SITE), nodes);
     context.addFinalCheck(this::compareWithStore);
   }
 
@@ -77,7 +92,7 @@ final class FeedRebuildScenario {
     Map<Key, VersionedRecord> stored =
         SiteRecords.scanSite(context.endpoints.getClient(SURVIVING_SITE));
     if (stored.containsKey(LOST_KEY)) {
-      throw new IOException("the store has " + LOST_KEY + "; expected the rebuild to lose it");
+      throw new IOException("the store has " + LOST_KEY + "; expected it to be lost with its site");
     }
     // A refusal of this consumer would be needless, and fails the run.
     unaffectedConsumer.consumeUntilCurrent();
@@ -115,8 +130,8 @@ final class FeedRebuildScenario {
 
   /** Starts with a snapshot, and holds only its position between two calls. */
   private static final class FeedConsumer {
-    private final LinealClient client;
     private final FeedCheck check = new FeedCheck();
+    private LinealClient client;
     private FeedPosition position;
 
     FeedConsumer(LinealClient client) {
