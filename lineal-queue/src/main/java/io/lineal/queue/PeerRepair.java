@@ -1,6 +1,7 @@
 package io.lineal.queue;
 
 import io.lineal.queue.journal.LedgerStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,13 +14,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Copies the entries and fences that a running node missed, found corrupt or was given (Q2). */
-final class PeerRepair {
+final class PeerRepair implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerRepair.class);
 
   private final QueueNodeSettings settings;
   private final IdentityFile identity;
   private final DiskRegistry disks;
   private final LedgerStore store;
+  private final QueueNodePoller poller;
   private final Set<QueueNodeAddress> mismatchedPeers = new HashSet<>();
   private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
   private Map<QueueNodeAddress, NodeStatus> previousStatuses = Map.of();
@@ -30,6 +32,7 @@ final class PeerRepair {
     this.settings = settings;
     this.disks = disks;
     this.store = store;
+    this.poller = new QueueNodePoller(settings.tls());
   }
 
   /** See {@link NodeStatus#observedProgress}. Thread-safe. */
@@ -43,13 +46,14 @@ final class PeerRepair {
   Map<QueueNodeAddress, NodeStatus> repairFromPeers(QueueMembership membership, IntPredicate isHeld)
       throws InterruptedException {
     observedProgress.keySet().removeIf(bookieId -> membership.findMember(bookieId).isEmpty());
+    poller.retainNodes(membership.listAddresses());
     Map<QueueNodeAddress, NodeStatus> statuses = new HashMap<>();
     for (QueueNodeAddress address : membership.listAddresses()) {
       if (!address.equals(settings.getAddress())) {
-        RepairClient peer =
-            new RepairClient(address, identity.getIdentity().site(), settings.tls());
+        SiteIdentity site = identity.getIdentity().site();
+        RepairClient peer = new RepairClient(address, site, settings.tls());
         try {
-          NodeStatus status = peer.fetchStatus();
+          NodeStatus status = poller.fetchStatus(address, site);
           mismatchedPeers.remove(address);
           disks.registerDisks(status.diskIds());
           if (status.diskState() == DiskState.CURRENT) {
@@ -69,6 +73,11 @@ final class PeerRepair {
     }
     previousStatuses = Map.copyOf(statuses);
     return statuses;
+  }
+
+  @Override
+  public void close() {
+    poller.close();
   }
 
   /** The previous round's inventory leaves out the entries that are still on their way here. */

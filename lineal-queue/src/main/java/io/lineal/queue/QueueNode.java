@@ -61,16 +61,8 @@ public final class QueueNode implements AutoCloseable {
   /** Returns whether the node at {@code address} has caught up and is part of a quorum. */
   public static boolean isReady(
       QueueNodeAddress address, SiteIdentity site, @Nullable NodeTls tls) {
-    return fetchHealth(address, site, tls).filter(QueueNodeHealth::ready).isPresent();
-  }
-
-  /** Returns the report of the node at {@code address}, or nothing if it does not answer. */
-  public static Optional<QueueNodeHealth> fetchHealth(
-      QueueNodeAddress address, SiteIdentity site, @Nullable NodeTls tls) {
-    try {
-      return Optional.of(new RepairClient(address, site, tls).fetchHealth());
-    } catch (IOException unreachable) {
-      return Optional.empty();
+    try (QueueNodePoller poller = new QueueNodePoller(tls)) {
+      return poller.fetchHealth(address, site).filter(QueueNodeHealth::ready).isPresent();
     }
   }
 
@@ -93,7 +85,7 @@ public final class QueueNode implements AutoCloseable {
     DiskRegistry disks =
         new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
     CatchUp catchUp = new CatchUp(settings, directory, identity, disks, store, zooKeeperFiles);
-    PeerRepair repair = new PeerRepair(settings, identity, disks, store);
+    PeerRepair repair = resources.register(new PeerRepair(settings, identity, disks, store));
     Supplier<NodeStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
     RepairServer repairServer =
         new RepairServer(

@@ -17,7 +17,8 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +45,6 @@ final class RepairClient {
     try (Response response = openResponse(createRequest(RepairServer.HEALTH_REQUEST))) {
       return response.identity().site();
     }
-  }
-
-  QueueNodeHealth fetchHealth() throws IOException {
-    return sendRequest(createRequest(RepairServer.HEALTH_REQUEST), QueueNodeHealth::read);
   }
 
   NodeStatus fetchStatus() throws IOException {
@@ -125,39 +122,62 @@ final class RepairClient {
 
   private <T> T sendRequest(byte[] request, Decoder<T> decoder) throws IOException {
     try (Response response = openResponse(request)) {
-      return decoder.read(response.body());
+      return decoder.read(response.connection().getInput());
     }
+  }
+
+  /**
+   * Sends a request without arguments, on {@code previous} if that still leads to the node. Returns
+   * the connection that has the body of the response, and closes any other.
+   */
+  RepairConnection sendPoll(int requestType, @Nullable RepairConnection previous)
+      throws IOException {
+    byte[] request = createRequest(requestType);
+    if (previous != null) {
+      try {
+        if (resolveAddresses().contains(previous.getAddress())) {
+          return openResponse(previous, request).connection();
+        }
+      } catch (SocketTimeoutException e) {
+        throw e; // A second attempt would double the delay that a frozen node causes.
+      } catch (IOException _) {
+        // The node may have restarted, or closed the idle connection.
+      }
+      previous.close();
+    }
+    return openResponse(request).connection();
+  }
+
+  private List<InetAddress> resolveAddresses() throws IOException {
+    return new Deadline("the lookup of " + node.host(), LOOKUP_TIMEOUT)
+        .await(HostResolver.SYSTEM.resolveHost(node.host()));
   }
 
   /** Q4: tries each address of the node's name, until the expected node answers. */
   private Response openResponse(byte[] request) throws IOException {
     IOException failure = null;
-    for (InetAddress address :
-        new Deadline("the lookup of " + node.host(), LOOKUP_TIMEOUT)
-            .await(HostResolver.SYSTEM.resolveHost(node.host()))) {
-      Socket socket = new Socket();
+    for (InetAddress address : resolveAddresses()) {
       try {
-        Response response = sendTo(socket, address, request);
+        Response response = openResponse(new RepairConnection(node, address, tls), request);
         HostResolver.SYSTEM.confirmAddress(node.host(), address);
         return response;
       } catch (IOException e) {
-        socket.close();
         failure = failure instanceof QueueNodeIdentity.MismatchException ? failure : e;
       }
     }
     throw requireNonNull(failure);
   }
 
-  private Response sendTo(Socket socket, InetAddress address, byte[] request) throws IOException {
-    socket.connect(new InetSocketAddress(address, node.repairPort()), RepairServer.TIMEOUT_MILLIS);
-    socket.setSoTimeout(RepairServer.TIMEOUT_MILLIS);
-    Socket stream = tls == null ? socket : tls.wrapClientSocket(socket, node.host());
-    stream.getOutputStream().write(request);
-    DataInput input =
-        new DataInputStream(new BufferedInputStream(stream.getInputStream(), 64 << 10));
-    QueueNodeIdentity actual = QueueNodeIdentity.read(input);
-    expected.checkMatch(actual, "address " + address.getHostAddress());
-    return new Response(socket, actual, input);
+  /** Closes {@code connection} unless the expected node answers on it. */
+  private Response openResponse(RepairConnection connection, byte[] request) throws IOException {
+    try {
+      QueueNodeIdentity actual = connection.sendRequest(request);
+      expected.checkMatch(actual, "address " + connection.getAddress().getHostAddress());
+      return new Response(connection, actual);
+    } catch (IOException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   @Override
@@ -165,11 +185,11 @@ final class RepairClient {
     return new HostPort(node.host(), node.repairPort()).toString();
   }
 
-  private record Response(Socket socket, QueueNodeIdentity identity, DataInput body)
-      implements Closeable {
+  private record Response(RepairConnection connection, QueueNodeIdentity identity)
+      implements AutoCloseable {
     @Override
-    public void close() throws IOException {
-      socket.close();
+    public void close() {
+      connection.close();
     }
   }
 }

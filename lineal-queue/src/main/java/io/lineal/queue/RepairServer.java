@@ -13,6 +13,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.common.IOUtils;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -21,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets the other queue nodes read this node's state, also before it has caught up. A connection
- * carries one request, {@code version:1 type:1 arguments}, and its response, which starts with the
- * {@link QueueNodeIdentity} of this node (Q4). Only a registration modifies anything.
+ * Lets the other queue nodes read this node's state, also before it has caught up. A request is
+ * {@code version:1 type:1 arguments}, and its response starts with the {@link QueueNodeIdentity} of
+ * this node (Q4). Another request may follow a poll for the health or the status; any other type
+ * ends its connection. Only a registration modifies anything.
  */
 final class RepairServer {
   static final int VERSION = 2;
@@ -35,7 +39,12 @@ final class RepairServer {
   static final int TIMEOUT_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RepairServer.class);
-  private static final int MAX_CONNECTION_COUNT = 32;
+  private static final int MAX_CONNECTION_COUNT = 128;
+
+  /** The other connections are reserved, so that pollers cannot block a peer's catch-up. */
+  static final int MAX_IDLE_CONNECTION_COUNT = 96;
+
+  private static final int IDLE_TIMEOUT_MILLIS = 10_000;
 
   private final IdentityFile identity;
   private final DiskRegistry disks;
@@ -45,6 +54,7 @@ final class RepairServer {
   private final BooleanSupplier ready;
   private final @Nullable NodeTls tls;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
+  private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
 
   RepairServer(
       IdentityFile identity,
@@ -65,10 +75,15 @@ final class RepairServer {
 
   /** Serves until {@code listener} is closed, which ends this method with an exception. */
   void serve(ServerSocket listener) throws IOException, InterruptedException {
-    while (true) {
-      connectionPermits.acquire();
-      Socket socket = listener.accept();
-      Thread.startVirtualThread(() -> serveConnection(socket));
+    try {
+      while (true) {
+        connectionPermits.acquire();
+        Socket socket = listener.accept();
+        openSockets.add(socket);
+        Thread.ofPlatform().name("queue-repair").daemon().start(() -> serveConnection(socket));
+      }
+    } finally {
+      openSockets.forEach(IOUtils::closeStream);
     }
   }
 
@@ -79,24 +94,37 @@ final class RepairServer {
       DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
-      Encoding.checkVersion(input.readByte(), VERSION);
-      int type = input.readByte();
-      output.write(identity.getIdentity().encode());
-      switch (type) {
-        case HEALTH_REQUEST ->
-            new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
-        case STATUS_REQUEST -> status.get().write(output);
-        case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
-        case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);
-        case REGISTRATION_REQUEST -> registerDisk(input);
-        default -> throw new IOException("request type " + type + " is unknown");
+      for (int version = input.read(); version >= 0; version = input.read()) {
+        Encoding.checkVersion(version, VERSION);
+        int type = input.readByte();
+        serveRequest(type, input, output);
+        boolean isPoll = type == HEALTH_REQUEST || type == STATUS_REQUEST;
+        if (!isPoll || openSockets.size() > MAX_IDLE_CONNECTION_COUNT) {
+          return;
+        }
+        socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
       }
-      output.flush();
     } catch (IOException e) {
       LOG.debug("A request on the repair port failed", e);
     } finally {
+      openSockets.remove(accepted);
       connectionPermits.release();
     }
+  }
+
+  private void serveRequest(int type, DataInputStream input, DataOutputStream output)
+      throws IOException {
+    output.write(identity.getIdentity().encode());
+    switch (type) {
+      case HEALTH_REQUEST ->
+          new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
+      case STATUS_REQUEST -> status.get().write(output);
+      case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
+      case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);
+      case REGISTRATION_REQUEST -> registerDisk(input);
+      default -> throw new IOException("request type " + type + " is unknown");
+    }
+    output.flush();
   }
 
   /** The request names its receiver, because the address may have led to another node. */

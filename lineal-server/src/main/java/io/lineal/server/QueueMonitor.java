@@ -6,7 +6,7 @@ import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.queue.QueueClient;
-import io.lineal.queue.QueueNode;
+import io.lineal.queue.QueueNodePoller;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeHealth;
 import io.lineal.queue.journal.JournalStatistics;
@@ -28,20 +28,20 @@ final class QueueMonitor implements AutoCloseable {
 
   private record Poll(QueueNodeAddress address, Optional<QueueNodeHealth> health) {}
 
-  private final ScheduledExecutorService poller =
+  private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("queue-monitor").daemon().factory());
   private final SiteConfig site;
   private final QueueClient queue;
-  private final @Nullable NodeTls tls;
+  private final QueueNodePoller poller;
   private volatile List<Poll> polls = List.of();
 
   QueueMonitor(SiteConfig site, QueueClient queue, @Nullable NodeTls tls) {
     this.queue = queue;
     this.site = site;
-    this.tls = tls;
+    this.poller = new QueueNodePoller(tls);
     var _ =
-        poller.scheduleWithFixedDelay(this::pollNodes, 0, POLL_INTERVAL.toMillis(), MILLISECONDS);
+        executor.scheduleWithFixedDelay(this::pollNodes, 0, POLL_INTERVAL.toMillis(), MILLISECONDS);
   }
 
   /** Returns the last poll, with the current connections; before the first poll, an empty list. */
@@ -51,15 +51,18 @@ final class QueueMonitor implements AutoCloseable {
 
   @Override
   public void close() {
-    poller.shutdownNow();
+    executor.execute(poller::close);
+    executor.shutdown();
   }
 
   private void pollNodes() {
+    List<QueueNodeAddress> nodes = queue.listNodes();
+    poller.retainNodes(nodes);
     polls =
-        queue.listNodes().stream()
+        nodes.stream()
             .map(
                 address ->
-                    new Poll(address, QueueNode.fetchHealth(address, queue.getSiteIdentity(), tls)))
+                    new Poll(address, poller.fetchHealth(address, queue.getSiteIdentity())))
             .toList();
   }
 
