@@ -22,7 +22,10 @@ public final class JvmOptionsPrinter {
 
   static List<String> selectOptions(String... arguments) {
     try {
-      ParseResult command = Lineal.createCommandLine().parseArgs(arguments).subcommand();
+      ParseResult command =
+          Lineal.createCommandLine(Lineal.createRootCommand(arguments))
+              .parseArgs(arguments)
+              .subcommand();
       CommandLine parser = command.commandSpec().commandLine();
       boolean runs = !parser.isUsageHelpRequested() && !parser.isVersionHelpRequested();
       if (runs && parser.getCommand() instanceof ServerCommand server) {

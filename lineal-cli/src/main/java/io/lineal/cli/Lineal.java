@@ -13,12 +13,14 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
@@ -29,40 +31,41 @@ import picocli.CommandLine.TypeConversionException;
     description = "A geo-replicated record store with per-record mastering.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    versionProvider = Lineal.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      ServerCommand.class,
-      NodeCommand.class,
-      PreflightCommand.class,
-      GetCommand.class,
-      SetCommand.class,
-      SetIfAbsentCommand.class,
-      IncrementCommand.class,
-      DeleteCommand.class,
-      ScanCommand.class,
-      LocateCommand.class,
-      MoveCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      WatchCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      VerifyCommand.class,
-      BenchCommand.class,
-      CheckCommand.class,
-      SiteCommand.class,
-      PrefixCommand.class,
-      CertsCommand.class,
-      IdentityCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Lineal.VersionProvider.class)
 public final class Lineal {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          ServerCommand.class,
+          NodeCommand.class,
+          PreflightCommand.class,
+          GetCommand.class,
+          SetCommand.class,
+          SetIfAbsentCommand.class,
+          IncrementCommand.class,
+          DeleteCommand.class,
+          ScanCommand.class,
+          LocateCommand.class,
+          MoveCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          WatchCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          VerifyCommand.class,
+          BenchCommand.class,
+          CheckCommand.class,
+          SiteCommand.class,
+          PrefixCommand.class,
+          CertsCommand.class,
+          IdentityCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Lineal() {}
 
   public static void main(String[] arguments) throws IOException {
-    System.exit(runCommand(new Lineal(), arguments));
+    System.exit(runCommand(createRootCommand(arguments), arguments));
   }
 
   /** Runs {@code command} as the process's main program, with UTF-8 text in any locale. */
@@ -105,8 +108,25 @@ public final class Lineal {
     return new PrintWriter(new FileOutputStream(stream), /* autoFlush= */ true, UTF_8);
   }
 
+  /**
+   * Returns this command with the subcommand that {@code arguments} start with, or else with all.
+   * Building the models of all takes 0.3 s (journal/command-start-time.md).
+   */
+  static CommandSpec createRootCommand(String... arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .limit(1)
+            .toList();
+    CommandLine root = new CommandLine(new Lineal());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(root::addSubcommand);
+    return root.getCommandSpec();
+  }
+
   static CommandLine createCommandLine() {
-    return createCommandLine(new Lineal());
+    return createCommandLine(createRootCommand());
   }
 
   /** Gives {@code command} the parsing rules and error reports of every Lineal command. */

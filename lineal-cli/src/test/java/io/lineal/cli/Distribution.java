@@ -48,15 +48,21 @@ final class Distribution {
 
   /** Starts a command, and appends both of its output streams to {@code log}. */
   Process startCommand(String javaOptions, Path log, Object... arguments) throws IOException {
+    return createCommand(javaOptions, arguments)
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+        .start();
+  }
+
+  ProcessBuilder createCommand(String javaOptions, Object... arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(
-                Stream.concat(Stream.of(binDirectory.resolve("lineal")), Stream.of(arguments))
-                    .map(Object::toString)
-                    .toList())
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+            Stream.concat(Stream.of(binDirectory.resolve("lineal")), Stream.of(arguments))
+                .map(Object::toString)
+                .toList());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("LINEAL_JAVA_OPTIONS", javaOptions);
-    return builder.start();
+    builder.environment().put("LINEAL_NO_STARTUP_CACHE", "1"); // The JVM caches only jars.
+    return builder;
   }
 }

@@ -10,17 +10,13 @@ import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import io.lineal.queue.journal.LedgerStore;
 import io.lineal.security.NodeTls;
-import java.io.BufferedInputStream;
-import java.io.Closeable;
 import java.io.DataInput;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -6,9 +6,9 @@ import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.queue.QueueClient;
-import io.lineal.queue.QueueNodePoller;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeHealth;
+import io.lineal.queue.QueueNodePoller;
 import io.lineal.queue.journal.JournalStatistics;
 import io.lineal.security.NodeTls;
 import java.time.Duration;
@@ -60,9 +60,7 @@ final class QueueMonitor implements AutoCloseable {
     poller.retainNodes(nodes);
     polls =
         nodes.stream()
-            .map(
-                address ->
-                    new Poll(address, poller.fetchHealth(address, queue.getSiteIdentity())))
+            .map(address -> new Poll(address, poller.fetchHealth(address, queue.getSiteIdentity())))
             .toList();
   }
 
