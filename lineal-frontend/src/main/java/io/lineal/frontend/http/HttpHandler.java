@@ -1,20 +1,13 @@
 package io.lineal.frontend.http;
 
-import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
-
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.protocol.Bytes;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -80,26 +73,12 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   }
 
   @Override
-  protected Encoded encode(Message message, Response response) {
-    HttpHeaders headers = response.headers();
-    headers.set(HttpHeaderNames.CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
-    if (!response.status().equals(NOT_MODIFIED)) {
-      headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
-    }
+  protected ByteBuf encode(Message message, Response response) {
     boolean keepsAlive = !isLast(message) && !draining.getAsBoolean();
-    HttpUtil.setKeepAlive(headers, message.head().protocolVersion(), keepsAlive);
     if (!keepsAlive) {
       dropWaitingRequests(); // RFC 9112, 9.6: the client may send them again elsewhere.
     }
-    byte[] body = message.head().method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body();
-    return new Encoded(
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            response.status(),
-            Unpooled.wrappedBuffer(body),
-            headers,
-            EmptyHttpHeaders.INSTANCE),
-        body.length);
+    return ResponseWriter.encodeResponse(message.head(), response, keepsAlive);
   }
 
   @Override

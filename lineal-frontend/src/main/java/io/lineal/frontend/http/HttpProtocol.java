@@ -9,7 +9,6 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.security.NodeSecurity;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. docs/http-api.md describes it. */
@@ -37,7 +36,6 @@ public final class HttpProtocol implements Listener.Protocol {
   public void addHandlers(ChannelPipeline pipeline, ConnectionGuard guard) {
     pipeline.addLast(
         new RequestDecoder(guard),
-        new HttpResponseEncoder(),
         new RequestAssembler(),
         new HttpHandler(
             guard,

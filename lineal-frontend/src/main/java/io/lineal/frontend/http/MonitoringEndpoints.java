@@ -115,7 +115,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
       return _ ->
           completedFuture(
               Response.of(OK, contentType, content)
-                  .setHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY));
+                  .withHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -12,6 +12,10 @@ final class PlainText {
 
   private PlainText() {}
 
+  static boolean isPlain(byte[] bytes) {
+    return isPlain(bytes, 0, bytes.length);
+  }
+
   static boolean isPlain(byte[] bytes, int offset, int length) {
     int end = offset + length;
     int index = offset;

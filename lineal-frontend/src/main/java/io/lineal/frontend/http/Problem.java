@@ -88,7 +88,7 @@ final class Problem extends RuntimeException {
     Response response =
         Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
     return response.status().equals(HttpResponseStatus.UNAUTHORIZED)
-        ? response.setHeader("www-authenticate", HttpConnection.CHALLENGE)
+        ? response.withHeader("www-authenticate", HttpConnection.CHALLENGE)
         : response;
   }
 

@@ -22,7 +22,6 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -96,7 +95,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         .thenCompose(
             record ->
                 CompletableFuture.supplyAsync(
-                    () -> describeRead(record, conditions, json).setVersion(record.getVersion()),
+                    () -> describeRead(record, conditions, json).withVersion(record.getVersion()),
                     record.getEncoding().length <= Router.MAX_INLINE_BYTES
                         ? Runnable::run
                         : request.worker()));
@@ -113,9 +112,9 @@ record RecordEndpoints(NodeContext node, RecordService records) {
           .toResponse(json.describeVersion(record));
     }
     if (conditions.isNotModified(record)) {
-      return new Response(NOT_MODIFIED, new DefaultHttpHeaders(), Bytes.EMPTY);
+      return new Response(NOT_MODIFIED, "", Bytes.EMPTY);
     }
-    return Response.ofJson(generator -> json.writeRecord(generator, record));
+    return Response.ofJson(json.encodePresentRecord(record));
   }
 
   private byte[] readFields(ApiRequest request, boolean allowRemovals) {
@@ -161,7 +160,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
                               .writeTo(generator);
                           extraMembers.apply(result).writeTo(generator);
                         })
-                    .setVersion(result.version()))
+                    .withVersion(result.version()))
         .exceptionally(failure -> describeFailure(key, failure, json));
   }
 
@@ -169,7 +168,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     if (LinealException.unwrap(failure) instanceof ConditionFailedException mismatch) {
       return createConditionProblem(String.valueOf(mismatch.getMessage()))
           .toResponse(json.describeVersion(key, mismatch.getVersion(), mismatch.getMasterSite()))
-          .setVersion(mismatch.getVersion());
+          .withVersion(mismatch.getVersion());
     }
     return Problem.from(failure).toResponse();
   }

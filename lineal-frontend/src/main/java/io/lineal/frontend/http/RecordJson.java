@@ -48,6 +48,14 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
     return describeVersion(record.getKey(), record.getVersion(), record.getMasterSite());
   }
 
+  byte[] encodePresentRecord(VersionedRecord record) {
+    byte[] json =
+        nameEncoding == TextEncoding.UTF8 && valueEncoding == TextEncoding.UTF8
+            ? PlainRecordWriter.tryEncodeRecord(record, node.getSiteName(record.getMasterSite()))
+            : null;
+    return json != null ? json : Json.writeObject(generator -> writeRecord(generator, record));
+  }
+
   /** Writes the members of {@code record}, with {@code fields} only if it is present. */
   void writeRecord(JsonGenerator generator, VersionedRecord record) throws IOException {
     describeVersion(record).writeTo(generator);

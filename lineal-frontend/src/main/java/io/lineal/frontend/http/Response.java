@@ -1,29 +1,37 @@
 package io.lineal.frontend.http;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 
-/** A response. Its headers are completed on the way to the connection. */
-record Response(HttpResponseStatus status, HttpHeaders headers, byte[] body) {
+/**
+ * A response.
+ *
+ * @param headerLines each with its line end, and without those that {@link ResponseWriter} adds
+ */
+record Response(HttpResponseStatus status, String headerLines, byte[] body) {
   static Response of(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-    return new Response(
-        status, new DefaultHttpHeaders().set(HttpHeaderNames.CONTENT_TYPE, contentType), body);
+    return new Response(status, "", body)
+        .withHeader(HttpHeaderNames.CONTENT_TYPE, contentType.toString());
   }
 
   /** Returns a 200 response with a JSON object. */
   static Response ofJson(Json.Members members) {
-    return of(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, Json.writeObject(members));
+    return ofJson(Json.writeObject(members));
   }
 
-  Response setHeader(CharSequence name, String value) {
-    headers.set(name, value);
-    return this;
+  static Response ofJson(byte[] json) {
+    return of(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, json);
   }
 
-  Response setVersion(long version) {
-    return setHeader(HttpHeaderNames.ETAG, "\"" + version + "\"");
+  Response withHeader(CharSequence name, String value) {
+    if (value.indexOf('\r') >= 0 || value.indexOf('\n') >= 0) {
+      throw new IllegalArgumentException("the value of header " + name + " has a line break");
+    }
+    return new Response(status, headerLines + name + ": " + value + "\r\n", body);
+  }
+
+  Response withVersion(long version) {
+    return withHeader(HttpHeaderNames.ETAG, "\"" + version + "\"");
   }
 }

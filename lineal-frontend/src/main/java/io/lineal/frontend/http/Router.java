@@ -77,7 +77,7 @@ final class Router {
     return completedFuture(message)
         .thenCompose(_ -> callEndpoint(message, session, connection, results))
         .exceptionally(failure -> Problem.from(failure).toResponse())
-        .thenApply(response -> response.setHeader(SESSION_HEADER, session.getToken().encode()));
+        .thenApply(response -> response.withHeader(SESSION_HEADER, session.getToken().encode()));
   }
 
   private CompletableFuture<Response> callEndpoint(
@@ -110,7 +110,7 @@ final class Router {
       return completedFuture(
           new Problem(METHOD_NOT_ALLOWED, "method_not_allowed", "expected one of " + allowed)
               .toResponse()
-              .setHeader(HttpHeaderNames.ALLOW, allowed));
+              .withHeader(HttpHeaderNames.ALLOW, allowed));
     }
     Parameters parameters = new Parameters(uri.parameters());
     parameters.checkNames(route.parameterNames());

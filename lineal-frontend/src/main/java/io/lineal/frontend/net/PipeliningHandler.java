@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -29,15 +30,12 @@ import org.slf4j.LoggerFactory;
 public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandler<Q> {
   private static final Logger LOGGER = LoggerFactory.getLogger(PipeliningHandler.class);
 
-  /** A message for the next outbound handler, and the memory that it holds. */
-  public record Encoded(Object message, int byteCount) {}
-
   private final class Exchange {
     final Q request;
     final long sequence = ++receivedCount;
     final ResultBudget results = new ResultBudget(guard);
     long chargedBytes = guard.claimInput();
-    @Nullable Object reply;
+    @Nullable ByteBuf reply;
 
     Exchange(Q request) {
       this.request = request;
@@ -65,7 +63,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Returns the size of a request's objects, which for a short one far exceeds its encoding. */
   protected abstract int estimateObjectBytes(Q request);
 
-  protected abstract Encoded encode(Q request, R reply);
+  protected abstract ByteBuf encode(Q request, R reply);
 
   /** Returns true if the connection ends after the reply to {@code request}. */
   protected abstract boolean isLast(Q request);
@@ -238,11 +236,11 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
-    Encoded encoded = encode(exchange.request, reply);
+    ByteBuf encoded = encode(exchange.request, reply);
     exchange.results.releaseAll();
-    exchange.reply = encoded.message();
-    exchange.chargedBytes += encoded.byteCount();
-    if (guard.charge(encoded.byteCount()) || context.channel().isWritable()) {
+    exchange.reply = encoded;
+    exchange.chargedBytes += encoded.readableBytes();
+    if (guard.charge(encoded.readableBytes()) || context.channel().isWritable()) {
       scheduleAdvance(context);
     } else {
       var _ = context.close();

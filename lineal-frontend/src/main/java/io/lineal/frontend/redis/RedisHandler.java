@@ -139,9 +139,8 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   @Override
-  protected Encoded encode(RedisRequest request, Result result) {
-    ByteBuf output = RespWriter.encodeReply(result.reply(), result.resp3());
-    return new Encoded(output, output.readableBytes());
+  protected ByteBuf encode(RedisRequest request, Result result) {
+    return RespWriter.encodeReply(result.reply(), result.resp3());
   }
 
   @Override

@@ -1,0 +1,52 @@
+package io.lineal.frontend.http;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.NOT_MODIFIED;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.lineal.protocol.Bytes;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+
+/**
+ * Encodes a response into one buffer. Netty's encoder needs a header map and a write for the head
+ * and the body each, which was a tenth of a read (journal/frontend-read-path.md).
+ */
+final class ResponseWriter {
+  private static final int TYPICAL_HEAD_LENGTH = 320;
+
+  private ResponseWriter() {}
+
+  static ByteBuf encodeResponse(HttpRequest request, Response response, boolean keepsAlive) {
+    StringBuilder head =
+        new StringBuilder(TYPICAL_HEAD_LENGTH)
+            .append("HTTP/1.1 ")
+            .append(response.status().code())
+            .append(' ')
+            .append(response.status().reasonPhrase())
+            .append("\r\n")
+            .append(response.headerLines())
+            .append("cache-control: no-store\r\nx-content-type-options: nosniff\r\n");
+    if (!response.status().equals(NOT_MODIFIED)) {
+      head.append("content-length: ").append(response.body().length).append("\r\n");
+    }
+    if (keepsAlive != request.protocolVersion().isKeepAliveDefault()) {
+      head.append(keepsAlive ? "connection: keep-alive\r\n" : "connection: close\r\n");
+    }
+    return createBuffer(
+        head.append("\r\n").toString(),
+        request.method().equals(HttpMethod.HEAD) ? Bytes.EMPTY : response.body());
+  }
+
+  static ByteBuf encodeContinue() {
+    return createBuffer("HTTP/1.1 100 Continue\r\n\r\n", Bytes.EMPTY);
+  }
+
+  private static ByteBuf createBuffer(String head, byte[] body) {
+    return PooledByteBufAllocator.DEFAULT
+        .directBuffer(head.length() + body.length)
+        .writeBytes(head.getBytes(ISO_8859_1))
+        .writeBytes(body);
+  }
+}
