@@ -149,8 +149,21 @@ final class ReplyChecker {
           attempt.id,
           reply);
       check.accept(reply);
+      checkVersionIsLocal(attempt, reply);
       onReply.accept(reply);
     };
+  }
+
+  /** R6: the loss of another site must not take back a version that a client has seen here. */
+  private static void checkVersionIsLocal(Attempt attempt, Reply reply) {
+    require(
+        reply.record().length == 0
+            || reply.getVersion() <= attempt.node.getStore().peekVersion(attempt.key),
+        "version not imported",
+        "%s answered attempt %d with %s",
+        attempt.node,
+        attempt.id,
+        reply);
   }
 
   private void checkRead(Attempt attempt, ReadRequest read, Reply reply) {

@@ -1,5 +1,6 @@
 package io.lineal.core.request;
 
+import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.RemoteCommit;
@@ -67,6 +68,12 @@ final class Call extends IntrusiveList.Node<Call> {
     long retryNanos;
     boolean inFlight;
     boolean needsCopy;
+
+    /** This site's version of the record when the attempt was sent. */
+    long localVersion;
+
+    /** R6: the first answer that named a version which this site did not have. */
+    @Nullable ForwardReply heldReply;
 
     Forwarding(long requestId) {
       this.requestId = requestId;

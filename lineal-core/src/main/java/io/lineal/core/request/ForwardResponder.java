@@ -9,14 +9,12 @@ import io.lineal.core.replication.Replication;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
-import io.lineal.protocol.ReadLevel;
-import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
 
-/** Returns the reply to a forwarded request, with fields only where the sender lacks them. */
+/** Returns the reply to a forwarded request, with a copy of the record if the sender lags. */
 record ForwardResponder(
     ReplicaView replica, Replication replication, CopySource copySource, int node, Forward forward)
     implements Responder {
@@ -24,22 +22,12 @@ record ForwardResponder(
   @Override
   public void respond(long requestId, Status status, int affectedCount, byte[] record, int length) {
     boolean isNewer = length > 0 && RecordFormat.getVersion(record, 0) > forward.localVersion();
-    boolean isLatestRead =
-        status == Status.OK
-            && forward.request() instanceof ReadRequest read
-            && read.level() == ReadLevel.LATEST;
-    if (isNewer && isLatestRead && !replica.host().hasCallCapacity(node, length)) {
-      respond(requestId, Status.OVERLOADED, 0, Bytes.EMPTY, 0);
-      return;
-    }
     // Copied first, because `record` may be a buffer that reading the store overwrites.
-    boolean keepsFields = (isNewer && isLatestRead) || forward.request() instanceof WriteRequest;
+    boolean keepsFields = forward.request() instanceof WriteRequest;
     byte[] result =
         Arrays.copyOf(record, keepsFields ? length : Math.min(length, RecordFormat.HEADER_BYTES));
-    boolean awaitsStream =
-        isNewer && !isLatestRead && (status == Status.OK || status == Status.NOT_LEADER);
     byte[] copy =
-        awaitsStream && (forward.needsCopy() || replication.isLagging(forward.site()))
+        isNewer && (forward.needsCopy() || replication.isLagging(forward.site()))
             ? createCopy()
             : Bytes.EMPTY;
     replica

@@ -13,6 +13,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.RemoteCommit;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -20,6 +21,7 @@ import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
+import java.util.Arrays;
 
 /** M3: sends this site's calls to the master of their record, and acts on the replies. */
 final class Forwarder {
@@ -120,6 +122,7 @@ final class Forwarder {
     attempt.site = site;
     attempt.epoch = master.getEpoch();
     attempt.routeVersion = routeVersion;
+    attempt.localVersion = localVersion;
     attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
     attempt.inFlight = true;
     calls.awaitReply(call);
@@ -181,10 +184,62 @@ final class Forwarder {
   /** T3: attempts overlap when the master hands over, and the other one's reply may be near. */
   private void handleFailure(Call call, Call.Forwarding attempt, ForwardReply reply) {
     if (PendingCalls.isDefinite(call, reply.status(), reply.record())) {
-      calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
+      answerOrHold(call, attempt, reply);
     } else {
       attempt.inFlight = true;
       attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
+    }
+  }
+
+  /** R6: a client sees no version that the loss of the master site would take back. */
+  private void answerOrHold(Call call, Call.Forwarding attempt, ForwardReply reply) {
+    if (isRelay(call)
+        || reply.record().length == 0
+        || RecordFormat.getVersion(reply.record(), 0) <= attempt.localVersion) {
+      answerCall(call, reply);
+      return;
+    }
+    if (attempt.heldReply == null) {
+      // O1: the copy, which can be a whole record, is not part of the call's charge.
+      attempt.heldReply =
+          new ForwardReply(
+              epoch,
+              reply.requestId(),
+              reply.status(),
+              0,
+              Arrays.copyOf(reply.record(), RecordFormat.HEADER_BYTES),
+              Bytes.EMPTY);
+    }
+    call.redirected = false; // A request for a copy must reach the master itself.
+    awaitStream(attempt);
+  }
+
+  /**
+   * Returns true if it has answered {@code call}, because {@code header} has the awaited version.
+   */
+  boolean tryReleaseHeldReply(Call call, byte[] header) {
+    ForwardReply reply = call.forwarding == null ? null : call.forwarding.heldReply;
+    if (reply == null) {
+      return false;
+    }
+    if (RecordFormat.getVersion(header, 0) < RecordFormat.getVersion(reply.record(), 0)) {
+      calls.watchKey(call);
+      return false;
+    }
+    if (!PendingCalls.isDefinite(call, reply.status(), reply.record())) {
+      return false; // A later attempt of the write may still commit.
+    }
+    answerCall(call, reply);
+    return true;
+  }
+
+  /** Ends {@code call} with a failure or, for a {@code LATEST} read, with this site's record. */
+  private void answerCall(Call call, ForwardReply reply) {
+    if (reply.status() == Status.OK && !isRelay(call)) {
+      call.confirmByRemoteMaster();
+      calls.route(call);
+    } else {
+      calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
     }
   }
 
@@ -202,11 +257,7 @@ final class Forwarder {
   private void handleSuccess(Call call, Call.Forwarding attempt, ForwardReply reply) {
     byte[] record = reply.record();
     if (call.request instanceof ReadRequest read && read.level() == ReadLevel.LATEST) {
-      if (record.length == RecordFormat.HEADER_BYTES && RecordFormat.isPresent(record, 0)) {
-        call.confirmByRemoteMaster();
-      } else {
-        calls.reply(call, Status.OK, 0, record, record.length);
-      }
+      answerOrHold(call, attempt, reply);
       return;
     }
     if (isRelay(call)) {

@@ -327,6 +327,9 @@ public final class Router {
   private boolean routeToMaster(Call call, long handle) {
     byte[] header = records.peekHeader(handle);
     boolean isBehindRoute = Records.getRouteVersion(header) < call.routeVersion;
+    if (forwarder.tryReleaseHeldReply(call, header)) {
+      return false;
+    }
     if (forwarder.isAwaitingReply(call)) {
       calls.awaitReply(call);
       return false;
