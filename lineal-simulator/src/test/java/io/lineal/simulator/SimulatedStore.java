@@ -89,12 +89,12 @@ final class SimulatedStore implements RecordStore {
     this.requiresLoads = requiresLoads;
   }
 
-  /** Must be called after each task of the process. */
   /** Returns the current version of {@code key}, or 0, without affecting the cache. */
   long peekVersion(Key key) {
     return disk.getValue(key) == null ? 0 : RecordFormat.getVersion(getValue(key), 0);
   }
 
+  /** Must be called after each task of the process. */
   void endTask() {
     if (!patchedValues.isEmpty()) {
       patchedValues.forEach(this::storeValue);

@@ -177,6 +177,12 @@ public final class FeedSource {
         .filter(origin -> pending.isRetired(origin, state.getProgress().cursor().get(origin)));
   }
 
+  /** W5: a successor's first mutations can arrive before the status that has the lost range. */
+  private boolean mayCoverLostWrites(SequenceVector position) {
+    return findUnfinishedLostSites().stream()
+        .anyMatch(origin -> !state.getProgress().cursor().covers(origin, position.get(origin)));
+  }
+
   /** K5: a consumer that has every surviving mutation of a lost site needs no snapshot. */
   private FeedCursor skipEmptyRanges(FeedCursor position) {
     Membership membership = state.getMembership();
@@ -289,6 +295,10 @@ public final class FeedSource {
       // W5: no event could remove a lost insert, because no site knows its key.
       if (state.getMembership().endsInLostRange(from.cursor())) {
         pull.onRefusal().accept(Status.VERSION_NOT_FOUND);
+        return;
+      }
+      if (mayCoverLostWrites(from.cursor())) {
+        pull.onRefusal().accept(Status.NOT_LEADER);
         return;
       }
       Snapshot snapshot = from.snapshot();
