@@ -127,6 +127,10 @@ final class FeedConsumer {
             null,
             Start.END,
             page -> {
+              // A site that was declared lost cannot know later origins, and must report that.
+              if (!page.current() && isDeclaredLost(node.site)) {
+                return;
+              }
               SequenceVector end = FeedCursor.parse(page.position(), 0, 1).cursor();
               for (Commit commit : commits) {
                 require(
@@ -139,6 +143,12 @@ final class FeedConsumer {
             },
             _ -> {});
     node.run(replica -> replica.handlePull(pull));
+  }
+
+  private boolean isDeclaredLost(int lostSite) {
+    return cluster.getActiveSites().stream()
+        .anyMatch(
+            other -> cluster.timelines.getMembership(other).getMember(lostSite).isDeclaredLost());
   }
 
   /** Cancels the previous schedule, and abandons any pull in progress. */

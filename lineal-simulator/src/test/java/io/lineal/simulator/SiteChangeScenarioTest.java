@@ -223,7 +223,7 @@ class SiteChangeScenarioTest extends ScriptedScenario {
   }
 
   @Test
-  void emptySiteDoesNotLearnTheMembersFromTheRemovedSite() {
+  void emptySiteThatReachesOnlyTheRemovedSiteDoesNotServe() {
     cluster.siteChanger.removeSite(2);
     liveness.checkSitesServing();
     cluster.operator.drain(1);

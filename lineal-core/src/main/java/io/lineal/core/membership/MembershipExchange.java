@@ -70,11 +70,9 @@ final class MembershipExchange {
 
   /** A1: once the cluster has an ID, a further site needs an order, here or at another site. */
   private boolean mayJoin(SiteStatus status) {
-    if (membership.getPending().clusterId() == 0) {
-      // The membership of a removed site lacks the sites that were added later.
-      return status.membership().getMember(status.site()).isActive();
-    }
-    return admittedSites.contains(status.site()) || status.membership().clusterId() != 0;
+    return membership.getPending().clusterId() == 0
+        || admittedSites.contains(status.site())
+        || status.membership().clusterId() != 0;
   }
 
   void tick() {
