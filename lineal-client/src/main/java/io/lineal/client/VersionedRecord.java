@@ -6,7 +6,7 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
-import java.util.Arrays;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,6 +51,12 @@ public final class VersionedRecord {
 
   public boolean isPresent() {
     return RecordFormat.isPresent(getEncoding(), 0);
+  }
+
+  /** Returns when the record expires, or null if it is absent or has no expiry time. */
+  public @Nullable Instant getExpiryTime() {
+    long expiryMillis = RecordFormat.getExpiryMillis(getEncoding(), 0);
+    return expiryMillis == RecordFormat.NO_EXPIRY ? null : Instant.ofEpochMilli(expiryMillis);
   }
 
   /** Returns the backing {@link RecordFormat} encoding, which the caller must not modify. */
@@ -116,10 +122,9 @@ public final class VersionedRecord {
         builder.set(name, value);
       }
     }
-    byte[] fields = builder.build();
-    byte[] selection = Arrays.copyOf(getEncoding(), RecordFormat.HEADER_BYTES + fields.length);
-    System.arraycopy(fields, 0, selection, RecordFormat.HEADER_BYTES, fields.length);
-    return new VersionedRecord(key, selection);
+    byte[] selection = RecordFormat.withOnlyFields(getEncoding(), builder.build());
+    long expiryMillis = RecordFormat.getExpiryMillis(getEncoding(), 0);
+    return new VersionedRecord(key, RecordFormat.withExpiry(selection, expiryMillis));
   }
 
   /** Omits the fields, so that their values cannot reach a log. */

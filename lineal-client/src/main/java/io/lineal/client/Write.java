@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
@@ -26,6 +27,7 @@ public final class Write {
   private final long condition;
   private final int siteCount;
   private final int masterSite;
+  private final ExpiryChange expiry;
   private final @Nullable Duration timeout;
 
   private Write(
@@ -34,12 +36,14 @@ public final class Write {
       long condition,
       int siteCount,
       int masterSite,
+      ExpiryChange expiry,
       @Nullable Duration timeout) {
     this.operation = operation;
     this.fields = fields;
     this.condition = condition;
     this.siteCount = siteCount;
     this.masterSite = masterSite;
+    this.expiry = expiry;
     this.timeout = timeout;
   }
 
@@ -50,6 +54,7 @@ public final class Write {
         WriteRequest.UNCONDITIONAL,
         WriteRequest.DEFAULT_SITE_COUNT,
         WriteRequest.AUTOMATIC_MASTER,
+        ExpiryChange.DEFAULT,
         null);
   }
 
@@ -106,6 +111,14 @@ public final class Write {
     return new Write(Operation.SET_IF_ABSENT, new FieldsBuilder().set(name, value).build());
   }
 
+  /**
+   * Changes only the expiry time. {@link WriteResult#changed} is false if the record is absent, if
+   * the condition of {@code change} is not met, or if there is no expiry time to remove.
+   */
+  public static Write expire(ExpiryChange change) {
+    return update(Map.of()).withExpiry(change);
+  }
+
   public static Write delete() {
     return new Write(Operation.DELETE, Bytes.EMPTY);
   }
@@ -140,18 +153,33 @@ public final class Write {
    */
   public Write withSiteCount(int count) {
     Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
-    return new Write(operation, fields, condition, count, masterSite, timeout);
+    return new Write(operation, fields, condition, count, masterSite, expiry, timeout);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
     Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
-    return new Write(operation, fields, condition, siteCount, site, timeout);
+    return new Write(operation, fields, condition, siteCount, site, expiry, timeout);
+  }
+
+  /**
+   * Sets, keeps or removes the record's expiry time, atomically with this write. Without it, a
+   * replacement removes the expiry time, and other writes keep it.
+   */
+  public Write withExpiry(ExpiryChange change) {
+    change.checkOperation(operation);
+    return new Write(operation, fields, condition, siteCount, masterSite, change, timeout);
   }
 
   public Write withTimeout(Duration newTimeout) {
     return new Write(
-        operation, fields, condition, siteCount, masterSite, Arguments.checkTimeout(newTimeout));
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        expiry,
+        Arguments.checkTimeout(newTimeout));
   }
 
   public boolean isIncrement() {
@@ -179,7 +207,8 @@ public final class Write {
         fields,
         condition,
         siteCount,
-        masterSite);
+        masterSite,
+        expiry);
   }
 
   int getFieldsLength() {
@@ -187,7 +216,7 @@ public final class Write {
   }
 
   private Write withCondition(long newCondition) {
-    return new Write(operation, fields, newCondition, siteCount, masterSite, timeout);
+    return new Write(operation, fields, newCondition, siteCount, masterSite, expiry, timeout);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {

@@ -1,5 +1,6 @@
 package io.lineal.protocol;
 
+import java.util.Arrays;
 import java.util.function.Predicate;
 
 /**
@@ -14,15 +15,21 @@ import java.util.function.Predicate;
  *        19  u8   consecutive writes from that site, saturating
  *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
  *        21  u8   1 if it stands in for a record that this replica's disk has damaged; never sent
- *        22  2 reserved zero bytes
+ *        22  u8   1 if the record has an expiry time
+ *        23  a reserved zero byte
  *        24  the fields ({@link FieldsFormat}), only if the record is present
+ *            i64  expiry time in milliseconds since 1970, only if the record has one
  * </pre>
  *
  * <p>Each accessor takes the array and the offset at which the record starts.
  */
 public final class RecordFormat {
   public static final int HEADER_BYTES = 24;
-  public static final int MAX_BYTES = HEADER_BYTES + FieldsFormat.MAX_BYTES;
+  public static final int EXPIRY_BYTES = Long.BYTES;
+  public static final int MAX_BYTES = HEADER_BYTES + FieldsFormat.MAX_BYTES + EXPIRY_BYTES;
+
+  /** The expiry time of a record that has none. */
+  public static final long NO_EXPIRY = 0;
 
   private static final int SEQUENCE = 8;
   private static final int ORIGIN = 16;
@@ -31,6 +38,7 @@ public final class RecordFormat {
   private static final int WRITER_COUNT = 19;
   private static final int PRESENT = 20;
   private static final int DAMAGED = 21;
+  private static final int HAS_EXPIRY = 22;
 
   private RecordFormat() {}
 
@@ -66,6 +74,62 @@ public final class RecordFormat {
     return record[offset + DAMAGED] != 0;
   }
 
+  public static boolean hasExpiry(byte[] record, int offset) {
+    return record[offset + HAS_EXPIRY] != 0;
+  }
+
+  /** Returns the expiry time of a whole record, or {@link #NO_EXPIRY}. */
+  public static long getExpiryMillis(byte[] record, int offset) {
+    return hasExpiry(record, offset)
+        ? Bytes.getLong(record, findFieldsEnd(record, offset))
+        : NO_EXPIRY;
+  }
+
+  /** Returns the present {@code record} if it has {@code expiryMillis}, or else a copy that has. */
+  public static byte[] withExpiry(byte[] record, long expiryMillis) {
+    if (getExpiryMillis(record, 0) == expiryMillis) {
+      return record;
+    }
+    boolean hasExpiry = expiryMillis != NO_EXPIRY;
+    int fieldsEnd = findFieldsEnd(record, 0);
+    byte[] copy = Arrays.copyOf(record, fieldsEnd + (hasExpiry ? EXPIRY_BYTES : 0));
+    copy[HAS_EXPIRY] = (byte) (hasExpiry ? 1 : 0);
+    if (hasExpiry) {
+      Bytes.putLong(copy, fieldsEnd, expiryMillis);
+    }
+    return copy;
+  }
+
+  /**
+   * Returns a copy of the header of {@code record}, followed by {@code fields} and no expiry time.
+   */
+  public static byte[] withOnlyFields(byte[] record, byte[] fields) {
+    byte[] copy = new byte[HEADER_BYTES + fields.length];
+    copyHeader(record, copy);
+    System.arraycopy(fields, 0, copy, HEADER_BYTES, fields.length);
+    return copy;
+  }
+
+  /** Returns what a reader gets for an expired {@code record}: its version, as an absent record. */
+  public static byte[] createExpired(byte[] record) {
+    byte[] header = withOnlyFields(record, Bytes.EMPTY);
+    header[PRESENT] = 0;
+    return header;
+  }
+
+  private static void copyHeader(byte[] record, byte[] target) {
+    System.arraycopy(record, 0, target, 0, HEADER_BYTES);
+    target[HAS_EXPIRY] = 0;
+  }
+
+  private static int findFieldsEnd(byte[] record, int offset) {
+    FieldCursor field = new FieldCursor(record, offset + HEADER_BYTES);
+    while (field.next()) {
+      // The cursor ends after the last value.
+    }
+    return field.getValueOffset();
+  }
+
   /** Returns the stand-in for a damaged record, of which only these three values are known. */
   public static byte[] createDamaged(long version, int origin, long sequence) {
     byte[] header = createHeader(version, 0);
@@ -98,14 +162,14 @@ public final class RecordFormat {
     }
     int fieldsLength = (int) FieldsWriter.computeLength(fieldCount, nameBytes + valueBytes);
     byte[] selection = new byte[HEADER_BYTES + fieldsLength];
-    System.arraycopy(record, 0, selection, 0, HEADER_BYTES);
+    copyHeader(record, selection);
     FieldsWriter writer = new FieldsWriter(selection, HEADER_BYTES, fieldCount, nameBytes);
     for (FieldCursor field = new FieldCursor(record, HEADER_BYTES); field.next(); ) {
       if (filter.test(field)) {
         writer.add(field);
       }
     }
-    return selection;
+    return withExpiry(selection, getExpiryMillis(record, 0));
   }
 
   public static void setState(byte[] record, long version, int masterSite, boolean present) {

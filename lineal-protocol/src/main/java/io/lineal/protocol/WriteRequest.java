@@ -23,7 +23,8 @@ public record WriteRequest(
     byte[] fields,
     long condition,
     int siteCount,
-    int masterSite)
+    int masterSite,
+    ExpiryChange expiry)
     implements Request {
   public static final long UNCONDITIONAL = -1;
   public static final long IF_ABSENT = -2;
@@ -36,6 +37,30 @@ public record WriteRequest(
 
   /** Stands for the default of the identity or the cluster, which the receiving node fills in. */
   public static final int DEFAULT_SITE_COUNT = 0;
+
+  /** Creates a write with {@link ExpiryChange#DEFAULT}. */
+  public WriteRequest(
+      long requestId,
+      Key key,
+      long deadlineNanos,
+      long writeId,
+      Operation operation,
+      byte[] fields,
+      long condition,
+      int siteCount,
+      int masterSite) {
+    this(
+        requestId,
+        key,
+        deadlineNanos,
+        writeId,
+        operation,
+        fields,
+        condition,
+        siteCount,
+        masterSite,
+        ExpiryChange.DEFAULT);
+  }
 
   public boolean isConditionMet(long version, boolean present) {
     return condition == UNCONDITIONAL
@@ -61,7 +86,8 @@ public record WriteRequest(
         fields,
         condition,
         newSiteCount,
-        masterSite);
+        masterSite,
+        expiry);
   }
 
   /** Returns the same write as another attempt. */
@@ -75,7 +101,8 @@ public record WriteRequest(
         fields,
         condition,
         siteCount,
-        masterSite);
+        masterSite,
+        expiry);
   }
 
   /**
@@ -94,6 +121,7 @@ public record WriteRequest(
           FieldsFormat.validate(fields, /* allowRemovals= */ false);
       case DELETE, MOVE -> checkRange("the length of the fields", fields.length, 0, 0);
     }
+    expiry.checkOperation(operation);
     if (operation == Operation.INCREMENT) {
       Counters.decodeField(fields, 0);
     } else if (operation == Operation.SET_IF_ABSENT) {

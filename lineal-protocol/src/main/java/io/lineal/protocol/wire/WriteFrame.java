@@ -1,5 +1,6 @@
 package io.lineal.protocol.wire;
 
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.WriteRequest;
@@ -23,13 +24,18 @@ public record WriteFrame(WriteRequest request) implements Frame {
 
   @Override
   public void writeBody(ByteBuf out) {
+    boolean hasExpiry = !request.expiry().isDefault();
     out.writeLongLE(request.requestId())
         .writeLongLE(request.deadlineNanos())
         .writeLongLE(request.writeId())
         .writeLongLE(request.condition())
-        .writeByte(Encoding.getCode(request.operation()))
+        .writeByte(
+            Encoding.getCode(request.operation()) | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
         .writeByte(request.siteCount())
         .writeByte(request.masterSite());
+    if (hasExpiry) {
+      out.writeLongLE(request.expiry().encode());
+    }
     Encoding.writeShortBytes(out, request.key().getBytes());
     out.writeBytes(request.fields());
   }
@@ -39,9 +45,15 @@ public record WriteFrame(WriteRequest request) implements Frame {
     long deadlineNanos = in.readLongLE();
     long writeId = in.readLongLE();
     long condition = in.readLongLE();
-    Operation operation = Encoding.readEnum(in, OPERATIONS, "operation");
+    int operationCode = in.readUnsignedByte();
+    Operation operation =
+        Encoding.decodeEnum(operationCode & ~ExpiryChange.OPERATION_FLAG, OPERATIONS, "operation");
     int siteCount = in.readByte();
     int masterSite = in.readByte();
+    ExpiryChange expiry =
+        (operationCode & ExpiryChange.OPERATION_FLAG) == 0
+            ? ExpiryChange.DEFAULT
+            : ExpiryChange.decode(in.readLongLE());
     Key key = Key.wrap(Encoding.readShortBytes(in));
     byte[] fields = Encoding.readRemainingBytes(in);
     return new WriteFrame(
@@ -54,6 +66,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
             fields,
             condition,
             siteCount,
-            masterSite));
+            masterSite,
+            expiry));
   }
 }
