@@ -149,14 +149,18 @@ public final class Restore {
   private void insertRecord(VersionedRecord record) throws IOException {
     byte[] fields = NO_FIELDS;
     if (record.isPresent()) {
-      byte[] encoding = record.getEncoding();
+      byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
       fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
     } else {
       pendingTombstones.add(record.getKey());
     }
     countRecord(record);
     // A cluster without records may have tombstones, such as those of a smoke test.
-    Write write = Write.replace(fields).ifRestoring().withMasterSite(selectMasterSite(record));
+    Write write =
+        Write.replace(fields)
+            .withExpiryTime(record.getExpiryTime())
+            .ifRestoring()
+            .withMasterSite(selectMasterSite(record));
     window.submit(record.getKey(), write, fields.length, recordCount + tombstoneCount);
     if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
       deleteTombstones();

@@ -36,7 +36,9 @@ final class EncodingOption {
   static List<String> formatRow(Row row, long version) {
     List<String> lines = new ArrayList<>();
     String suffix = row.encoding() == Encoding.TEXT ? "" : "  " + row.encoding().getLabel();
-    lines.add(formatHeading(row.key(), version, requireNonNull(row.masterSite())) + suffix);
+    String expiry = row.expiryTime() == null ? "" : "  expires " + row.expiryTime();
+    lines.add(
+        formatHeading(row.key(), version, requireNonNull(row.masterSite())) + expiry + suffix);
     row.fields()
         .forEach((name, value) -> lines.add(ClientCommand.escapeText("  " + name + "=" + value)));
     return lines;

@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.client.Write;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "increment", description = "Add to an integer field, and print its new value.")
@@ -17,8 +18,10 @@ final class IncrementCommand extends WriteCommand {
       description = "What to add, which may be negative. Default: 1.")
   private long amount = 1;
 
+  @Mixin private ExpiryOptions expiry;
+
   @Override
   Write createWrite(List<String> siteNames) {
-    return Write.increment(fieldName, amount);
+    return expiry.applyTo(Write.increment(fieldName, amount));
   }
 }

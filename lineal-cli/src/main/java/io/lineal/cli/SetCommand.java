@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,9 +30,11 @@ final class SetCommand extends WriteCommand {
       description = "The site that masters the record after this write.")
   private @Nullable String masterSite;
 
+  @Mixin private ExpiryOptions expiry;
+
   @Override
   Write createWrite(List<String> siteNames) {
-    if (assignments.isEmpty() && removedNames.isEmpty()) {
+    if (assignments.isEmpty() && removedNames.isEmpty() && (replace || !expiry.isGiven())) {
       throw new IllegalArgumentException("Specify at least one NAME=VALUE or --remove");
     }
     if (replace && !removedNames.isEmpty()) {
@@ -43,7 +46,8 @@ final class SetCommand extends WriteCommand {
       fields.set(field.name().getBytes(UTF_8), field.value());
     }
     removedNames.forEach(name -> fields.remove(name.getBytes(UTF_8)));
-    Write write = replace ? Write.replace(fields.build()) : Write.update(fields.build());
+    Write write =
+        expiry.applyTo(replace ? Write.replace(fields.build()) : Write.update(fields.build()));
     return masterSite == null
         ? write
         : write.withMasterSite(SiteNames.findSite(siteNames, masterSite));

@@ -17,6 +17,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.config.Address;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
@@ -153,6 +154,8 @@ final class AccessRightsTest {
       assertForbidden(writeUser(client, Write.update(Map.of(), List.of("password"))), "password");
       assertForbidden(writeUser(client, Write.replace(Map.of("name", "x"))), "erase");
       assertForbidden(writeUser(client, Write.delete()), "erase");
+      assertForbidden(
+          writeUser(client, Write.expire(ExpiryChange.after(Duration.ofHours(1)))), "erase");
       assertThat(writeUser(client, Write.update(Map.of("name", "Grace"))).join().changed())
           .isTrue();
       assertThat(

@@ -145,7 +145,7 @@ final class RecordCommandsTest {
 
     Path output = directory.resolve("out.csv");
     assertThat(runCommand("export", output.toString(), "--fields", "name").exitCode()).isZero();
-    assertThat(Files.readAllLines(output)).contains("row:2," + secondSite + ",,Grace");
+    assertThat(Files.readAllLines(output)).contains("row:2," + secondSite + ",,Grace,");
     assertThat(runCommand("export", output.toString(), "--fields", "name").err())
         .contains("--overwrite");
   }

@@ -12,6 +12,7 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,14 @@ public final class Write {
   public Write withExpiry(ExpiryChange change) {
     change.checkOperation(operation);
     return new Write(operation, fields, condition, siteCount, masterSite, change, timeout);
+  }
+
+  /**
+   * For a copy of a record: sets its {@linkplain VersionedRecord#getExpiryTime time}, if it has
+   * one.
+   */
+  public Write withExpiryTime(@Nullable Instant time) {
+    return time == null ? this : withExpiry(ExpiryChange.at(time));
   }
 
   public Write withTimeout(Duration newTimeout) {

@@ -8,6 +8,7 @@ import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
+import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
@@ -67,14 +68,14 @@ public final class PartitionReplica implements Replica {
       PartitionLog log,
       RecordStore store,
       BooleanSupplier isWarm) {
-    this.host = new Host(settings, scheduler, transport, new Metrics());
+    this.host = new Host(settings, scheduler, transport, new Metrics(), new ExpiryClock(scheduler));
     this.health = new ReplicaHealth(host, store, log);
     this.partition = Partition.open(host, health.getMonitoredStore());
     this.eligibility = new Eligibility(host, isWarm);
     this.incarnationGuard = new IncarnationGuard(partition, health.getClock());
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
-    this.scans = new ScanQueue(partition.store());
+    this.scans = new ScanQueue(partition.store(), host.expiryClock());
     this.context =
         new RoleContext(
             partition,
@@ -113,14 +114,15 @@ public final class PartitionReplica implements Replica {
   }
 
   @Override
-  public Status handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
+  public Status handleScan(
+      ScanPosition from, int maxBytes, boolean hidesExpired, Consumer<ScanPage> onPage) {
     if (!isReadable()) {
       return Status.NOT_LEADER;
     }
     if (isRestoring()) {
       return getRestoreRefusal();
     }
-    scans.submitScan(from, maxBytes, onPage);
+    scans.submitScan(from, maxBytes, hidesExpired, onPage);
     return Status.OK;
   }
 
@@ -304,6 +306,7 @@ public final class PartitionReplica implements Replica {
     }
     host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
+    host.expiryClock().tick();
     health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();
     if (role instanceof Leader leader) {

@@ -30,8 +30,11 @@ public interface Replica {
 
   /**
    * Scans this replica at level {@code ANY}. Returns {@link Status#OK}, or a refusal with no page.
+   *
+   * @param hidesExpired true to return expired records as absent (E2), false for them as stored
    */
-  Status handleScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage);
+  Status handleScan(
+      ScanPosition from, int maxBytes, boolean hidesExpired, Consumer<ScanPage> onPage);
 
   /** Serves one page of the change feed. Only a readable leader does. */
   void handlePull(FeedSource.Pull pull);

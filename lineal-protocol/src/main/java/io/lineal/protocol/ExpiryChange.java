@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  */
 public record ExpiryChange(Kind kind, long millis, Condition condition) {
   public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
-  public static final Instant MAX_EXPIRY_TIME = Instant.parse("9999-12-31T23:59:59.999Z");
+  public static final long MAX_EXPIRY_MILLIS =
+      Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   /** A replacement removes the expiry time, and every other write keeps it. */
   public static final ExpiryChange DEFAULT = new ExpiryChange(Kind.DEFAULT, 0, Condition.ALWAYS);
@@ -78,10 +79,7 @@ public record ExpiryChange(Kind kind, long millis, Condition condition) {
               "the time to live in milliseconds", millis, 1, MAX_TIME_TO_LIVE.toMillis());
       case AT ->
           Limits.checkRange(
-              "the expiry time in milliseconds since 1970",
-              millis,
-              1,
-              MAX_EXPIRY_TIME.toEpochMilli());
+              "the expiry time in milliseconds since 1970", millis, 1, MAX_EXPIRY_MILLIS);
       case DEFAULT, KEEP, NEVER -> Limits.checkRange("millis of expiry kind " + kind, millis, 0, 0);
     }
   }
@@ -106,6 +104,10 @@ public record ExpiryChange(Kind kind, long millis, Condition condition) {
     return kind == Kind.DEFAULT;
   }
 
+  public boolean setsTime() {
+    return kind == Kind.AFTER || kind == Kind.AT;
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code operation} cannot have this change. */
   public void checkOperation(Operation operation) {
     if (!isDefault() && (operation == Operation.DELETE || operation == Operation.MOVE)) {
@@ -116,8 +118,7 @@ public record ExpiryChange(Kind kind, long millis, Condition condition) {
 
   /** Returns true if this sets an expiry time, even to {@code currentMillis}, or removes one. */
   public boolean hasEffect(long currentMillis, long nowMillis) {
-    boolean isChange =
-        kind == Kind.AFTER || kind == Kind.AT || (kind == Kind.NEVER && currentMillis != NO_EXPIRY);
+    boolean isChange = setsTime() || (kind == Kind.NEVER && currentMillis != NO_EXPIRY);
     return isChange && condition.isMet(currentMillis, computeRequestedMillis(nowMillis));
   }
 

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  *        19  u8   consecutive writes from that site, saturating
  *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
  *        21  u8   1 if it stands in for a record that this replica's disk has damaged; never sent
- *        22  u8   1 if the record has an expiry time
+ *        22  u8   1 if the record has an expiry time; 2 in a reply that hides an expired record
  *        23  a reserved zero byte
  *        24  the fields ({@link FieldsFormat}), only if the record is present
  *            i64  expiry time in milliseconds since 1970, only if the record has one
@@ -38,7 +38,8 @@ public final class RecordFormat {
   private static final int WRITER_COUNT = 19;
   private static final int PRESENT = 20;
   private static final int DAMAGED = 21;
-  private static final int HAS_EXPIRY = 22;
+  private static final int EXPIRY_STATE = 22;
+  private static final byte EXPIRED_REPLY = 2;
 
   private RecordFormat() {}
 
@@ -75,7 +76,12 @@ public final class RecordFormat {
   }
 
   public static boolean hasExpiry(byte[] record, int offset) {
-    return record[offset + HAS_EXPIRY] != 0;
+    return record[offset + EXPIRY_STATE] == 1;
+  }
+
+  /** Returns true if {@code record} is from {@link #createExpired}, and so not a tombstone. */
+  public static boolean isExpiredReply(byte[] record) {
+    return record[EXPIRY_STATE] == EXPIRED_REPLY;
   }
 
   /** Returns the expiry time of a whole record, or {@link #NO_EXPIRY}. */
@@ -93,7 +99,7 @@ public final class RecordFormat {
     boolean hasExpiry = expiryMillis != NO_EXPIRY;
     int fieldsEnd = findFieldsEnd(record, 0);
     byte[] copy = Arrays.copyOf(record, fieldsEnd + (hasExpiry ? EXPIRY_BYTES : 0));
-    copy[HAS_EXPIRY] = (byte) (hasExpiry ? 1 : 0);
+    copy[EXPIRY_STATE] = (byte) (hasExpiry ? 1 : 0);
     if (hasExpiry) {
       Bytes.putLong(copy, fieldsEnd, expiryMillis);
     }
@@ -114,12 +120,13 @@ public final class RecordFormat {
   public static byte[] createExpired(byte[] record) {
     byte[] header = withOnlyFields(record, Bytes.EMPTY);
     header[PRESENT] = 0;
+    header[EXPIRY_STATE] = EXPIRED_REPLY;
     return header;
   }
 
   private static void copyHeader(byte[] record, byte[] target) {
     System.arraycopy(record, 0, target, 0, HEADER_BYTES);
-    target[HAS_EXPIRY] = 0;
+    target[EXPIRY_STATE] = 0;
   }
 
   private static int findFieldsEnd(byte[] record, int offset) {

@@ -187,6 +187,9 @@ public final class AccessPolicy {
         || (write.operation() == Operation.REPLACE && !createsOnly)) {
       throw createRefusal("cannot replace or delete a record, which would erase excluded fields");
     }
+    if (write.expiry().setsTime() && !createsOnly) {
+      throw createRefusal("cannot let a record expire, which would erase excluded fields");
+    }
     for (FieldCursor field = new FieldCursor(write.fields(), 0); field.next(); ) {
       if (isExcluded(field)) {
         throw createRefusal("cannot change the field " + new String(field.copyName(), UTF_8));

@@ -65,7 +65,7 @@ class MalformedMessageTest {
         named("length of 2 GiB", oversized),
         named("vector of 17 sites", encodeCopyRequest(17, 0)),
         named("negative slot", encodeCopyRequest(1, -1)),
-        named("site 16", MessageCodec.encode(new Message.Pong(16))),
+        named("site 16", MessageCodec.encode(new Message.Pong(16, 0, 0))),
         named(
             "truncated log entry", MessageCodec.encode(new Message.Push(1, 1, 0, new byte[] {3}))),
         named(

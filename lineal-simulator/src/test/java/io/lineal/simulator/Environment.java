@@ -13,11 +13,19 @@ final class Environment {
   final EventLoop loop = new EventLoop();
   final SplittableRandom random;
 
+  /** The time that the monotonic clocks of all processes have missed. */
+  long suspendedNanos;
+
   private final Map<Coverage, Long> coverage = new EnumMap<>(Coverage.class);
   private boolean faultsEnabled;
 
   Environment(long seed) {
     this.random = new SplittableRandom(seed);
+  }
+
+  /** Returns what a correct wall clock reads. */
+  long getTrueMillis() {
+    return Configuration.getWallOriginMillis(0) + loop.getNanos() / EventLoop.MILLISECOND;
   }
 
   void setFaultsEnabled(boolean enabled) {

@@ -15,6 +15,7 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -78,6 +79,17 @@ final class LivenessChecker {
                 && hasCommittedVersions(cluster.nodes.getFirst(), /* exceptSite= */ -1)
                 && areCursorsEqual());
     checkLostInsertsHidden();
+  }
+
+  /** E1: every record that expires within the next 20 s is deleted, with no request for it. */
+  void checkExpiredRecordsDeleted() {
+    long limitMillis = environment.getTrueMillis() + Duration.ofSeconds(20).toMillis();
+    waitUntil(
+        "expired record not deleted",
+        RECOVERY_TIMEOUT,
+        () ->
+            cluster.timelines.getKeys().stream()
+                .allMatch(key -> cluster.timelines.getLatest(key).expiryMillis() > limitMillis));
   }
 
   /** H1: every impairment ends with its cause. */

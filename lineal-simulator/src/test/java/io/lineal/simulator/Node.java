@@ -42,6 +42,7 @@ final class Node {
   private long warmNanos;
   private long nanosPerChange;
   private long timedChangeCount;
+  private long expiryClockErrorMillis;
 
   Node(Cluster cluster, int id, int site) {
     this.cluster = cluster;
@@ -55,10 +56,18 @@ final class Node {
     start();
   }
 
+  /** Steps the wall clock by which records expire. The error outlasts a restart. */
+  void setExpiryClockError(long millis) {
+    environment.trace("%s has a clock error of %d ms", this, millis);
+    expiryClockErrorMillis = millis;
+    getProcess().setExpiryClockError(millis);
+  }
+
   /** Starts a new process. The previous one must have exited. */
   void start() {
     environment.trace("%s starts", this);
     process = new SimulatedProcess(environment, Configuration.getWallOriginMillis(site));
+    process.setExpiryClockError(expiryClockErrorMillis);
     store =
         new SimulatedStore(
             environment,

@@ -45,6 +45,7 @@ final class ReplyChecker {
       Node node,
       SimulatedProcess process,
       Key key,
+      long startMillis,
       long replyDueNanos,
       long nodeFloor,
       long siteFloor,
@@ -88,13 +89,13 @@ final class ReplyChecker {
           replica.handleScan(
               from,
               /* maxBytes= */ 1000,
+              /* hidesExpired= */ true,
               page -> {
                 environment.count(Coverage.SCAN_PAGE);
                 page.entries()
                     .forEach(
                         entry -> {
-                          long version =
-                              timelines.checkRecord(entry.key(), entry.record()).number();
+                          long version = checkReplicaRead(entry.key(), entry.record());
                           long floor = floors.getOrDefault(new Scope(node.id, entry.key()), 0L);
                           requireAtLeast("scan went back", entry.key(), version, floor);
                         });
@@ -122,6 +123,7 @@ final class ReplyChecker {
             node,
             node.getProcess(),
             key,
+            environment.getTrueMillis(),
             Math.max(request.deadlineNanos(), environment.loop.getNanos()) + MAX_REPLY_DELAY,
             nodeFloors.getOrDefault(new Scope(node.id, key), 0L),
             siteFloors.getOrDefault(new Scope(node.site, key), 0L),
@@ -184,7 +186,10 @@ final class ReplyChecker {
     if (reply.status() != Status.OK) {
       return;
     }
-    long version = timelines.checkRecord(key, reply.record()).number();
+    long version =
+        read.level() == ReadLevel.LATEST
+            ? checkLatestRead(attempt, reply.record())
+            : checkReplicaRead(key, reply.record());
     environment.count(Coverage.STALE_READ, version < attempt.latestFloor ? 1 : 0);
     require(version >= read.minVersion(), "below the minimum version", "%s got %s", read, reply);
     requireAtLeast("replica went back", key, version, attempt.nodeFloor);
@@ -200,6 +205,29 @@ final class ReplyChecker {
     if (read.level() != ReadLevel.LATEST && read.minVersion() == 0) {
       nodeFloors.merge(new Scope(attempt.node.id, key), version, Math::max);
     }
+  }
+
+  /** E2: a replica hides a record that has expired, and no other. Returns the version. */
+  private long checkReplicaRead(Key key, byte[] record) {
+    Version version = timelines.checkHeader(key, record);
+    if (version.isPresent() && !RecordFormat.isPresent(record, 0)) {
+      timelines.expiryChecker.requireExpired(
+          "hidden too early", version, environment.getTrueMillis());
+      environment.count(Coverage.EXPIRED_RECORD_HIDDEN);
+    } else {
+      timelines.checkRecord(key, record);
+      timelines.expiryChecker.requireUnexpired(
+          "expired record read", version, environment.getTrueMillis());
+    }
+    return version.number();
+  }
+
+  /** E3: the reply is a committed version, which had not expired when the attempt started. */
+  private long checkLatestRead(Attempt attempt, byte[] record) {
+    Version version = timelines.checkRecord(attempt.key, record);
+    timelines.expiryChecker.requireUnexpired(
+        "expired record read at LATEST", version, attempt.startMillis);
+    return version.number();
   }
 
   private void checkWrite(Attempt attempt, Write write, Reply reply) {
@@ -299,6 +327,7 @@ final class ReplyChecker {
     }
     Version result = version.apply(request, version.masterSite());
     return status == Status.UNCHANGED
+        && !ExpiryChecker.changesExpiry(request, version)
         && result.isPresent() == version.isPresent()
         && result.fields().equals(version.fields());
   }
@@ -308,6 +337,8 @@ final class ReplyChecker {
     Version version = timelines.checkHeader(attempt.key, reply.record());
     WriteRequest request = write.request;
     requireAtLeast("stale " + reply.status(), attempt.key, version.number(), attempt.latestFloor);
+    timelines.expiryChecker.requireUnexpired(
+        "rejected by an expired record", version, attempt.startMillis);
     boolean isConditionMet = request.isConditionMet(version.number(), version.isPresent());
     require(
         reply.status() == Status.CONDITION_FAILED

@@ -39,6 +39,8 @@ final class SimulatedProcess implements Scheduler {
   /** The sum of the steps of the wall clock that {@link #deadlineClock} reads. */
   private long wallStepMillis;
 
+  private long expiryClockErrorMillis;
+
   SimulatedProcess(Environment environment, long wallOriginMillis) {
     this.environment = environment;
     // The last two origins make the clock cross zero and overflow during the run.
@@ -90,6 +92,15 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public long getWallMillis() {
     return wallOriginMillis + environment.loop.getNanos() / MILLISECOND;
+  }
+
+  @Override
+  public long getExpiryWallMillis() {
+    return environment.getTrueMillis() + expiryClockErrorMillis;
+  }
+
+  void setExpiryClockError(long millis) {
+    expiryClockErrorMillis = millis;
   }
 
   @Override
@@ -167,6 +178,7 @@ final class SimulatedProcess implements Scheduler {
   void resume() {
     paused = false;
     if (suspended && getUptimeNanos() - suspensionStartNanos >= MIN_SUSPENSION) {
+      environment.suspendedNanos += getUptimeNanos() - suspensionStartNanos;
       suspendedNanos += getUptimeNanos() - suspensionStartNanos;
     }
     suspended = false;

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -170,7 +171,9 @@ final class SimulatedStore implements RecordStore {
   @Override
   public byte @Nullable [] findOutline(Key key, int deltaLength) {
     byte[] header = new byte[RecordFormat.HEADER_BYTES];
-    if (!peekUncached(key, deltaLength, header) || getValue(key).length + deltaLength > 64 << 10) {
+    if (!peekUncached(key, deltaLength, header)
+        || RecordFormat.hasExpiry(getValue(key), 0)
+        || getValue(key).length + deltaLength > 64 << 10) {
       return null;
     }
     environment.count(Coverage.OUTLINE);
@@ -218,6 +221,18 @@ final class SimulatedStore implements RecordStore {
   @Override
   public boolean isFullyCached() {
     return Set.copyOf(cachedKeys).containsAll(disk.getKeys());
+  }
+
+  /** Omits some keys during faults, as a bounded search does, so that requests find them first. */
+  @Override
+  public List<Key> findExpiredKeys(long nowMillis, IntPredicate masterSites, int maxCount) {
+    return disk.getKeys().stream()
+        .filter(key -> RecordFormat.hasExpiry(getValue(key), 0))
+        .filter(key -> RecordFormat.getExpiryMillis(getValue(key), 0) <= nowMillis)
+        .filter(key -> masterSites.test(RecordFormat.getMasterSite(getValue(key), 0)))
+        .filter(_ -> !environment.drawFault(0.8))
+        .limit(maxCount)
+        .toList();
   }
 
   @Override

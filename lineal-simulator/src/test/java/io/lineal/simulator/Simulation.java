@@ -17,6 +17,8 @@ final class Simulation {
   private static final double PREFIX_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.prefixProbability", "0.25"));
 
+  private static final double EXPIRY_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.expiryProbability", "0.3"));
   private static final double TAKEOVER_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.takeoverProbability", "0.25"));
 
@@ -68,6 +70,9 @@ final class Simulation {
     if (takesSitesOver) {
       scheduleTakeovers(durationNanos);
     }
+    if (environment.drawBoolean(EXPIRY_PROBABILITY)) {
+      workload.expiries.enableExpiry(durationNanos);
+    }
     runFaultPhase(durationNanos);
     if (!losesSites
         && !takesSitesOver
@@ -91,6 +96,7 @@ final class Simulation {
       takeovers.rejoinSomeSites(liveness);
     }
     liveness.checkConvergence();
+    liveness.checkExpiredRecordsDeleted();
     liveness.checkPrefixesAtHome();
     liveness.checkPrefixesServeAlone();
     if (cluster.getActiveSites().size() > 1 && environment.drawBoolean(0.1)) {

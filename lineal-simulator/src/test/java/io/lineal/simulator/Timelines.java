@@ -37,6 +37,7 @@ final class Timelines {
   final MembershipChecker membershipChecker = new MembershipChecker(this);
 
   final TakeoverChecker takeoverChecker;
+  final ExpiryChecker expiryChecker;
 
   private final Environment environment;
   private final InsertChecker insertChecker;
@@ -50,6 +51,7 @@ final class Timelines {
     this.environment = environment;
     this.insertChecker = new InsertChecker(environment);
     this.takeoverChecker = new TakeoverChecker(environment, this);
+    this.expiryChecker = new ExpiryChecker(environment);
     this.siteCount = siteCount;
     this.memberships =
         new ArrayList<>(
@@ -289,11 +291,20 @@ final class Timelines {
     environment.count(Coverage.WRITE_AFTER_TAKEOVER);
   }
 
-  private static Commit createCommit(Change mutation, Commit previous, @Nullable Write write) {
-    Version version =
-        write == null
-            ? previous.version.moveTo(mutation.getNextMasterSite())
-            : previous.version.apply(write.request, mutation.getNextMasterSite());
+  private Commit createCommit(Change mutation, Commit previous, @Nullable Write write) {
+    Version version;
+    if (write != null) {
+      version =
+          previous
+              .version
+              .apply(write.request, mutation.getNextMasterSite())
+              .withExpiry(expiryChecker.checkWrite(write.request, mutation, previous.version));
+    } else if (ExpiryChecker.isDelete(mutation, previous.version)) {
+      expiryChecker.checkDelete(mutation, previous.version);
+      version = previous.version.deleteAt(mutation.getOrigin());
+    } else {
+      version = previous.version.moveTo(mutation.getNextMasterSite());
+    }
     return new Commit(
         version.withNumber(mutation.getVersion()),
         previous,
@@ -327,7 +338,7 @@ final class Timelines {
     }
     Write write = writesById.get(mutation.getWriteId());
     if (write == null) {
-      if (!isInherited) {
+      if (!isInherited && !ExpiryChecker.isDelete(mutation, previous.version)) {
         checkDrainMove(mutation, previous.version);
       }
     } else {

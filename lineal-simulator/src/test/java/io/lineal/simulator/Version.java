@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Operation;
@@ -15,10 +16,17 @@ import java.util.TreeMap;
  * One committed version of a key, computed from the clients' requests without the core's code.
  *
  * @param isPresent false for a tombstone or a key that never existed
+ * @param expiryMillis {@link #NEVER} if it has no expiry time
  */
 record Version(
-    long number, int masterSite, boolean isPresent, Map<String, String> fields, int affectedCount) {
-  static final Version NEVER_EXISTED = new Version(0, 0, false, Map.of(), 0);
+    long number,
+    int masterSite,
+    boolean isPresent,
+    Map<String, String> fields,
+    int affectedCount,
+    long expiryMillis) {
+  static final long NEVER = Long.MAX_VALUE;
+  static final Version NEVER_EXISTED = new Version(0, 0, false, Map.of(), 0, NEVER);
 
   Version apply(WriteRequest write, int nextMasterSite) {
     Operation operation = write.operation();
@@ -40,7 +48,7 @@ record Version(
     }
     // A record whose last field is removed stays present.
     boolean present = operation != Operation.DELETE && (isPresent || !result.isEmpty());
-    return new Version(number + 1, nextMasterSite, present, result, affected);
+    return new Version(number + 1, nextMasterSite, present, result, affected, expiryMillis);
   }
 
   /** Returns the status with which the field of {@code write} rejects it, or else {@code OK}. */
@@ -69,16 +77,27 @@ record Version(
   }
 
   Version moveTo(int site) {
-    return new Version(number + 1, site, isPresent, fields, 0);
+    return new Version(number + 1, site, isPresent, fields, 0, expiryMillis);
   }
 
   Version withNumber(long newNumber) {
-    return new Version(newNumber, masterSite, isPresent, fields, affectedCount);
+    return new Version(newNumber, masterSite, isPresent, fields, affectedCount, expiryMillis);
   }
 
+  Version withExpiry(long newExpiryMillis) {
+    return new Version(number, masterSite, isPresent, fields, affectedCount, newExpiryMillis);
+  }
+
+  Version deleteAt(int site) {
+    return new Version(number + 1, site, false, Map.of(), 0, NEVER);
+  }
+
+  /** Returns all that follows the header of a present record. */
   byte[] encodeFields() {
     FieldsBuilder builder = new FieldsBuilder();
     fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
-    return builder.build();
+    return expiryMillis == NEVER
+        ? builder.build()
+        : new ByteSink(Long.BYTES).put(builder.build()).putLong(expiryMillis).finish();
   }
 }

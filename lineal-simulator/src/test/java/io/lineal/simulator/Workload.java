@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -42,6 +43,8 @@ final class Workload {
           .limit(12)
           .toList();
 
+  final ExpiryWorkload expiries;
+
   private final Cluster cluster;
   private final Environment environment;
   private final Client client;
@@ -56,6 +59,7 @@ final class Workload {
     this.cluster = cluster;
     this.environment = cluster.environment;
     this.client = client;
+    this.expiries = new ExpiryWorkload(cluster);
     this.maxKeyCount = environment.drawElement(List.of(1, 2, 4, KEYS.size()));
     this.moveProbability = environment.drawElement(List.of(0.0, 0.1, 0.4));
     this.multiSiteProbability = environment.drawElement(List.of(0.0, 0.0, 0.2));
@@ -172,18 +176,22 @@ final class Workload {
             drawVersionNear(latest),
             WriteRequest.IF_ABSENT,
             WriteRequest.IF_PRESENT);
+    ExpiryChange expiry = expiries.drawChange(operation);
+    boolean changesOnlyExpiry =
+        !expiry.isDefault() && operation == Operation.UPDATE && environment.drawBoolean(0.4);
     return new WriteRequest(
         0,
         key,
         deadline,
         environment.random.nextLong(),
         operation,
-        drawFields(operation),
+        changesOnlyExpiry ? new FieldsBuilder().build() : drawFields(operation),
         environment.drawBoolean(0.3)
             ? environment.drawElement(conditions)
             : WriteRequest.UNCONDITIONAL,
         environment.drawBoolean(multiSiteProbability) ? cluster.drawSiteCount() : 1,
-        namesMaster ? cluster.drawSite() : WriteRequest.AUTOMATIC_MASTER);
+        namesMaster ? cluster.drawSite() : WriteRequest.AUTOMATIC_MASTER,
+        expiry);
   }
 
   /** Most values have the same length, which lets the core patch a stored record. */

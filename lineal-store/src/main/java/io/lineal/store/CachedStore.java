@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
@@ -147,6 +148,11 @@ final class CachedStore implements PartitionStore {
       log.getIndex().addIfAbsent(key);
     }
     cache.put(key, cell, source, sourceOffset, length);
+    log.getExpiries()
+        .put(
+            key,
+            RecordFormat.getExpiryMillis(source, sourceOffset),
+            RecordFormat.getMasterSite(source, sourceOffset));
     evictor.scheduleIfNeeded();
   }
 
@@ -184,6 +190,7 @@ final class CachedStore implements PartitionStore {
     if (cell != RecordCache.NONE) {
       cache.remove(cell);
     }
+    log.getExpiries().remove(key);
     log.removeKey(key);
   }
 
@@ -191,6 +198,12 @@ final class CachedStore implements PartitionStore {
   public void load(Key key, Runnable onCached) {
     checkKey(key);
     loader.load(key, onCached);
+  }
+
+  @Override
+  public List<Key> findExpiredKeys(long nowMillis, IntPredicate masterSites, int maxCount) {
+    checkOpen();
+    return log.getExpiries().findExpiredKeys(nowMillis, masterSites, maxCount);
   }
 
   @Override
@@ -258,8 +271,8 @@ final class CachedStore implements PartitionStore {
   public StoreStatistics getStatistics() {
     return new StoreStatistics(
         log.getIndex().getKeyCount(),
-        cache.getUsedBytes() + log.getIndex().getUsedBytes() + getDeltaBytes(),
-        log.getIndex().getUsedBytes(),
+        cache.getUsedBytes() + getIndexBytes() + getDeltaBytes(),
+        getIndexBytes(),
         getDeltaBytes(),
         cache.getDirtyBytes(),
         lookupCount - missCount,
@@ -333,6 +346,10 @@ final class CachedStore implements PartitionStore {
     return (long) (getRecordMemoryBytes() * MAX_DELTA_MEMORY_FRACTION);
   }
 
+  private long getIndexBytes() {
+    return log.getIndex().getUsedBytes() + log.getExpiries().getUsedBytes();
+  }
+
   private long getDeltaBytes() {
     return log.getDeltaCells().getUsedBytes();
   }
@@ -340,8 +357,7 @@ final class CachedStore implements PartitionStore {
   /** Returns the memory for cached records and deltas together. */
   private long getRecordMemoryBytes() {
     return Math.max(
-        memoryBytes - log.getIndex().getUsedBytes(),
-        (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
+        memoryBytes - getIndexBytes(), (long) (memoryBytes * MIN_RECORD_MEMORY_FRACTION));
   }
 
   private void checkOpen() {

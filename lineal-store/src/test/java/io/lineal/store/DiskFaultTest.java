@@ -21,9 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -339,6 +341,23 @@ final class DiskFaultTest {
     assertThat(isInFiles(key)).isFalse();
     restartMachine();
     assertThat(verifyRecords(machine)).isEmpty();
+  }
+
+  @Test
+  void boundedSearchesFindEveryExpiredKeyAfterCleaningAndARestart() throws IOException {
+    List<Key> keys = IntStream.range(0, 5000).mapToObj(TestRecords::createTaggedKey).toList();
+    keys.forEach(key -> machine.blocking.put(key, TestRecords.createExpiringRecord(0, 1000)));
+    machine.blocking.flush();
+    machine.stepWallClock(Duration.ofHours(25));
+    machine.runFor(Duration.ofMinutes(3));
+    restartMachine();
+
+    Set<Key> foundKeys = new HashSet<>();
+    for (int searchCount = 0; searchCount < 40; searchCount++) {
+      foundKeys.addAll(machine.store.findExpiredKeys(1000, _ -> true, /* maxCount= */ 200));
+    }
+
+    assertThat(foundKeys).isEqualTo(Set.copyOf(keys));
   }
 
   private static byte[] createRecordWithField(long version, String value) {

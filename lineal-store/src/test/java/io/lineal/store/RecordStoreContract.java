@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import static io.lineal.store.TestRecords.createExpiringRecord;
 import static io.lineal.store.TestRecords.createKey;
 import static io.lineal.store.TestRecords.createRecord;
 import static io.lineal.store.TestRecords.createTaggedKey;
@@ -15,9 +16,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -169,6 +172,40 @@ public abstract class RecordStoreContract {
     assertThat(page.entries().getFirst().key()).isEqualTo(records.higherKey(afterKey));
     assertThat(page.entries().stream().mapToInt(entry -> entry.record().length).sum())
         .isLessThan(20_000);
+  }
+
+  @Test
+  protected void searchFindsTheExpiredKeysOfASiteBeforeAndAfterACrash() throws IOException {
+    BlockingStore store = openBlockingStore();
+    Set<Key> expected = new HashSet<>();
+    for (int index = 0; index < 300; index++) {
+      store.put(createKey(index), createExpiringRecord(index % 2, 1000 + index));
+      if (index % 2 == 1 && index < 100) {
+        expected.add(createKey(index));
+      }
+    }
+    store.flush();
+    assertThat(findExpiredKeys(store)).containsExactlyInAnyOrderElementsOf(expected);
+
+    store.put(createKey(1), createExpiringRecord(1, 5000));
+    store.put(createKey(3), createExpiringRecord(1, RecordFormat.NO_EXPIRY));
+    store.put(createKey(5), createExpiringRecord(0, 1));
+    store.put(createKey(7), RecordFormat.createHeader(2, 1));
+    store.put(createKey(298), createExpiringRecord(1, 1));
+    store.flush();
+    List.of(1, 3, 5, 7).forEach(index -> expected.remove(createKey(index)));
+    expected.add(createKey(298));
+
+    assertThat(findExpiredKeys(store)).containsExactlyInAnyOrderElementsOf(expected);
+    BlockingStore reopened = openBlockingStore();
+    assertThat(findExpiredKeys(reopened)).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(reopened.store().findOutline(createKey(298), 0)).isNull();
+  }
+
+  private static List<Key> findExpiredKeys(BlockingStore store) {
+    return store
+        .store()
+        .findExpiredKeys(/* nowMillis= */ 1099, site -> site == 1, /* maxCount= */ 1000);
   }
 
   private BlockingStore openBlockingStore() throws IOException {

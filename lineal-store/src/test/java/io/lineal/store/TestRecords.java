@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
 import java.util.Arrays;
@@ -17,6 +18,14 @@ final class TestRecords {
 
   static Key createKey(int index) {
     return Key.of("user:" + index);
+  }
+
+  /** Returns a present record of version 1, with one field. */
+  static byte[] createExpiringRecord(int masterSite, long expiryMillis) {
+    byte[] fields = new FieldsBuilder().set(new byte[] {'f'}, new byte[500]).build();
+    byte[] record = RecordFormat.withOnlyFields(new byte[RecordFormat.HEADER_BYTES], fields);
+    RecordFormat.setState(record, 1, masterSite, true);
+    return RecordFormat.withExpiry(record, expiryMillis);
   }
 
   /** Returns a key in the one slot that all tagged keys share. */

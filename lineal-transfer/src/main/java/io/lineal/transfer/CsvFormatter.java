@@ -10,11 +10,15 @@ import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Writes the key, the master site, the encoding and the chosen fields of each record as CSV. */
+/**
+ * Writes the key, the master site, the encoding, the chosen fields and the expiry time of each
+ * record as CSV.
+ */
 public final class CsvFormatter implements RowFormatter {
-  private static final List<String> RESERVED_COLUMNS =
+  private static final List<String> LEADING_COLUMNS =
       List.of(Row.KEY, Row.MASTER_SITE, Row.ENCODING);
 
   /** The characters that start a formula in a spreadsheet, and their full-width forms. */
@@ -26,7 +30,8 @@ public final class CsvFormatter implements RowFormatter {
 
   public CsvFormatter(List<String> fieldNames, char delimiter) {
     for (String name : fieldNames) {
-      if (RESERVED_COLUMNS.stream().anyMatch(column -> Row.isSameColumn(column, name))
+      if (LEADING_COLUMNS.stream().anyMatch(column -> Row.isSameColumn(column, name))
+          || Row.isSameColumn(Row.EXPIRY_TIME, name)
           || name.isEmpty()
           || !name.equals(name.strip())) {
         throw new IllegalArgumentException(
@@ -41,7 +46,9 @@ public final class CsvFormatter implements RowFormatter {
   @Override
   public byte[] formatHeader() throws IOException {
     return writer.writeValueAsBytes(
-        Stream.concat(RESERVED_COLUMNS.stream(), fieldNames.stream()).toArray());
+        Stream.of(LEADING_COLUMNS, fieldNames, List.of(Row.EXPIRY_TIME))
+            .flatMap(List::stream)
+            .toArray());
   }
 
   @Override
@@ -56,6 +63,7 @@ public final class CsvFormatter implements RowFormatter {
       String value = row.fields().get(name);
       cells.add(value == null ? "" : escapeCell(value));
     }
+    cells.add(Objects.toString(row.expiryTime(), ""));
     return writer.writeValueAsBytes(cells.toArray());
   }
 

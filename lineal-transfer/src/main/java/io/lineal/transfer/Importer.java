@@ -98,7 +98,11 @@ public final class Importer {
         siteName == null
             ? settings.defaultMasterSite()
             : SiteNames.findSite(client.getSiteNames(), siteName);
-    Write write = Write.replace(fields).ifVersion(0).withMasterSite(masterSite);
+    Write write =
+        Write.replace(fields)
+            .withExpiryTime(row.expiryTime())
+            .ifVersion(0)
+            .withMasterSite(masterSite);
     window.submit(key, write, fields.length, lineNumber);
   }
 

@@ -31,8 +31,8 @@ final class JsonRows {
               StreamReadConstraints.builder().maxStringLength(MAX_ROW_LENGTH).build())
           .build();
 
-  /** The fields, the key, the version, the master site and the encoding. */
-  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 4;
+  /** The fields, the key, the version, the master site, the encoding and the expiry time. */
+  private static final int MAX_MEMBER_COUNT = Limits.MAX_FIELD_COUNT + 5;
 
   private JsonRows() {}
 
@@ -110,7 +110,7 @@ final class JsonRows {
         throw new IllegalArgumentException("'" + name + "' is outside the 'fields' object");
       }
     }
-    return new Row(row.key(), nestedFields, row.masterSite(), row.encoding());
+    return new Row(row.key(), nestedFields, row.masterSite(), row.encoding(), row.expiryTime());
   }
 
   private static Map<String, String> parseFields(JsonParser parser) throws IOException {

@@ -5,6 +5,8 @@ import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param masterSite a site name, or null if the row names none
  */
 public record Row(
-    String key, Map<String, String> fields, @Nullable String masterSite, Encoding encoding) {
+    String key,
+    Map<String, String> fields,
+    @Nullable String masterSite,
+    Encoding encoding,
+    @Nullable Instant expiryTime) {
   public static final String KEY = "key";
   static final String MASTER_SITE = "master_site";
   static final String ENCODING = "lineal_encoding";
+  static final String EXPIRY_TIME = "lineal_expires_at";
 
   public static Row fromRecord(VersionedRecord record, List<String> siteNames, Encoding encoding) {
     Map<String, String> fields = new LinkedHashMap<>();
@@ -32,20 +39,39 @@ public record Row(
         encoding.encode(record.getKey().getBytes()),
         fields,
         SiteNames.getName(siteNames, record.getMasterSite()),
-        encoding);
+        encoding,
+        record.getExpiryTime());
   }
 
-  /** Takes the key, master site and encoding from {@code columns}; the other columns are fields. */
+  /**
+   * Takes the key, master site, encoding and expiry time from {@code columns}; the other columns
+   * are fields.
+   */
   static Row fromColumns(Map<String, String> columns, String keyColumn) {
     Map<String, String> fields = new LinkedHashMap<>(columns);
     String key = removeColumn(fields, keyColumn);
     String masterSite = removeColumn(fields, MASTER_SITE);
     String encoding = removeColumn(fields, ENCODING);
+    String expiryTime = removeColumn(fields, EXPIRY_TIME);
     if (key == null) {
       throw new IllegalArgumentException("the row has no value for '" + keyColumn + "'");
     }
     return new Row(
-        key, fields, masterSite, encoding == null ? Encoding.TEXT : Encoding.parse(encoding));
+        key,
+        fields,
+        masterSite,
+        encoding == null ? Encoding.TEXT : Encoding.parse(encoding),
+        expiryTime == null ? null : parseExpiryTime(expiryTime));
+  }
+
+  private static Instant parseExpiryTime(String text) {
+    try {
+      return Instant.parse(text.strip());
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          EXPIRY_TIME + " is invalid; expected a time with a zone, such as 2030-01-31T12:00:00Z",
+          e);
+    }
   }
 
   /** Returns the JSON object of this row, as {@link JsonLinesReader} reads it. */
@@ -58,6 +84,9 @@ public record Row(
     }
     if (encoding != Encoding.TEXT) {
       json.put(ENCODING, encoding.getLabel());
+    }
+    if (expiryTime != null) {
+      json.put(EXPIRY_TIME, expiryTime.toString());
     }
     json.put(JsonRows.FIELDS, fields);
     return json;

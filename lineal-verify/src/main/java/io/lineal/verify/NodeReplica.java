@@ -10,6 +10,7 @@ import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordDigest;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
@@ -64,7 +65,28 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
   @Override
   public CompletableFuture<RecordDigest> fetchDigest(Key key) {
     return sendWithRetries(() -> admin.getFromNodeAsync(node, key))
-        .thenApply(record -> RecordDigest.of(record.getEncoding()));
+        .thenCompose(
+            record ->
+                RecordFormat.isExpiredReply(record.getEncoding())
+                    ? scanForDigest(key, ScanPosition.atSlot(key.getSlot()))
+                    : CompletableFuture.completedFuture(RecordDigest.of(record.getEncoding())));
+  }
+
+  /** A read hides an expired record, but a scan of digests does not. */
+  private CompletableFuture<RecordDigest> scanForDigest(Key key, ScanPosition position) {
+    return scanDigests(position)
+        .thenCompose(
+            page -> {
+              for (ScanPage.Entry entry : page.entries()) {
+                if (entry.key().equals(key)) {
+                  return CompletableFuture.completedFuture(RecordDigest.decode(entry.record()));
+                }
+              }
+              ScanPosition next = page.next();
+              return next == null || next.slot() > key.getSlot()
+                  ? CompletableFuture.completedFuture(RecordDigest.ABSENT)
+                  : scanForDigest(key, next);
+            });
   }
 
   /** Passes every record, tombstones included, to {@code consumer} on the calling thread. */

@@ -52,7 +52,12 @@ public final class SiteContacts {
   void tick() {
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
-      leadersBySite.values().forEach(node -> host.send(node, new Message.Ping()));
+      Message ping = new Message.Ping(host.getNanos());
+      leadersBySite.values().forEach(node -> host.send(node, ping));
+      // E4: a median needs three clocks, so the site's own replicas stand in for other sites.
+      if (Integer.bitCount(getStableSites()) < 2) {
+        host.broadcast(host.getSite(), ping);
+      }
     }
   }
 
@@ -60,9 +65,12 @@ public final class SiteContacts {
   public void handleMessage(int node, Message message) {
     if (message instanceof Message.SiteStatus status) {
       leadersBySite.put(status.site(), node);
-    } else if (message instanceof Message.Ping) {
-      host.send(node, new Message.Pong(host.getSite()));
-    } else if (message instanceof Message.Pong(int site)) {
+    } else if (message instanceof Message.Ping(long sentNanos)) {
+      host.send(
+          node,
+          new Message.Pong(host.getSite(), sentNanos, host.scheduler().getExpiryWallMillis()));
+    } else if (message instanceof Message.Pong(int site, long sentNanos, long wallMillis)) {
+      host.expiryClock().addReading(node, wallMillis, sentNanos);
       if (!isReached(site)) {
         contactStartNanos[site] = clock.getNanos();
       }

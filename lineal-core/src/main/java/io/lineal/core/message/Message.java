@@ -82,11 +82,17 @@ public sealed interface Message {
    */
   record KeepAlive(long epoch, long starvationNanos, int stableSites) implements Message {}
 
-  /** Any replica to the leader of another site, which answers with a {@link Pong}. */
-  record Ping() implements Message {}
+  /**
+   * Any replica to the leader of another site or to a local replica, which answers with a {@link
+   * Pong}.
+   */
+  record Ping(long sentNanos) implements Message {}
 
-  /** Proves that messages pass in both directions between the receiver and {@code site}. */
-  record Pong(int site) implements Message {}
+  /**
+   * Proves that messages pass in both directions between the receiver and {@code site}, and has the
+   * sender's wall clock (E4).
+   */
+  record Pong(int site, long pingNanos, long wallMillis) implements Message {}
 
   /**
    * F10: asks any replica of another site for its membership.

@@ -31,6 +31,7 @@ import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.message.Message.StreamBatch;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -98,8 +99,13 @@ public final class MessageCodec {
           output.putByte(MEMBERSHIP_REQUEST).putLong(request.pauseCount());
       case Message.MembershipReply reply ->
           reply.membership().write(output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()));
-      case Message.Ping _ -> output.putByte(PING);
-      case Message.Pong pong -> output.putByte(PONG).putByte(pong.site());
+      case Message.Ping ping -> output.putByte(PING).putLong(ping.sentNanos());
+      case Message.Pong pong ->
+          output
+              .putByte(PONG)
+              .putByte(pong.site())
+              .putLong(pong.pingNanos())
+              .putLong(pong.wallMillis());
       case Candidacy candidacy ->
           output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());
       case Handover handover -> {
@@ -168,8 +174,8 @@ public final class MessageCodec {
       case KEEP_ALIVE -> new KeepAlive(input.getLong(), input.getLong(), input.getInt());
       case MEMBERSHIP_REQUEST -> new Message.MembershipRequest(input.getLong());
       case MEMBERSHIP_REPLY -> new Message.MembershipReply(input.getLong(), Membership.read(input));
-      case PING -> new Message.Ping();
-      case PONG -> new Message.Pong(input.get());
+      case PING -> new Message.Ping(input.getLong());
+      case PONG -> new Message.Pong(input.get(), input.getLong(), input.getLong());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
       case HANDOVER ->
           new Handover(
@@ -324,11 +330,15 @@ public final class MessageCodec {
     switch (request) {
       case ReadRequest read -> output.putByte(read.level().ordinal()).putLong(read.minVersion());
       case WriteRequest write -> {
+        boolean hasExpiry = !write.expiry().isDefault();
         output
             .putLong(write.writeId())
-            .putByte(write.operation().ordinal())
+            .putByte(write.operation().ordinal() | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
             .putSized(write.fields());
         output.putLong(write.condition()).putByte(write.siteCount()).putByte(write.masterSite());
+        if (hasExpiry) {
+          output.putLong(write.expiry().encode());
+        }
       }
     }
   }
@@ -356,16 +366,21 @@ public final class MessageCodec {
       return new ReadRequest(
           requestId, key, deadlineNanos, READ_LEVELS[input.get()], input.getLong());
     }
+    long writeId = input.getLong();
+    int operationCode = input.get();
     return new WriteRequest(
         requestId,
         key,
         deadlineNanos,
-        input.getLong(),
-        OPERATIONS[input.get()],
+        writeId,
+        OPERATIONS[operationCode & ~ExpiryChange.OPERATION_FLAG],
         readSized(input),
         input.getLong(),
         input.get(),
-        input.get());
+        input.get(),
+        (operationCode & ExpiryChange.OPERATION_FLAG) == 0
+            ? ExpiryChange.DEFAULT
+            : ExpiryChange.decode(input.getLong()));
   }
 
   private static void writeCopyRequest(ByteSink output, CopyRequest request) {

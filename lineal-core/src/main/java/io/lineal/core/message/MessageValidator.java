@@ -10,6 +10,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
@@ -48,7 +49,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
             applied.cursor(), applied.required(), applied.predecessors(), applied.copied());
         checkMembership(applied.membership());
       }
-      case Message.Pong pong -> checkSite(pong.site());
+      case Message.Pong pong -> {
+        checkSite(pong.site());
+        checkRange("wallMillis", pong.wallMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
+      }
       case Message.MembershipReply reply -> checkMembership(reply.membership());
       case Message.SiteStatus status -> {
         checkRemoteSite(status.site());
@@ -102,7 +106,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.PrefixRequest request -> checkHomeSite(request.homeSite());
       case Message.RepairRequest request -> checkSlot(request.key().getSlot());
       case Message.RepairReply reply ->
-          checkRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
+          checkStoredRecord(reply.record(), 0, reply.record().length, /* isDelta= */ false);
       case Message.StandbyStatus status -> checkVectors(status.checkpointed());
       case Message.KeepAlive _,
           Message.Ping _,
@@ -140,11 +144,19 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       checkRange("the length of a key", change.getKeyLength(), 1, Limits.MAX_KEY_BYTES);
       checkRange("the count of recent writes", change.getRecentWriteCount(), 0, length);
       checkSite(change.getAfterOrigin());
-      checkRecord(
+      checkStoredRecord(
           change.bytes(),
           change.getRecordOffset(),
           change.getRecordLength(),
           change.getKind() == Change.Kind.DELTA);
+    }
+  }
+
+  /** Only a reply can have the header of a record with an expiry time, but not that time. */
+  private void checkStoredRecord(byte[] bytes, int offset, int length, boolean isDelta) {
+    checkRecord(bytes, offset, length, isDelta);
+    if (RecordFormat.hasExpiry(bytes, offset) && (isDelta || length == RecordFormat.HEADER_BYTES)) {
+      throw new IllegalArgumentException("a delta or a tombstone has an expiry time");
     }
   }
 
@@ -153,8 +165,12 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     checkSite(RecordFormat.getOrigin(bytes, offset));
     checkSite(RecordFormat.getMasterSite(bytes, offset));
     if (length > RecordFormat.HEADER_BYTES) {
+      int expiryBytes = RecordFormat.hasExpiry(bytes, offset) ? RecordFormat.EXPIRY_BYTES : 0;
       FieldsFormat.validate(
-          bytes, offset + RecordFormat.HEADER_BYTES, length - RecordFormat.HEADER_BYTES, isDelta);
+          bytes,
+          offset + RecordFormat.HEADER_BYTES,
+          length - RecordFormat.HEADER_BYTES - expiryBytes,
+          isDelta);
     }
   }
 

@@ -8,6 +8,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call to another store. A subclass overrides those that it filters or observes. */
@@ -91,6 +92,11 @@ public abstract class ForwardingStore implements RecordStore {
   @Override
   public boolean isFullyCached() {
     return store.isFullyCached();
+  }
+
+  @Override
+  public List<Key> findExpiredKeys(long nowMillis, IntPredicate masterSites, int maxCount) {
+    return store.findExpiredKeys(nowMillis, masterSites, maxCount);
   }
 
   @Override

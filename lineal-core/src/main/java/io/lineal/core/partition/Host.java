@@ -14,7 +14,11 @@ import java.util.List;
 
 /** A replica's settings, clock and network. */
 public record Host(
-    ReplicaSettings settings, Scheduler scheduler, Transport transport, Metrics metrics) {
+    ReplicaSettings settings,
+    Scheduler scheduler,
+    Transport transport,
+    Metrics metrics,
+    ExpiryClock expiryClock) {
 
   private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
 

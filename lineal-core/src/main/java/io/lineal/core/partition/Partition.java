@@ -24,7 +24,8 @@ public record Partition(
             ? Progress.createEmpty(host.settings().partition(), host.settings().configuredSites())
             : Progress.parseCheckpoint(metadata);
     RecordRepairer repairer = new RecordRepairer(host, store);
-    Records records = new Records(store, repairer, checkpoint.membership().insertTable());
+    Records records =
+        new Records(store, repairer, host.expiryClock(), checkpoint.membership().insertTable());
     PartitionState state = new PartitionState(host, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);

@@ -39,6 +39,7 @@ public final class Records {
   private final RecordStore store;
   private final RecordRepairer repairer;
 
+  private final ExpiryClock expiryClock;
   private final byte[] header = new byte[HEADER_BYTES];
   private final byte[] uncachedHeader = new byte[HEADER_BYTES];
   private final int[] patchOffsets = new int[Limits.MAX_FIELD_COUNT];
@@ -48,9 +49,14 @@ public final class Records {
   private List<byte[]> absentRecords;
   private byte[] outline = new byte[HEADER_BYTES];
 
-  Records(RecordStore store, RecordRepairer repairer, InsertTable insertTable) {
+  Records(
+      RecordStore store,
+      RecordRepairer repairer,
+      ExpiryClock expiryClock,
+      InsertTable insertTable) {
     this.store = store;
     this.repairer = repairer;
+    this.expiryClock = expiryClock;
     this.insertTable = insertTable;
     this.absentRecords = createAbsentRecords(insertTable);
   }
@@ -145,14 +151,26 @@ public final class Records {
     return handle < 0 ? copyRecord(handle) : readPrefix(handle, store.getLength(handle));
   }
 
+  /** Returns true if the record's expiry time has passed. It overwrites {@link #peekRecord}. */
+  public boolean isExpired(long handle) {
+    return RecordFormat.hasExpiry(peekHeader(handle), 0)
+        && expiryClock.isExpired(peekRecord(handle));
+  }
+
+  /** E2: like {@link #respond}, but reports an expired record as absent, under its version. */
+  public void respondHidingExpired(long handle, long requestId, Responder responder) {
+    int length = getLength(handle);
+    byte[] record = isAbsent(handle) ? getAbsentRecord(handle) : readPrefix(handle, length);
+    if (expiryClock.isExpired(record)) {
+      responder.respond(requestId, Status.OK, 0, RecordFormat.createExpired(record), HEADER_BYTES);
+    } else {
+      responder.respond(requestId, Status.OK, 0, record, length);
+    }
+  }
+
   /** Answers a read with the whole record, without allocating. */
   public void respond(long handle, long requestId, Responder responder) {
-    if (isAbsent(handle)) {
-      responder.respond(requestId, Status.OK, 0, getAbsentRecord(handle), HEADER_BYTES);
-    } else {
-      int length = store.getLength(handle);
-      responder.respond(requestId, Status.OK, 0, readPrefix(handle, length), length);
-    }
+    responder.respond(requestId, Status.OK, 0, peekRecord(handle), getLength(handle));
   }
 
   /**

@@ -29,6 +29,9 @@ final class Call extends IntrusiveList.Node<Call> {
   /** M8: true once the request has been sent to a site that no longer masters its record. */
   boolean redirected;
 
+  /** E1: true for the master's own delete of an expired record. */
+  boolean deletesExpired;
+
   /** Only {@link PendingCalls} changes it. */
   CallState state = CallState.POLLING;
 
@@ -58,6 +61,7 @@ final class Call extends IntrusiveList.Node<Call> {
   @Nullable Forwarding forwarding;
 
   private CallProgress progress = Confirmation.NONE;
+  private long confirmedVersion;
 
   /** The last attempt to forward a call. */
   static final class Forwarding {
@@ -111,8 +115,22 @@ final class Call extends IntrusiveList.Node<Call> {
     }
   }
 
-  void confirmByRemoteMaster() {
+  void confirmByRemoteMaster(long version) {
     progress = Confirmation.BY_REMOTE_MASTER;
+    confirmedVersion = version;
+  }
+
+  /** Returns true if a remote master has confirmed only an older version than {@code version}. */
+  boolean isConfirmedBelow(long version) {
+    return confirmedVersion < version;
+  }
+
+  /** Makes a {@code LATEST} read ask its master again. */
+  void revokeConfirmation() {
+    progress = Confirmation.NONE;
+    if (forwarding != null) {
+      forwarding.heldReply = null;
+    }
   }
 
   void setRemoteCommit(RemoteCommit commit) {

@@ -5,10 +5,14 @@ import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
 
-/** What is known about the outcome of a {@link Call}. It only advances, in the order below. */
+/**
+ * What is known about the outcome of a {@link Call}. That of a write only advances, in the order
+ * below.
+ */
 sealed interface CallProgress {
   /** The progress of a read, or of a write that is not known to have committed. */
   enum Confirmation implements CallProgress {
@@ -35,10 +39,8 @@ sealed interface CallProgress {
         return new LocalCommit(Arrays.copyOf(record, HEADER_BYTES), (int) result);
       }
       byte[] name = FieldCursor.atOnlyField(write.fields(), 0).copyName();
-      byte[] field = Counters.encodeField(name, result);
-      byte[] reply = Arrays.copyOf(record, HEADER_BYTES + field.length);
-      System.arraycopy(field, 0, reply, HEADER_BYTES, field.length);
-      return new LocalCommit(reply, 0);
+      return new LocalCommit(
+          RecordFormat.withOnlyFields(record, Counters.encodeField(name, result)), 0);
     }
   }
 }

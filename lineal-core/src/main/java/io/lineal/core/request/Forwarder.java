@@ -236,7 +236,7 @@ final class Forwarder {
   /** Ends {@code call} with a failure or, for a {@code LATEST} read, with this site's record. */
   private void answerCall(Call call, ForwardReply reply) {
     if (reply.status() == Status.OK && !isRelay(call)) {
-      call.confirmByRemoteMaster();
+      call.confirmByRemoteMaster(RecordFormat.getVersion(reply.record(), 0));
       calls.route(call);
     } else {
       calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);

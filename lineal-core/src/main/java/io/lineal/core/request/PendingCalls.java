@@ -5,6 +5,8 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
@@ -191,8 +193,14 @@ final class PendingCalls {
   }
 
   void replyWithRecord(Call call, long handle) {
-    if (finishCall(call)) {
+    if (!finishCall(call)) {
+      return;
+    }
+    // E3: for a LATEST read, the master has decided whether the record has expired.
+    if (call.request instanceof ReadRequest read && read.level() == ReadLevel.LATEST) {
       replica.records().respond(handle, call.request.requestId(), call.responder);
+    } else {
+      replica.records().respondHidingExpired(handle, call.request.requestId(), call.responder);
     }
   }
 

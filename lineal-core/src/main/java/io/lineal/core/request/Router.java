@@ -44,9 +44,10 @@ public final class Router {
   private final CopySource copySource;
   private final PendingCalls calls;
   private final RecordReplier replier;
+  private final RecordExpirer expirer;
   private final Sequencer sequencer;
   private final Forwarder forwarder;
-  private long nextMoveId;
+  private long nextWriteId;
   private boolean renewingLease;
 
   public Router(
@@ -66,8 +67,9 @@ public final class Router {
     this.copySource = copySource;
     this.calls = new PendingCalls(replica, commitLog, this::routeCall);
     this.replier = new RecordReplier(replica, calls);
-    this.sequencer = new Sequencer(replica, commitLog, replication, calls);
-    this.nextMoveId = host.settings().incarnation() + (epoch << Integer.SIZE);
+    this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
+    this.sequencer = new Sequencer(replica, commitLog, replication, calls, expirer);
+    this.nextWriteId = host.settings().incarnation() + (epoch << Integer.SIZE);
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
 
@@ -77,7 +79,7 @@ public final class Router {
       if (handle != RecordReader.NOT_CACHED
           && hasReadableVersion(read, handle)
           && isLevelMet(read)) {
-        records.respond(handle, read.requestId(), responder);
+        records.respondHidingExpired(handle, read.requestId(), responder);
         return;
       }
     }
@@ -91,7 +93,7 @@ public final class Router {
             0,
             key,
             host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
-            nextMoveId++,
+            nextWriteId++,
             Operation.MOVE,
             Bytes.EMPTY,
             WriteRequest.UNCONDITIONAL,
@@ -148,6 +150,7 @@ public final class Router {
 
   public void tick() {
     sequencer.tick();
+    expirer.deleteExpiredRecords();
     calls.routeDueCalls();
   }
 
@@ -183,14 +186,15 @@ public final class Router {
   }
 
   /**
-   * A write needs the record's old values only to compute its own, to log them in a move or for
-   * several sites, or, if it was forwarded, to send them to a lagging site.
+   * A write needs the record's old values only to compute its own, to log them in a move, with an
+   * expiry time or for several sites, or, if it was forwarded, to send them to a lagging site.
    */
   private long findOutline(Call call) {
     if (!(call.request instanceof WriteRequest write)
         || isForwarded(call)
         || write.operation() == Operation.MOVE
         || write.operation().readsField()
+        || !write.expiry().isDefault()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER
         || write.siteCount() > 1) {
       return RecordReader.NOT_CACHED;
@@ -218,6 +222,11 @@ public final class Router {
 
   private void routeRead(Call call, ReadRequest read, long handle) {
     boolean hasVersion = records.getVersion(handle) >= read.minVersion();
+    if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
+        && call.isConfirmedBelow(records.getVersion(handle))
+        && records.isExpired(handle)) {
+      call.revokeConfirmation(); // E3: the master has not tested the expiry time of this version.
+    }
     if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
         || (read.level() != ReadLevel.LATEST && hasVersion && isForwarded(call))) {
       replier.replyWithRecord(call, handle);
@@ -250,6 +259,8 @@ public final class Router {
   private void serveAsMaster(Call call, long handle, boolean hasVersion) {
     if (call.getProgress() == Confirmation.NONE) {
       calls.awaitBarrier(call);
+    } else if (records.isExpired(handle)) {
+      expirer.awaitDelete(call);
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
     } else {
@@ -338,7 +349,9 @@ public final class Router {
       // B6: a new insert site waits for the earlier inserts.
       return replica.state().isMaster(call.getKey(), header);
     }
-    if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
+    if (call.deletesExpired) {
+      calls.fail(call, Status.NOT_LEADER); // The new master goes by its own clock.
+    } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {
       calls.watchKey(call);

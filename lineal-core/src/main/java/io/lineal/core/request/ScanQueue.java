@@ -1,6 +1,8 @@
 package io.lineal.core.request;
 
+import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.spi.RecordReader;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayDeque;
@@ -11,15 +13,18 @@ public final class ScanQueue {
   private static final int MAX_RUNNING_COUNT = 8;
 
   private final RecordReader store;
+  private final ExpiryClock expiryClock;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private int runningCount;
 
-  public ScanQueue(RecordReader store) {
+  public ScanQueue(RecordReader store, ExpiryClock expiryClock) {
     this.store = store;
+    this.expiryClock = expiryClock;
   }
 
   /** The caller bounds the number of scans that wait. */
-  public void submitScan(ScanPosition from, int maxBytes, Consumer<ScanPage> onPage) {
+  public void submitScan(
+      ScanPosition from, int maxBytes, boolean hidesExpired, Consumer<ScanPage> onPage) {
     waitingScans.add(
         () ->
             store.scan(
@@ -27,11 +32,21 @@ public final class ScanQueue {
                 maxBytes,
                 (_, _) -> true,
                 page -> {
-                  onPage.accept(page);
+                  onPage.accept(hidesExpired ? hideExpired(page) : page);
                   runningCount--;
                   startScans();
                 }));
     startScans();
+  }
+
+  private ScanPage hideExpired(ScanPage page) {
+    return new ScanPage(page.entries().stream().map(this::hideIfExpired).toList(), page.next());
+  }
+
+  private ScanPage.Entry hideIfExpired(ScanPage.Entry entry) {
+    return expiryClock.isExpired(entry.record())
+        ? new ScanPage.Entry(entry.key(), RecordFormat.createExpired(entry.record()))
+        : entry;
   }
 
   private void startScans() {

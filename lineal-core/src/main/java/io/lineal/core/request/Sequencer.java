@@ -35,6 +35,7 @@ final class Sequencer {
   private final CommitLog commitLog;
   private final Replication replication;
   private final PendingCalls calls;
+  private final RecordExpirer expirer;
   private final MovePolicy movePolicy;
   private final HotKeyLimiter hotKeyLimiter;
   private final Overlay overlay = new Overlay();
@@ -45,12 +46,18 @@ final class Sequencer {
   private final long maxOrderedBytes;
   private long orderedBytes;
 
-  Sequencer(ReplicaView replica, CommitLog commitLog, Replication replication, PendingCalls calls) {
+  Sequencer(
+      ReplicaView replica,
+      CommitLog commitLog,
+      Replication replication,
+      PendingCalls calls,
+      RecordExpirer expirer) {
     this.replica = replica;
     this.host = replica.host();
     this.commitLog = commitLog;
     this.replication = replication;
     this.calls = calls;
+    this.expirer = expirer;
     this.movePolicy = new MovePolicy(host, replication);
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
     this.logSpace = new LogSpaceLimiter(host);
@@ -116,6 +123,10 @@ final class Sequencer {
       calls.awaitBarrier(call);
       return;
     }
+    if (followsExpiry(call, handle, pending)) {
+      expirer.awaitDelete(call);
+      return;
+    }
     byte[] header = pending == null ? replica.records().peekHeader(handle) : pending;
     if (WriteEffect.isConditionMet(write, header)
         && (!admitOrAwaitNewMaster(call, write)
@@ -124,7 +135,7 @@ final class Sequencer {
       return;
     }
     byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
-    WriteEffect effect = WriteEffect.evaluate(write, previous);
+    WriteEffect effect = WriteEffect.evaluate(write, previous, host.expiryClock());
     if (effect.status() == Status.OK) {
       boolean lacksValues =
           pending == null && Records.isOutline(handle) && write.operation() == Operation.UPDATE;
@@ -132,6 +143,16 @@ final class Sequencer {
     } else {
       rejectWrite(call, write, handle);
     }
+  }
+
+  /** E3: returns true if the delete of an expired record must precede {@code call}. */
+  private boolean followsExpiry(Call call, long handle, byte @Nullable [] pending) {
+    if (call.deletesExpired) {
+      return false;
+    }
+    return pending == null
+        ? replica.records().isExpired(handle)
+        : host.expiryClock().isExpired(pending);
   }
 
   /** M5: an explicit move waits for a lagging site, which also paces bulk loads. */
@@ -192,9 +213,10 @@ final class Sequencer {
 
   /** C6: a write that takes no version is a linearizable read of the committed record. */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
-    if (call.getProgress() == Confirmation.BY_BARRIER) {
+    if (call.getProgress() == Confirmation.BY_BARRIER
+        && !followsExpiry(call, handle, /* pending= */ null)) {
       byte[] committed = copyCommitted(write, handle);
-      Status status = WriteEffect.evaluate(write, committed).status();
+      Status status = WriteEffect.evaluate(write, committed, host.expiryClock()).status();
       if (status != Status.OK) {
         calls.replyWithHeader(call, status, committed);
         return;
@@ -319,12 +341,14 @@ final class Sequencer {
             host.scheduler().getWallMillis(),
             multiSite);
     // B3, T5: a site that logs a mutation in full must be able to apply it without the earlier
-    // ones.
+    // ones. A delta has no expiry time (E1).
     boolean isDelta =
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
             && RecordFormat.getMasterSite(record, 0) == host.getSite()
             && RecordFormat.getMasterSite(previous, 0) == host.getSite()
+            && !RecordFormat.hasExpiry(previous, 0)
+            && !RecordFormat.hasExpiry(record, 0)
             && !multiSite;
     return isDelta
         ? Change.createDelta(write.key(), record, effect.changes(), metadata)

@@ -22,7 +22,7 @@ public final class StaleReader {
     long handle = replica.findRecord(read.key());
     if (handle != RecordReader.NOT_CACHED) {
       if (replica.records().getVersion(handle) >= read.minVersion()) {
-        replica.records().respond(handle, read.requestId(), responder);
+        replica.records().respondHidingExpired(handle, read.requestId(), responder);
       } else {
         responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       }

@@ -2,6 +2,7 @@ package io.lineal.core.request;
 
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
+import io.lineal.core.partition.ExpiryClock;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
@@ -24,7 +25,31 @@ import org.jspecify.annotations.Nullable;
  */
 record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
-  static WriteEffect evaluate(WriteRequest write, byte[] previous) {
+  static WriteEffect evaluate(WriteRequest write, byte[] previous, ExpiryClock clock) {
+    WriteEffect effect = evaluateFields(write, previous);
+    boolean involvesExpiry = !write.expiry().isDefault() || RecordFormat.hasExpiry(previous, 0);
+    return involvesExpiry ? effect.applyExpiry(write, previous, clock.getLatestMillis()) : effect;
+  }
+
+  /** An update that changes only the expiry time of a present record takes a version too. */
+  private WriteEffect applyExpiry(WriteRequest write, byte[] previous, long nowMillis) {
+    long currentMillis = RecordFormat.getExpiryMillis(previous, 0);
+    boolean changesOnlyExpiry =
+        status == Status.UNCHANGED
+            && write.operation() == Operation.UPDATE
+            && RecordFormat.isPresent(previous, 0)
+            && write.expiry().hasEffect(currentMillis, nowMillis);
+    if (!changesOnlyExpiry && !isPresent()) {
+      return this;
+    }
+    byte[] base =
+        changesOnlyExpiry ? new FieldMerger(previous, write.fields(), 0).createRecord() : record;
+    long expiryMillis =
+        write.expiry().computeExpiryMillis(write.operation(), currentMillis, nowMillis);
+    return new WriteEffect(Status.OK, RecordFormat.withExpiry(base, expiryMillis), changes, result);
+  }
+
+  private static WriteEffect evaluateFields(WriteRequest write, byte[] previous) {
     boolean present = RecordFormat.isPresent(previous, 0);
     long version = RecordFormat.getVersion(previous, 0);
     if (!isConditionMet(write, previous)) {
@@ -56,8 +81,8 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   /** Returns false if {@link #evaluate} reads only the header of the previous record. */
   static boolean needsFields(WriteRequest write, byte[] header) {
-    return (write.operation().isPartial() || write.operation() == Operation.MOVE)
-        && isConditionMet(write, header);
+    boolean keepsFields = write.operation().isPartial() || write.operation() == Operation.MOVE;
+    return RecordFormat.hasExpiry(header, 0) || (keepsFields && isConditionMet(write, header));
   }
 
   boolean isPresent() {

@@ -3,7 +3,9 @@ package io.lineal.core.spi;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** The operations of a {@link RecordStore} that find records and change none. */
 public interface RecordReader {
@@ -23,6 +25,13 @@ public interface RecordReader {
    * Caches {@code key} or its absence. While {@code onCached} runs, {@link #find} knows the key.
    */
   void load(Key key, Runnable onCached);
+
+  /**
+   * Returns up to about {@code maxCount} keys whose expiry time is at most {@code nowMillis}, and
+   * whose header names one of {@code masterSites}. A call does bounded work and no disk read, and
+   * continues where the last one ended, so repeated calls return every such key.
+   */
+  List<Key> findExpiredKeys(long nowMillis, IntPredicate masterSites, int maxCount);
 
   /** Returns true if a scan needs no disk read. */
   boolean isFullyCached();

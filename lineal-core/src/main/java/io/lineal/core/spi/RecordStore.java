@@ -23,7 +23,10 @@ public interface RecordStore extends RecordReader {
 
   void read(long handle, int offset, byte[] target, int targetOffset, int length);
 
-  /** Overwrites part of a value. All patches of one task to one value are persisted atomically. */
+  /**
+   * Overwrites part of a value that has no expiry time. All patches of one task to one value are
+   * persisted atomically.
+   */
   void patch(long handle, int offset, byte[] source, int sourceOffset, int length);
 
   /** Stores a value. {@link #find} or {@link #peekUncached} must have known {@code key}. */
@@ -40,7 +43,8 @@ public interface RecordStore extends RecordReader {
   /**
    * Returns the <b>outline</b> of a record that is {@link #NOT_CACHED}: its header, and its fields
    * with empty values. Returns null unless that is known without a {@link #load}, and a delta of
-   * {@code deltaLength} cannot take the record over its size limit. A cached stand-in has none.
+   * {@code deltaLength} cannot take the record over its size limit. A cached stand-in has none, nor
+   * has a record with an expiry time.
    */
   byte @Nullable [] findOutline(Key key, int deltaLength);
 

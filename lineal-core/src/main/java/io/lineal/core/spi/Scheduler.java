@@ -27,6 +27,11 @@ public interface Scheduler extends Executor {
   /** Returns the wall clock, which is reported to operators and plays no part in safety. */
   long getWallMillis();
 
+  /** Returns the wall clock for the expiry of records (E4). The simulator steps it separately. */
+  default long getExpiryWallMillis() {
+    return getWallMillis();
+  }
+
   /** Runs {@code task} after the input that has already arrived, which lets work form batches. */
   @Override
   void execute(Runnable task);

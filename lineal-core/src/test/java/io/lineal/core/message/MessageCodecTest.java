@@ -15,6 +15,7 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.format.TakeoverState;
 import io.lineal.core.spi.FilePosition;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -57,7 +58,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(880035477L);
+        .isEqualTo(2520996165L);
   }
 
   private List<Message> createMessages() {
@@ -96,8 +97,8 @@ class MessageCodecTest {
             random.nextBoolean(),
             random.nextInt()),
         new Message.KeepAlive(drawLong(), drawLong(), random.nextInt()),
-        new Message.Ping(),
-        new Message.Pong(drawSite()),
+        new Message.Ping(drawLong()),
+        new Message.Pong(drawSite(), drawLong(), random.nextInt(Integer.MAX_VALUE)),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(drawLong(), random.nextBoolean()),
@@ -183,7 +184,13 @@ class MessageCodecTest {
             drawBytes(),
             drawLong(),
             drawSite(),
-            drawSite() - 1);
+            drawSite() - 1,
+            random.nextBoolean()
+                ? ExpiryChange.DEFAULT
+                : new ExpiryChange(
+                    ExpiryChange.Kind.AFTER,
+                    random.nextLong(1, 1L << 40),
+                    drawElement(ExpiryChange.Condition.values())));
   }
 
   private Membership drawMembership() {

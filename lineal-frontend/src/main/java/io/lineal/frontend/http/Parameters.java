@@ -3,6 +3,7 @@ package io.lineal.frontend.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.lineal.client.ReadOptions;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import java.time.Duration;
@@ -68,6 +69,25 @@ record Parameters(Map<String, List<String>> values) {
     return Duration.ofMillis(
         getNumber(
             "timeout_ms", Limits.DEFAULT_TIMEOUT.toMillis(), 1, Limits.MAX_TIMEOUT.toMillis()));
+  }
+
+  ExpiryChange getExpiryChange() {
+    String text = getText("ttl_seconds");
+    if (text == null) {
+      if (values.containsKey("ttl_if")) {
+        throw createProblem("parameter ttl_if needs ttl_seconds");
+      }
+      return ExpiryChange.DEFAULT;
+    }
+    long maxSeconds = ExpiryChange.MAX_TIME_TO_LIVE.toSeconds();
+    ExpiryChange change =
+        switch (text.toLowerCase(Locale.ROOT)) {
+          case "never" -> ExpiryChange.NEVER;
+          case "keep" -> ExpiryChange.KEEP;
+          default ->
+              ExpiryChange.after(Duration.ofSeconds(getNumber("ttl_seconds", 0, 1, maxSeconds)));
+        };
+    return change.onlyIf(getChoice("ttl_if", ExpiryChange.Condition.ALWAYS));
   }
 
   TextEncoding getValueEncoding() {

@@ -30,8 +30,10 @@ import java.util.function.Function;
 record RecordEndpoints(NodeContext node, RecordService records) {
   static final String PATH_PREFIX = "/v1/records/";
   private static final String PATH = PATH_PREFIX + Router.KEY;
-  private static final List<String> WRITE_NAMES =
+  private static final List<String> DELETE_NAMES =
       List.of("sites", "timeout_ms", "encoding", "name_encoding");
+  private static final List<String> WRITE_NAMES =
+      List.of("sites", "timeout_ms", "encoding", "name_encoding", "ttl_seconds", "ttl_if");
 
   void addRoutes(Router router) {
     router.addRoute(GET, PATH, Parameters.READ_NAMES, this::readRecord);
@@ -45,7 +47,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
         PATH,
         WRITE_NAMES,
         request -> writeRecord(request, Write.update(readFields(request, true))));
-    router.addRoute(DELETE, PATH, WRITE_NAMES, request -> writeRecord(request, Write.delete()));
+    router.addRoute(DELETE, PATH, DELETE_NAMES, request -> writeRecord(request, Write.delete()));
     router.addRoute(
         POST,
         "/v1/move/" + Router.KEY,
@@ -54,7 +56,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     router.addRoute(
         POST,
         "/v1/increment/" + Router.KEY,
-        List.of("sites", "timeout_ms", "name_encoding"),
+        List.of("sites", "timeout_ms", "name_encoding", "ttl_seconds", "ttl_if"),
         this::incrementField);
     router.addRoute(POST, "/v1/set-if-absent/" + Router.KEY, WRITE_NAMES, this::setIfAbsent);
   }
@@ -146,6 +148,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
     Write write =
         Conditions.parse(request.message().head().headers())
             .applyTo(change)
+            .withExpiry(parameters.getExpiryChange())
             .withTimeout(parameters.getTimeout());
     if (parameters.getText("sites") != null) {
       write = write.withSiteCount((int) parameters.getNumber("sites", 1, 1, node.countSites()));

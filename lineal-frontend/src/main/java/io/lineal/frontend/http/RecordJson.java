@@ -16,6 +16,7 @@ import io.lineal.protocol.Limits;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -59,6 +60,10 @@ record RecordJson(NodeContext node, TextEncoding nameEncoding, TextEncoding valu
   /** Writes the members of {@code record}, with {@code fields} only if it is present. */
   void writeRecord(JsonGenerator generator, VersionedRecord record) throws IOException {
     describeVersion(record).writeTo(generator);
+    Instant expiryTime = record.getExpiryTime();
+    if (expiryTime != null) {
+      generator.writeStringField("expires_at", expiryTime.toString());
+    }
     if (record.isPresent()) {
       generator.writeObjectFieldStart("fields");
       for (FieldCursor field = record.createCursor(); field.next(); ) {

@@ -43,6 +43,8 @@ paths:
       summary: Replace all fields
       parameters:
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/TimeToLive"
+        - $ref: "#/components/parameters/TimeToLiveCondition"
       requestBody:
         required: true
         content:
@@ -59,6 +61,8 @@ paths:
       summary: Set fields and remove those that are null, atomically
       parameters:
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/TimeToLive"
+        - $ref: "#/components/parameters/TimeToLiveCondition"
       requestBody:
         required: true
         content:
@@ -96,6 +100,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/TimeToLive"
+        - $ref: "#/components/parameters/TimeToLiveCondition"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/NameEncoding"
       requestBody:
@@ -118,6 +124,8 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
         - $ref: "#/components/parameters/Sites"
+        - $ref: "#/components/parameters/TimeToLive"
+        - $ref: "#/components/parameters/TimeToLiveCondition"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Encoding"
         - $ref: "#/components/parameters/NameEncoding"
@@ -302,6 +310,16 @@ components:
       in: query
       description: How many sites must commit the write before it is acknowledged; 1, or the operator's default.
       schema: {type: integer, minimum: 1}
+    TimeToLive:
+      name: ttl_seconds
+      in: query
+      description: The seconds until the record expires; or never, the default of PUT; or keep, that of other writes.
+      schema: {type: string, pattern: "^([1-9][0-9]*|never|keep)$"}
+    TimeToLiveCondition:
+      name: ttl_if
+      in: query
+      description: When ttl_seconds applies. The rest of the write applies anyway.
+      schema: {type: string, enum: [always, unset, set, later, earlier, set_and_earlier], default: always}
     Timeout:
       name: timeout_ms
       in: query
@@ -360,6 +378,7 @@ components:
         key_base64: {type: string, description: Replaces key if the key is not UTF-8.}
         version: {type: integer, format: int64}
         master_site: {type: string}
+        expires_at: {type: string, format: date-time, description: Absent if the record does not expire.}
         fields: {$ref: "#/components/schemas/Fields"}
         value: {type: integer, format: int64, description: The result of an increment.}
         changed: {type: boolean, description: Whether a set-if-absent has set its field.}

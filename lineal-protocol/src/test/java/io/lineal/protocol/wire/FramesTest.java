@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -19,6 +20,7 @@ import io.lineal.protocol.WriteRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -80,6 +82,19 @@ class FramesTest {
                   WriteRequest.IF_PRESENT,
                   2,
                   WriteRequest.AUTOMATIC_MASTER)),
+          new WriteFrame(
+              new WriteRequest(
+                  1,
+                  KEY,
+                  2,
+                  3,
+                  Operation.REPLACE,
+                  FIELDS,
+                  4,
+                  2,
+                  1,
+                  ExpiryChange.at(Instant.ofEpochMilli(ExpiryChange.MAX_EXPIRY_MILLIS))
+                      .onlyIf(ExpiryChange.Condition.SET_AND_EARLIER))),
           new ReplyFrame(1, Status.UNKNOWN, 2048, RecordFormat.createHeader(4, 1)),
           new ScanFrame(1, ScanPosition.after(KEY), 100, true),
           new ScanPageFrame(

@@ -179,6 +179,7 @@ public final class ReplicaRunner {
         replica.handleScan(
             scan.from(),
             Math.min(scan.maxBytes(), MAX_SCAN_PAGE_BYTES),
+            /* hidesExpired= */ !scan.digestsOnly(),
             page -> onAnswer.accept(new ScanPageFrame(scan.requestId(), page)));
     if (status != Status.OK) {
       onAnswer.accept(ReplyFrame.createRefusal(scan.requestId(), status));

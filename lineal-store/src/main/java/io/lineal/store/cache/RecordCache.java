@@ -114,6 +114,10 @@ public final class RecordCache {
     return dirtySet;
   }
 
+  public int getId(long cell) {
+    return heap.getId(cell);
+  }
+
   public long getCell(int id) {
     return entries.getCell(id);
   }

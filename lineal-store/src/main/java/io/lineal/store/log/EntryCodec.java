@@ -139,6 +139,12 @@ final class EntryCodec {
         : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength, FieldNames.UNKNOWN);
   }
 
+  long decodeExpiryMillis(byte[] bytes, int offset) {
+    return getRecordLength(bytes, offset) == 0
+        ? RecordFormat.NO_EXPIRY
+        : RecordFormat.getExpiryMillis(decodeRecord(bytes, offset), 0);
+  }
+
   private int computeChecksum(byte[] bytes, int offset, Segment segment, int fileOffset) {
     checksum.reset();
     checksum.update(bytes, offset + LENGTH, getLength(bytes, offset) - LENGTH);

@@ -60,7 +60,7 @@ public record IndexEntry(
 
   /** Writes the record's header to the start of {@code target}. */
   public void writeHeader(byte[] target) {
-    int masterSite = getOrigin() ^ getSiteBits(2);
+    int masterSite = getMasterSite();
     RecordFormat.setState(target, version, masterSite, recordLength > RecordFormat.HEADER_BYTES);
     RecordFormat.setLastMutation(target, getOrigin(), sequence);
     RecordFormat.setWriter(target, masterSite ^ getSiteBits(3), getSiteBits(0));
@@ -68,6 +68,10 @@ public record IndexEntry(
 
   public int getOrigin() {
     return getSiteBits(1);
+  }
+
+  int getMasterSite() {
+    return getOrigin() ^ getSiteBits(2);
   }
 
   boolean isWritten() {

@@ -11,6 +11,7 @@ import io.lineal.store.memory.PagePool;
 final class LogContents {
   final KeyIndex index;
   final DeltaTable deltas;
+  final ExpiryTable expiries;
   final SegmentTable segments = new SegmentTable();
   final FieldNames fieldNames = new FieldNames();
 
@@ -20,6 +21,7 @@ final class LogContents {
   LogContents(PagePool pool) {
     index = new KeyIndex(pool);
     deltas = new DeltaTable(pool);
+    expiries = new ExpiryTable(pool);
   }
 
   /** Makes a record or a removal the key's current entry. */
@@ -78,6 +80,9 @@ final class LogContents {
   }
 
   long computeFieldMask(byte[] record) {
+    if (RecordFormat.hasExpiry(record, 0)) {
+      return FieldNames.UNKNOWN; // An outline would lack the expiry time.
+    }
     if (RecordFormat.isPresent(record, 0)) {
       return fieldNames.updateMask(FieldNames.NO_FIELDS, record, 0);
     }
@@ -91,6 +96,7 @@ final class LogContents {
 
   void release() {
     index.release();
+    expiries.release();
     deltas.getCells().release();
   }
 

@@ -70,6 +70,7 @@ final class LogRecovery {
         contents.recoverDelta(item.key(), item.entry());
       } else {
         contents.addEntry(item.key(), item.entry());
+        contents.expiries.put(item.key(), item.expiryMillis(), item.entry().getMasterSite());
       }
     }
   }

@@ -144,6 +144,10 @@ public final class RecordLog {
     return index;
   }
 
+  public ExpiryTable getExpiries() {
+    return contents.expiries;
+  }
+
   public byte @Nullable [] getMetadata() {
     return metadata;
   }
@@ -186,7 +190,8 @@ public final class RecordLog {
             buffer,
             key,
             IndexEntry.describeRecord(record, length, contents.computeFieldMask(record)),
-            entryLength));
+            entryLength,
+            RecordFormat.getExpiryMillis(record, 0)));
   }
 
   /** Returns true if the key has a stored record that is larger than its deltas would become. */
@@ -238,7 +243,8 @@ public final class RecordLog {
             buffer,
             key,
             IndexEntry.describeRecord(delta, length, FieldNames.UNKNOWN),
-            entryLength));
+            entryLength,
+            RecordFormat.NO_EXPIRY));
     return length;
   }
 
@@ -375,7 +381,12 @@ public final class RecordLog {
     }
     SegmentWriter.Buffer buffer = reserveRoom(entry.length());
     System.arraycopy(source, offset, buffer.bytes(), buffer.getEndIndex(), entry.length());
-    contents.addEntry(key, writer.addEntry(buffer, key, entry, entry.length()));
+    // Only a record without a field mask can have an expiry time, so others are not decompressed.
+    long expiryMillis =
+        entry.fieldMask() == FieldNames.UNKNOWN
+            ? codec.decodeExpiryMillis(source, offset)
+            : RecordFormat.NO_EXPIRY;
+    contents.addEntry(key, writer.addEntry(buffer, key, entry, entry.length(), expiryMillis));
   }
 
   /** Hides the key's entries, all of which are in segments before {@code endOrdinal}. */
@@ -384,7 +395,9 @@ public final class RecordLog {
         reserveRoom(EntryCodec.getMaxLength(key.getBytes().length, Long.BYTES));
     int length = EntryCodec.encodeRemoval(key, endOrdinal, buffer.bytes(), buffer.getEndIndex());
     contents.addEntry(
-        key, writer.addEntry(buffer, key, IndexEntry.describeRemoval(endOrdinal), length));
+        key,
+        writer.addEntry(
+            buffer, key, IndexEntry.describeRemoval(endOrdinal), length, RecordFormat.NO_EXPIRY));
   }
 
   /** Returns true if the index still refers to {@code entry}, and its file was not reused. */

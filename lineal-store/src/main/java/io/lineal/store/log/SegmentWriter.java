@@ -82,11 +82,12 @@ final class SegmentWriter {
   }
 
   /** Adds the entry that the caller has encoded at the end of {@code target}. */
-  IndexEntry addEntry(Buffer target, Key key, IndexEntry description, int length) {
+  IndexEntry addEntry(
+      Buffer target, Key key, IndexEntry description, int length, long expiryMillis) {
     Segment segment = target.segment();
     IndexEntry entry = description.withLocation(segment.fileNumber, segment.dataLength, length);
     codec.putChecksum(target.bytes(), target.getEndIndex(), segment, segment.dataLength);
-    summary.add(key, entry, EntryCodec.isDelta(target.bytes(), target.getEndIndex()));
+    summary.add(key, entry, EntryCodec.isDelta(target.bytes(), target.getEndIndex()), expiryMillis);
     segment.dataLength += length;
     return entry;
   }

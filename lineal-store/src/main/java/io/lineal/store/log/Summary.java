@@ -14,13 +14,11 @@ import java.util.zip.CRC32C;
 final class Summary {
   static final int MAX_ITEM_BYTES = Limits.MAX_KEY_BYTES + 8 * ByteCursor.MAX_VARINT_BYTES;
 
-  private static final long NO_EXPIRY = 0;
-
   private byte[] bytes = new byte[MAX_ITEM_BYTES];
   private int length;
 
   /** One entry of the segment. */
-  record Item(Key key, IndexEntry entry, boolean isDelta) {}
+  record Item(Key key, IndexEntry entry, boolean isDelta, long expiryMillis) {}
 
   /** Iterates over the items of a summary that does not change meanwhile. */
   final class Reader {
@@ -57,9 +55,8 @@ final class Summary {
               input.getVarint(),
               input.getVarint(),
               input.getVarint());
-      var _ = input.getVarint(); // The expiry time.
       entryOffset += entry.length();
-      return new Item(key, entry, lengthAndFlag % 2 == 1);
+      return new Item(key, entry, lengthAndFlag % 2 == 1, input.getVarint());
     }
   }
 
@@ -67,7 +64,7 @@ final class Summary {
     return new Reader(segment.fileNumber);
   }
 
-  void add(Key key, IndexEntry entry, boolean isDelta) {
+  void add(Key key, IndexEntry entry, boolean isDelta, long expiryMillis) {
     ensureCapacity(length + MAX_ITEM_BYTES);
     byte[] keyBytes = key.getBytes();
     ByteCursor output = new ByteCursor(bytes, length);
@@ -78,7 +75,7 @@ final class Summary {
         .putVarint(entry.version())
         .putVarint(entry.sequence())
         .putVarint(entry.fieldMask())
-        .putVarint(NO_EXPIRY);
+        .putVarint(expiryMillis);
     length = output.getOffset();
   }
 
@@ -100,7 +97,8 @@ final class Summary {
       add(
           EntryCodec.getKey(data, offset),
           codec.describeEntry(data, offset).withLocation(segment.fileNumber, offset, entryLength),
-          EntryCodec.isDelta(data, offset));
+          EntryCodec.isDelta(data, offset),
+          codec.decodeExpiryMillis(data, offset));
       offset += entryLength;
     }
     return offset == segment.dataLength;

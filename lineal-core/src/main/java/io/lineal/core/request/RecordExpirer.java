@@ -1,0 +1,99 @@
+package io.lineal.core.request;
+
+import io.lineal.core.log.Lease;
+import io.lineal.core.partition.ExpiryClock;
+import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.spi.RecordReader;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.WriteRequest;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/** E1: deletes the expired records that this site masters. */
+final class RecordExpirer {
+  /** Limits the search to 4,000 deletes, and as many disk reads, a second. */
+  private static final int MAX_PENDING_COUNT = 200;
+
+  private final ReplicaView replica;
+  private final Host host;
+  private final ExpiryClock clock;
+  private final Lease lease;
+  private final PendingCalls calls;
+  private final LongSupplier writeIds;
+  private final Set<Key> pendingKeys = new HashSet<>();
+
+  RecordExpirer(ReplicaView replica, Lease lease, PendingCalls calls, LongSupplier writeIds) {
+    this.replica = replica;
+    this.host = replica.host();
+    this.clock = host.expiryClock();
+    this.lease = lease;
+    this.calls = calls;
+    this.writeIds = writeIds;
+  }
+
+  void deleteExpiredRecords() {
+    int maxCount = MAX_PENDING_COUNT - pendingKeys.size();
+    if (maxCount > 0 && !replica.state().isRestoring()) {
+      replica
+          .store()
+          .findExpiredKeys(
+              clock.getEarliestMillis(),
+              site -> replica.state().resolveMaster(site) == host.getSite(),
+              maxCount)
+          .forEach(this::deleteIfExpired);
+    }
+  }
+
+  /** E3: routes {@code call}, whose record has expired, again once the delete has committed. */
+  void awaitDelete(Call call) {
+    calls.watchKey(call);
+    deleteIfExpired(call.getKey());
+  }
+
+  private void deleteIfExpired(Key key) {
+    if ((clock.isVerified() || isOnlyReplica()) && pendingKeys.add(key)) {
+      checkRecord(key);
+    }
+  }
+
+  private boolean isOnlyReplica() {
+    return host.getLocalNodes().size() == 1
+        && host.getOtherSites(replica.state().getMembership()).isEmpty();
+  }
+
+  private void checkRecord(Key key) {
+    long handle = replica.findRecord(key);
+    if (handle == RecordReader.NOT_CACHED) {
+      replica.store().load(key, () -> checkRecord(key));
+    } else if (lease.isActive()
+        && replica.records().isExpired(handle)
+        && replica.state().isMaster(key, replica.records().peekHeader(handle))) {
+      submitDelete(key, replica.records().getVersion(handle));
+    } else {
+      pendingKeys.remove(key);
+    }
+  }
+
+  /** The condition protects a later expiry time that was ordered before this one had passed. */
+  private void submitDelete(Key key, long version) {
+    WriteRequest delete =
+        new WriteRequest(
+            0,
+            key,
+            host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+            writeIds.getAsLong(),
+            Operation.DELETE,
+            Bytes.EMPTY,
+            /* condition= */ version,
+            /* siteCount= */ 1,
+            host.getSite());
+    Call call = new Call(delete, (_, _, _, _, _) -> pendingKeys.remove(key), host.getSite());
+    call.deletesExpired = true;
+    calls.submit(call);
+  }
+}

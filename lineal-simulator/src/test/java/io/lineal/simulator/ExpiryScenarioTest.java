@@ -1,0 +1,157 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** E1 to E5 with a master that is cut off, and with clocks that are wrong by a year. */
+class ExpiryScenarioTest extends ScriptedScenario {
+  private static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
+  private static final int TTL_SECONDS = 120;
+
+  ExpiryScenarioTest() {
+    super(/* importsByValue= */ true, /* retentionBytes= */ 1 << 20);
+  }
+
+  @BeforeEach
+  void insertRecord() {
+    liveness.checkConvergence();
+    runSeconds(5);
+    insertExpiring(KEY, TTL_SECONDS);
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void siteThatIsCutOffHidesTheRecordButLeavesTheDeleteToTheMaster() {
+    Runnable heal = cluster.network.isolateSite(1);
+    runSeconds(TTL_SECONDS + 1);
+
+    for (Node node : cluster.getNodes(1)) {
+      Reply reply = readAt(node, ReadLevel.ANY);
+      assertThat(reply.getVersion()).isOne();
+      assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+    }
+    assertThat(readAt(cluster.selectLeader(1), ReadLevel.LATEST).status())
+        .isEqualTo(Status.UNREACHABLE);
+
+    heal.run();
+    liveness.checkConvergence();
+    assertThat(awaitVersion(readAny(1, KEY))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+  void stepOfTheMastersClockChangesNoExpiry(long errorMillis) {
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    cluster.selectLeader(0).setExpiryClockError(errorMillis);
+
+    checkRecordsExpireOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+  void masterThatStartsAloneWithAWrongClockWaitsForItsPeers(long errorMillis) {
+    // Until the node has heard a peer, it may hide a record, but it must not delete one.
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    Node node = cluster.selectLeader(0);
+    cluster.getNodes(0).forEach(Node::crash);
+    Runnable heal = cluster.network.isolateSite(0);
+    node.setExpiryClockError(errorMillis);
+    node.start();
+    runSeconds(20);
+    heal.run();
+    runSeconds(5);
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+
+    checkRecordsExpireOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+  void stepOfOneOfTwoClocksChangesNoExpiry(long errorMillis) {
+    cluster.network.isolateSite(0);
+    runSeconds(40);
+
+    stepOfTheMastersClockChangesNoExpiry(errorMillis);
+  }
+
+  @Test
+  void forwardStepOfAllClocksAtMostDoublesTheRateOfExpiry() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+
+    runSeconds(TTL_SECONDS / 2 - 3);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+    runSeconds(6);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void correctionOfAllClocksKeepsTheRecordsWrittenWhileTheyWereBehind() {
+    cluster.timelines.expiryChecker.setStepTolerance(4000);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(-YEAR_MILLIS));
+    runSeconds(10);
+    insertExpiring(OTHER_KEY, 30);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(0));
+
+    runSeconds(25);
+    assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isTrue();
+    runSeconds(6);
+    assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isFalse();
+  }
+
+  /** {@link ExpiryChecker} fails if a record expires early or gets a wrong expiry time. */
+  private void checkRecordsExpireOnTime() {
+    insertExpiring(OTHER_KEY, 10);
+    runSeconds(11);
+    assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isFalse();
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+    runSeconds(TTL_SECONDS - 10);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  private void insertExpiring(Key key, int ttlSeconds) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            key,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            Operation.REPLACE,
+            encodeField("user"),
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            WriteRequest.AUTOMATIC_MASTER,
+            ExpiryChange.after(Duration.ofSeconds(ttlSeconds)));
+    awaitVersion(client.write(0, cluster.timelines.registerWrite(request)));
+  }
+
+  private Reply readAt(Node node, ReadLevel level) {
+    List<Reply> replies = new ArrayList<>();
+    cluster.replyChecker.submitRead(
+        node,
+        new ReadRequest(0, KEY, environment.loop.getNanos() + SECOND, level, 0),
+        replies::add);
+    waitUntil(() -> !replies.isEmpty());
+    return replies.getFirst();
+  }
+
+  private void runSeconds(int seconds) {
+    environment.loop.runFor(seconds * SECOND);
+  }
+}
