@@ -267,6 +267,22 @@ class SiteChangeScenarioTest extends ScriptedScenario {
     assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
   }
 
+  /**
+   * Site 0 is the only origin, and its mutations are in the others' history, so no copy is taken.
+   */
+  @Test
+  void newSiteLogsTheRelayedMutationsOfTheRemovedSiteInFull() {
+    cluster.siteChanger.removeSite(0);
+    liveness.checkSitesServing();
+    int site = cluster.siteChanger.addSite(1);
+    liveness.checkSitesServing();
+
+    cluster.network.isolateSite(site);
+    restartWithEmptyDisks(cluster.getNodes(site));
+
+    assertThat(awaitVersion(readAny(site, KEY))).isEqualTo(2);
+  }
+
   @Test
   void disksFromBeforeTheRemovalAnswerNothing() {
     ReplacedSite oldDisks = new ReplacedSite(cluster);
