@@ -16,6 +16,7 @@ import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,9 +70,7 @@ class TakeoverScenarioTest extends ScriptedScenario {
 
   @Test
   void recordsAreWritableBeforeAnyIsCopiedOrAllAreScanned() {
-    List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("key" + index)).toList();
-    keys.forEach(key -> awaitVersion(update(0, key, "name")));
-    liveness.checkConvergence();
+    List<Key> keys = insertManyKeys();
     FeedConsumer feed = new FeedConsumer(cluster);
     feed.checkContents();
     cutOff(0);
@@ -137,17 +136,20 @@ class TakeoverScenarioTest extends ScriptedScenario {
   /** The replaced leader reaches only the lost site, and has had no reason to append. */
   @Test
   void replacedLeaderDoesNotReadFromTheLostSite() {
-    environment.loop.runFor(20 * SECOND);
+    Node standby = cluster.getNodes(2).getLast();
+    standby.crash();
+    environment.loop.runFor(900 * SECOND); // H4: a leader appends for a silent standby for 10 min.
     Node replaced = cluster.selectLeader(2);
-    var _ = cluster.getLog(2).startSilence(process -> process == replaced.getProcess());
     var _ =
         cluster.network.cutLinks(
             (source, target) ->
                 (source.site == 0 || source == replaced)
                     != (target.site == 0 || target == replaced),
             /* buffersMessages= */ false);
+    standby.start();
     takeOver(0);
     awaitVersion(update(1, KEY, "password"));
+    assertThat(replaced.isLeader()).isTrue();
 
     List<Status> statuses = new ArrayList<>();
     cluster.replyChecker.submitRead(
@@ -208,6 +210,68 @@ class TakeoverScenarioTest extends ScriptedScenario {
     assertThat(environment.getCoverage()).containsKey(Coverage.REPEATED_FENCE);
     assertThat(awaitVersion(update(3, KEY, "kept"))).isGreaterThan(lostVersion);
     assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name", "kept");
+  }
+
+  @Test
+  void drainOfTheSuccessorMovesTheRecordsThatItHasNotAdopted() {
+    List<Key> keys = insertManyKeys();
+    keys.stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .forEach(key -> awaitVersion(moveKey(key, 2)));
+    liveness.checkConvergence();
+    cutOff(0);
+    takeOver(0);
+
+    var _ = cluster.operator.drain(1);
+    assertThat(environment.loop.runUntil(() -> cluster.operator.isDrained(1), 60 * SECOND))
+        .isTrue();
+
+    assertThat(keys).allMatch(key -> cluster.timelines.getMasterSite(key) > 1);
+  }
+
+  @Test
+  void siteRejoinsOnlyOnceNoRecordNamesIt() {
+    List<Key> keys = insertManyKeys();
+    destroySiteZero();
+    takeOver(0);
+
+    cluster.takeoverOperator.rejoinSite(0);
+    assertThat(
+            environment.loop.runUntil(
+                () -> cluster.timelines.getOwnMember(0).isRecovering(), 60 * SECOND))
+        .isTrue();
+
+    assertThat(keys).allMatch(key -> cluster.timelines.getMasterSite(key) == 1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void rebuildOfTheSuccessorReissuesTheRecordsThatItInherits() {
+    cutOff(0);
+    IntStream.range(2, 5).forEach(site -> cluster.network.stallStreams(1, site, 30 * SECOND));
+    takeOver(0);
+    long lostVersion = awaitVersion(update(1, KEY, "lost"));
+    environment.loop.runFor(SECOND);
+
+    cluster.getNodes(1).forEach(Node::crash);
+    cluster.replaceLog(1);
+    restartWithEmptyDisks(cluster.getNodes(1));
+    cluster.operator.rebuild(1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(cluster.timelines.getTimeline(KEY).isLost(lostVersion)).isTrue();
+    assertThat(awaitVersion(readAny(3, KEY))).isEqualTo(2 * VERSION_STEP + 3);
+  }
+
+  /** The successor's scan takes several seconds for these. */
+  private List<Key> insertManyKeys() {
+    List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("key" + index)).toList();
+    keys.forEach(key -> awaitVersion(update(0, key, "name")));
+    liveness.checkConvergence();
+    return keys;
   }
 
   /** Leaves that standby paused, and its leader without the imports that the log refers to. */
