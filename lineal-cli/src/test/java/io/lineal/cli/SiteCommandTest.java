@@ -14,7 +14,6 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.cluster.FileTrees;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.SiteAdmin;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
@@ -29,16 +28,11 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The {@code site} commands, on two small sites of real processes. */
-class SiteCommandTest {
+class SiteCommandTest extends SiteLossFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
-  private static final long VERSION_STEP = 1_000_000_000;
-  private static final int WEST = 0;
-  private static final int EAST = 1;
   private static final String KEY = "user";
 
   /** Its slot is 0, so the west is its insert site. */
@@ -47,21 +41,8 @@ class SiteCommandTest {
   private static final Map<String, String> FIELDS = Map.of("name", "Ada");
   private static final Write WRITE = Write.replace(FIELDS);
 
-  private SecuredCluster secured;
-  private LocalCluster cluster;
-  private List<NodeConfig> westNodes;
-
-  @BeforeEach
-  void startCluster() throws IOException {
-    secured = new SecuredCluster(2, 1, 1);
-    cluster = secured.getCluster();
-    westNodes =
-        cluster.getConfig().getNodes().stream().filter(node -> node.site() == WEST).toList();
-  }
-
-  @AfterEach
-  void stopCluster() throws IOException {
-    secured.close();
+  SiteCommandTest() {
+    super(/* siteCount= */ 2);
   }
 
   /** One test, because each step needs the state that the previous one took long to reach. */
@@ -193,16 +174,6 @@ class SiteCommandTest {
     startWest();
 
     repeatCommand(result -> result.assertFailure(1, "from before its last rebuild"), "rebuild");
-  }
-
-  private void killWest() throws IOException {
-    cluster.killNode(westNodes.stream().map(NodeConfig::name).toArray(String[]::new));
-  }
-
-  private void startWest() throws IOException {
-    for (NodeConfig node : westNodes) {
-      cluster.startNode(node.name());
-    }
   }
 
   /** Runs a command until {@code check} passes, because a starting site refuses connections. */

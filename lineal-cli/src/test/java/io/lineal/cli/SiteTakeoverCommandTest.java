@@ -7,41 +7,22 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.Write;
 import io.lineal.cluster.FileTrees;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.awaitility.core.ThrowingRunnable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** {@code site takeover}, on three small sites of real processes. */
-class SiteTakeoverCommandTest {
-  private static final long VERSION_STEP = 1_000_000_000;
-  private static final int WEST = 0;
-  private static final int EAST = 1;
+class SiteTakeoverCommandTest extends SiteLossFixture {
   private static final Write WRITE = Write.replace(Map.of("name", "Ada"));
   private static final List<String> KEYS =
       IntStream.range(0, 20).mapToObj(index -> "user" + index).toList();
 
-  private SecuredCluster secured;
-  private LocalCluster cluster;
-  private List<NodeConfig> westNodes;
-
-  @BeforeEach
-  void startCluster() throws IOException {
-    secured = new SecuredCluster(3, 1, 1);
-    cluster = secured.getCluster();
-    westNodes =
-        cluster.getConfig().getNodes().stream().filter(node -> node.site() == WEST).toList();
-  }
-
-  @AfterEach
-  void stopCluster() throws IOException {
-    secured.close();
+  SiteTakeoverCommandTest() {
+    super(/* siteCount= */ 3);
   }
 
   /** One test, because each step needs the state that the previous one took long to reach. */
@@ -65,6 +46,18 @@ class SiteTakeoverCommandTest {
           () -> east.write(KEYS.getFirst(), WRITE.withMasterSite(WEST).withSiteCount(3)));
       secured.runCommand("verify").assertSuccess();
     }
+  }
+
+  @Test
+  void siteThatWasTakenOverCanBeRemoved() throws IOException {
+    killWest();
+    runTakeover("us-west").assertSuccess();
+
+    secured.runCommand("site", "remove", "--site", "us-west").assertSuccess();
+
+    secured.runCommand("cluster", "status").assertSuccess();
+    secured.runCommand("verify").assertSuccess();
+    assertThat(secured.runCommand("site", "status").assertSuccess().output()).startsWith("us-east");
   }
 
   private void checkRefusals() {
@@ -118,16 +111,6 @@ class SiteTakeoverCommandTest {
 
   private CommandResult runTakeover(String siteNames) {
     return secured.runCommand("site", "takeover", "--site", siteNames, "--yes", "--wait", "4m");
-  }
-
-  private void killWest() throws IOException {
-    cluster.killNode(westNodes.stream().map(NodeConfig::name).toArray(String[]::new));
-  }
-
-  private void startWest() throws IOException {
-    for (NodeConfig node : westNodes) {
-      cluster.startNode(node.name());
-    }
   }
 
   /** A site that has just started refuses connections and requests. */

@@ -23,14 +23,9 @@ class RebuildScenarioTest extends ScriptedScenario {
     super(/* importsByValue= */ false, /* retentionBytes= */ 1 << 20);
   }
 
-  /** The move makes site 1 log the record, so that no restart forgets version 3. */
   @BeforeEach
   void insertRecordThatAllSitesKeep() {
-    liveness.checkConvergence();
-    awaitVersion(update(0, KEY, "name"));
-    awaitVersion(moveKey(KEY, 1));
-    assertThat(awaitVersion(moveKey(KEY, 0))).isEqualTo(3);
-    liveness.checkConvergence();
+    insertKeyThrough(1);
   }
 
   @Test
@@ -272,10 +267,6 @@ class RebuildScenarioTest extends ScriptedScenario {
     liveness.checkSitesServing();
     liveness.checkConvergence();
     assertThat(awaitVersion(readAny(0, keys.getFirst()))).isEqualTo(3);
-  }
-
-  private Client.Call moveKey(Key key, int site) {
-    return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
   }
 
   private Write createMultiSiteInsert(Key key) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -105,6 +106,19 @@ abstract class ScriptedScenario {
     Reply reply = requireNonNull(call.getFinalReply(), "the call timed out");
     assertThat(reply.status()).isEqualTo(Status.OK);
     return reply.getVersion();
+  }
+
+  /** Leaves {@link #KEY} at site 0 with version 3, which {@code site} has logged in full. */
+  void insertKeyThrough(int site) {
+    liveness.checkConvergence();
+    awaitVersion(update(0, KEY, "name"));
+    awaitVersion(moveKey(KEY, site));
+    assertThat(awaitVersion(moveKey(KEY, 0))).isEqualTo(3);
+    liveness.checkConvergence();
+  }
+
+  Client.Call moveKey(Key key, int site) {
+    return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
   }
 
   void destroySiteZero() {

@@ -2,12 +2,12 @@ package io.lineal.simulator;
 
 import static io.lineal.core.format.Membership.VERSION_STEP;
 import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.TakeoverCondition.Reason;
 import io.lineal.core.TakeoverCondition.Refusal;
 import io.lineal.core.format.SiteSet;
-import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.ReadLevel;
@@ -40,14 +40,9 @@ class TakeoverScenarioTest extends ScriptedScenario {
             FaultRates.NONE));
   }
 
-  /** The move makes site 2 log the record, so that no restart forgets version 3. */
   @BeforeEach
   void insertRecordThatAllSitesKeep() {
-    liveness.checkConvergence();
-    awaitVersion(update(0, KEY, "name"));
-    awaitVersion(moveKey(KEY, 2));
-    assertThat(awaitVersion(moveKey(KEY, 0))).isEqualTo(3);
-    liveness.checkConvergence();
+    insertKeyThrough(2);
   }
 
   @Test
@@ -266,6 +261,37 @@ class TakeoverScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(readAny(3, KEY))).isEqualTo(2 * VERSION_STEP + 3);
   }
 
+  @Test
+  void checkpointOfAnEarlierFormatNeedsAScanIfTheSiteWasLostBeforeTheUpgrade() {
+    cutOff(0);
+    restartSiteThreeFromEarlierFormat();
+
+    takeOver(0);
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.TAKEOVER_WITH_REISSUE);
+  }
+
+  @Test
+  void checkpointOfAnEarlierFormatNeedsNoScanAfterAContactWithTheSite() {
+    restartSiteThreeFromEarlierFormat();
+    cutOff(0);
+
+    takeOver(0);
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.TAKEOVER_WITHOUT_SCAN);
+  }
+
+  /** Version 3 does not say which record copies are ahead of the cursor. */
+  private void restartSiteThreeFromEarlierFormat() {
+    environment.loop.runFor(400 * SECOND);
+    for (Node node : cluster.getNodes(3)) {
+      node.crash();
+      requireNonNull(node.getDisk().getMetadata())[0] = 3;
+      node.start();
+    }
+    environment.loop.runFor(5 * SECOND);
+  }
+
   /** The successor's scan takes several seconds for these. */
   private List<Key> insertManyKeys() {
     List<Key> keys = IntStream.range(0, 200).mapToObj(index -> Key.of("key" + index)).toList();
@@ -310,9 +336,5 @@ class TakeoverScenarioTest extends ScriptedScenario {
     withdraw.run();
     assertThat(cluster.takeoverOperator.getLostSites().toList()).isEmpty();
     return cluster.selectLeader(proposer).getStatus().siteCondition().takeover().refusal();
-  }
-
-  private Client.Call moveKey(Key key, int site) {
-    return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
   }
 }
