@@ -105,10 +105,10 @@ final class EndFinder {
   private void confirmOwnEnd(long requestId, Consumer<EndReply> onConfirmed) {
     SequenceVector end = commitLog.getAppended().copy();
     end.raiseTo(replica.state().getProgress().required());
-    // K5: the base sequence of a lost site follows all its writes that survive.
+    // K5: the final sequence of a lost site follows all its writes that survive.
     Membership pending = replication.getMembership().getPending();
     for (int site : pending.getSuccession().getLostSites().toList()) {
-      end.set(site, Math.max(end.get(site), pending.getMember(site).getBaseSequence()));
+      end.set(site, Math.max(end.get(site), pending.getMember(site).getFinalSequence()));
     }
     EndReply reply =
         new EndReply(requestId, host.getSite(), host.scheduler().getWallMillis(), end, pending);

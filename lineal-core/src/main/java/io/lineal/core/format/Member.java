@@ -167,6 +167,11 @@ public record Member(
     return (long) incarnation << INCARNATION_SHIFT;
   }
 
+  /** K5: returns the cursor with which the stream of a site that is declared lost ends. */
+  public long getFinalSequence() {
+    return getBaseSequence() + 1;
+  }
+
   /** Returns the epoch as other sites see it: a new log counts its epochs from 1 again. */
   public long qualifyEpoch(long logEpoch) {
     return getBaseSequence() + logEpoch;

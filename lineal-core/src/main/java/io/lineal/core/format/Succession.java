@@ -69,7 +69,7 @@ public record Succession(Membership membership) {
       if (range.kind() == LostRange.Kind.EMPTY_TAKEOVER
           && cursor.get(range.site()) == range.lastSequence()
           && !membership.isRetired(range.site(), range.endSequence())) {
-        advanced.set(range.site(), range.endSequence());
+        advanced.set(range.site(), membership.getMember(range.site()).getFinalSequence());
       }
     }
     return advanced;

@@ -264,9 +264,7 @@ final class StreamFinalizer {
           range.site(),
           successorSite,
           range.lastSequence());
-      target.set(
-          range.site(),
-          reissue == null ? range.endSequence() : TakeoverReissue.getRaisedSequence(range));
+      target.set(range.site(), initial.getMember(range.site()).getFinalSequence());
     }
     commitLog.addCopyEnd(lastSequences, target, /* predecessors= */ lastSequences);
     ranges.forEach(

@@ -62,11 +62,6 @@ final class TakeoverReissue {
             this::reissuePage);
   }
 
-  /** Returns the sequence of a raised record, by which a later attempt does not raise it again. */
-  static long getRaisedSequence(LostRange range) {
-    return range.endSequence() + 1;
-  }
-
   void step() {
     walk.step();
   }
@@ -90,7 +85,7 @@ final class TakeoverReissue {
     long sequence = RecordFormat.getSequence(record, 0);
     int namedSite = RecordFormat.getMasterSite(record, 0);
     if (lacksImports && fencedSites.contains(membership.getSuccession().resolveMaster(namedSite))) {
-      boolean isRaised = origin == latestRange.site() && sequence == getRaisedSequence(latestRange);
+      boolean isRaised = origin == latestRange.site() && sequence == getRaisedSequence();
       return isRaised ? null : raiseRecord(record, namedSite);
     }
     LostRange range = findRange(origin, sequence);
@@ -109,7 +104,7 @@ final class TakeoverReissue {
             + (getFencedFirstVersion(site) - getFencedFirstVersion(namedSite))
             + VERSION_INCREASE;
     byte[] raised = record.clone();
-    RecordFormat.setLastMutation(raised, site, getRaisedSequence(latestRange));
+    RecordFormat.setLastMutation(raised, site, getRaisedSequence());
     RecordFormat.setState(raised, version, site, RecordFormat.isPresent(record, 0));
     return raised;
   }
@@ -125,5 +120,10 @@ final class TakeoverReissue {
 
   private long getFencedFirstVersion(int site) {
     return membership.getMember(site).takeover().fencedFirstVersion();
+  }
+
+  /** Differs from that of the other reissues, so that a later attempt raises no record again. */
+  private long getRaisedSequence() {
+    return membership.getMember(latestRange.site()).getFinalSequence();
   }
 }
