@@ -137,7 +137,10 @@ final class Timeline {
             .orElse(Commit.NEVER_EXISTED);
     int lostCount = 0;
     for (Commit lost = latest; !kept.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
-      checkReported(lost, ranges);
+      // The reissues of a finalizer that was lost too are no writes, so no range reports them.
+      if (!lost.isReissue()) {
+        checkReported(lost, ranges);
+      }
       lostCount++;
     }
     for (int site : survivors.toList()) {
