@@ -1,0 +1,62 @@
+# Prefixes that name their insert site
+
+## Problem
+
+A partition had one insert record (M4). With five sites, four of five new keys therefore cost a WAN round trip, and a fifth failed during any site's outage.
+A login creates a session token, so it depended on a random other site. The token is generated by one site, and no other would ever create it.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A flag on the write: "this key is unique" | A wrong flag gives one version two values, and a `LATEST` read of an absent key has no site to ask |
+| Prefixes in the configuration file | Two sites with different files both insert. A drain cannot move them |
+| One table, written by the default insert site | Each change needs a second round, in which the old sites confirm that they have stopped. Every change and drain would need that site too |
+| An independent insert record per prefix | A removed prefix needs a tombstone in every log entry for ever, or an old status revives it |
+| A record per prefix, with versions that continue across records | Chosen |
+
+The last treats the table as a function from keys to insert records. A new record starts at its parent's master, with the parent's vector and the next version.
+A removed one first moves to its parent's master, which merges the two into a version above both. So each key sees exactly M4: a rising version, each
+written by the master of the one before. Routing (M3), the wait for earlier inserts (B6) and the rebuild needed no new rule, and a
+removed record loses every merge to its parent.
+
+The operator's choice is a field of the record, not a second table. A separate table would need a writer or tombstones of its own.
+The cost is that a change needs the record's master. A leader passes the command there with the version that it saw, so that a delayed one cannot undo a later change.
+
+## Cost
+
+Without a prefix, the table has the bytes of the old record, and a request has one more comparison. Only an absent key searches the table.
+Every log entry and status has all records, of 20 bytes plus the prefix plus 8 per further site each. That is the reason for the limit of 32.
+
+BENCH
+
+[The manual](../docs/sites.md#creating-keys-without-another-site) has the latencies.
+
+## Planted bugs
+
+Each ran alone on seeds 0 to 999 with `-Dsimulator.prefixProbability=1`.
+
+| Bug | Failed seeds | Most common violation |
+| --- | --- | --- |
+| The new site waits only for the default record's earlier inserts | 26 | one write per version |
+| The old site inserts while the prefix's move is uncommitted | 148 | insert without the insert record |
+| An absent key is routed by the default record | 755 | insert without the insert record |
+| A new record starts at its home site, with no handover | 73 | insert without the insert record |
+| A new record keeps its parent's version | 359 | prefix is not at its home site |
+| A new record lacks its parent's vector | **0**, then SPLIT | earlier inserts forgotten |
+| A merge drops the removed record's vector | **1**, then MERGE | earlier inserts forgotten |
+| A merge raises only the parent's version | 199 | insert record went back |
+| A site merges into a parent that another masters | 7 | one write per version |
+| A nested prefix merges into the default record | 75 | insert record went back |
+| Any site changes a record | 2 | prefix is not at its home site |
+| Merging two tables keeps a removed record | 144 | prefix is not at its home site |
+| A drain leaves the site's own prefixes | 72 | drain does not end |
+| A removed site's prefixes stay | 40 | prefix is not at its home site |
+
+The first guess was that racing inserts alone would expose a lost vector. That takes two changes of nested prefixes within one stream's lag, so the
+simulator now checks the vector in each log entry.
+
+The check of versions was too strict at first: it failed in one seed of 10,000, where a joining site replaced its table by an older one of the other sites.
+A1 requires that, and such a site has served nothing, so the check skips that one entry.
