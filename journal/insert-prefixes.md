@@ -28,9 +28,17 @@ The cost is that a change needs the record's master. A leader passes the command
 ## Cost
 
 Without a prefix, the table has the bytes of the old record, and a request has one more comparison. Only an absent key searches the table.
-Every log entry and status has all records, of 20 bytes plus the prefix plus 8 per further site each. That is the reason for the limit of 32.
+Every log entry and status has all records, each with its prefix, 12 bytes, and 8 bytes per site. That is the reason for the limit of 32.
 
-BENCH
+`many-inserts.toml` at 10,000 operations/s on three sites and 8 cores, alternately. No key matched a prefix, which is the longest search:
+
+| | Storage cores | Queue cores | WAN bytes per write | Disk bytes per write |
+| --- | --- | --- | --- | --- |
+| Before this and [the redesign](leader-state-owners.md) | 1.70, 1.87, 1.94 | 0.37, 0.42, 0.43 | 5,182-5,187 | 9,520-9,575 |
+| No prefix | 1.90, 1.83, 1.95 | 0.41, 0.40, 0.43 | 5,182-5,186 | 9,503-9,563 |
+| 32 prefixes | 1.95, 1.79, 2.06 | 0.41, 0.40, 0.43 | 5,537-5,546 | 11,063-11,280 |
+
+The CPU differences are within the noise. The bytes are per entry and per status, so their share should fall at higher rates.
 
 [The manual](../docs/sites.md#creating-keys-without-another-site) has the latencies.
 
@@ -45,8 +53,8 @@ Each ran alone on seeds 0 to 999 with `-Dsimulator.prefixProbability=1`.
 | An absent key is routed by the default record | 755 | insert without the insert record |
 | A new record starts at its home site, with no handover | 73 | insert without the insert record |
 | A new record keeps its parent's version | 359 | prefix is not at its home site |
-| A new record lacks its parent's vector | **0**, then SPLIT | earlier inserts forgotten |
-| A merge drops the removed record's vector | **1**, then MERGE | earlier inserts forgotten |
+| A new record lacks its parent's vector | **0**, then 267 | earlier inserts forgotten |
+| A merge drops the removed record's vector | **1**, then 160 | earlier inserts forgotten |
 | A merge raises only the parent's version | 199 | insert record went back |
 | A site merges into a parent that another masters | 7 | one write per version |
 | A nested prefix merges into the default record | 75 | insert record went back |

@@ -101,6 +101,6 @@ final class PrefixCommand {
             ClientCommand.escapeText(report.prefix()),
             String.join(", ", report.insertSites()),
             isAway ? "; set to " + String.join(", ", report.homeSites()) : "",
-            report.changing() ? "; the last change is unfinished" : "");
+            report.ready() ? "" : "; a change is unfinished, or its site is unreachable");
   }
 }

@@ -31,10 +31,10 @@ public final class PrefixAdmin {
    *
    * @param homeSites the site that was named; several or none only while a change is unfinished
    * @param insertSites the sites that order its inserts now
-   * @param changing true until every partition has carried out the last change
+   * @param ready false while a change is unfinished, or an insert site is unreachable
    */
   public record PrefixReport(
-      String prefix, List<String> homeSites, List<String> insertSites, boolean changing) {}
+      String prefix, List<String> homeSites, List<String> insertSites, boolean ready) {}
 
   private record NodeStatus(List<ReplicaStatus> replicas) {}
 
@@ -99,9 +99,9 @@ public final class PrefixAdmin {
         statuses.getFirst().prefix,
         homeSites,
         listSiteNames(statuses, PrefixStatus::masterSite),
-        homeSites.size() != 1
-            || statuses.size() < client.getAdmin().getPartitionCount()
-            || statuses.stream().anyMatch(PrefixStatus::moving));
+        homeSites.size() == 1
+            && statuses.size() == client.getAdmin().getPartitionCount()
+            && statuses.stream().noneMatch(PrefixStatus::moving));
   }
 
   private List<String> listSiteNames(

@@ -64,6 +64,30 @@ class TakeoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void prefixesPassToTheSuccessorAndReturnWhenTheSiteRejoins() {
+    cluster.prefixOperator.setHomeSite("a", 2);
+    cluster.prefixOperator.setHomeSite("ab", 0);
+    liveness.checkPrefixesAtHome();
+    awaitVersion(update(0, Key.of("ab old"), "name"));
+    liveness.checkConvergence();
+    cluster.getNodes(0).forEach(Node::crash);
+
+    takeOver(0);
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getMasterSite(Key.of("a new"))).isEqualTo(2);
+    assertThat(awaitVersion(update(3, Key.of("ab new"), "name"))).isGreaterThan(1);
+    assertThat(environment.loop.runUntil(cluster.takeoverOperator::isIdle, 60 * SECOND)).isTrue();
+
+    destroySiteZero();
+    cluster.takeoverOperator.rejoinSite(0);
+
+    liveness.checkSitesServing();
+    liveness.checkPrefixesAtHome();
+    liveness.checkPrefixesServeAlone();
+  }
+
+  @Test
   void recordsAreWritableBeforeAnyIsCopiedOrAllAreScanned() {
     List<Key> keys = insertManyKeys();
     FeedConsumer feed = new FeedConsumer(cluster);
