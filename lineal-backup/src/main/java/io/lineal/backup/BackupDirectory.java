@@ -1,9 +1,6 @@
 package io.lineal.backup;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lineal.files.DurableFiles;
@@ -21,8 +18,6 @@ import java.util.stream.Stream;
 /** A chain of increments, numbered from 1, and a note of each restore that was made from it. */
 record BackupDirectory(Path root) {
   static final String PARTIAL_NAME = "partial";
-
-  static final String FINISHED_LINE = "finished";
 
   private static final String LOCK_NAME = "backup.lock";
   private static final String RESTORE_PREFIX = "restored-into-generation-";
@@ -80,15 +75,6 @@ record BackupDirectory(Path root) {
   /** Returns the highest generation into which this backup has been restored, or 0. */
   int findLastRestoredGeneration() throws IOException {
     return findMaxNumber(RESTORE_NAME, RESTORE_PREFIX);
-  }
-
-  void recordRestore(int generation, String description) throws IOException {
-    Files.writeString(getRestoreFile(generation), description, CREATE_NEW, SYNC);
-    DurableFiles.sync(root);
-  }
-
-  void recordRestoreEnd(int generation) throws IOException {
-    Files.writeString(getRestoreFile(generation), FINISHED_LINE + "\n", APPEND, SYNC);
   }
 
   Path getRestoreFile(int generation) {

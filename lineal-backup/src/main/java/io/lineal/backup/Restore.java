@@ -6,23 +6,25 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.SiteNames;
 import io.lineal.transfer.WriteWindow;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Inserts the records of a {@link RestorePoint} into an empty cluster of a later generation. They
  * take that generation's versions, so no version of the old cluster means anything in the new one.
- * The cluster refuses every other request until the last record has been inserted (W7).
+ * The cluster refuses every other request until it is opened (W7). Until then, further passes can
+ * apply later increments.
  */
 public final class Restore {
   private static final byte[] NO_FIELDS = new FieldsBuilder().build();
@@ -32,10 +34,11 @@ public final class Restore {
   private final RestorePoint point;
   private final WriteWindow window;
   private final List<Key> pendingTombstones = new ArrayList<>();
+  private boolean isLaterPass;
   private long recordCount;
   private long tombstoneCount;
 
-  /** What the cluster holds afterwards. */
+  /** What one pass has written. */
   public record Result(String point, int generation, long recordCount, long tombstoneCount) {}
 
   /** {@code onProgress} receives the number of records and tombstones inserted so far. */
@@ -48,41 +51,71 @@ public final class Restore {
   /**
    * Writes nothing until the cluster and every checksum have been checked.
    *
-   * @param resume true to continue an interrupted restore of the same point into this cluster
+   * @param resume true to continue an interrupted pass, or a restore that was kept closed
+   * @param keepClosed true if the cluster is to refuse other requests afterwards too
    */
-  public Result restoreRecords(Path temporaryDirectory, boolean resume)
+  public Result restoreRecords(Path temporaryDirectory, boolean resume, boolean keepClosed)
       throws IOException, InterruptedException {
+    if (keepClosed && point.hasTime()) {
+      throw new IllegalArgumentException(
+          "--keep-closed excludes --time, which only the last pass can have");
+    }
     RestoreAdmin admin = new RestoreAdmin(client.getAdmin());
     int generation = admin.fetchGeneration();
     RestoreAdmin.Phase phase = admin.fetchPhase();
-    String description =
-        String.format(
-            Locale.ROOT,
-            "cluster %016x, restored to %s",
-            client.awaitClusterId(),
-            point.describePoint());
-    if (resume) {
-      checkResumable(generation, description);
-    } else {
-      checkUnused(phase);
-      checkGeneration(generation);
-    }
-    point.verifyChecksums();
-    if (!resume) {
-      point.getDirectory().recordRestore(generation, description + "\n");
-    }
-    if (phase == RestoreAdmin.Phase.FINISHED) {
+    RestoreNote note =
+        new RestoreNote(
+            point.getDirectory().getRestoreFile(generation), generation, client.awaitClusterId());
+    RestorePoint remainder = resume ? resumeRestore(note, phase) : startRestore(note, phase);
+    if (remainder != null && phase == RestoreAdmin.Phase.FINISHED) {
       // It was interrupted after its last write, and clients may have changed records since.
-      point.readRecords(temporaryDirectory, this::countRecord);
-    } else {
+      remainder.readChanges(temporaryDirectory, this::countRecord, (_, _) -> recordCount++);
+    } else if (remainder != null) {
       admin.startRestore();
-      point.readRecords(temporaryDirectory, this::insertRecord);
+      remainder.readChanges(temporaryDirectory, this::insertRecord, this::updateRecord);
       deleteTombstones();
       window.awaitAll();
     }
-    admin.finishRestore();
-    point.getDirectory().recordRestoreEnd(generation);
+    if (keepClosed && phase != RestoreAdmin.Phase.FINISHED) {
+      note.recordApplied(point.getIncrementNumber());
+    } else {
+      admin.finishRestore();
+      note.recordEnd();
+    }
     return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
+  }
+
+  private RestorePoint startRestore(RestoreNote note, RestoreAdmin.Phase phase) throws IOException {
+    checkUnused(phase);
+    checkGeneration(note.generation());
+    point.verifyChecksums();
+    note.recordStart(point);
+    return point;
+  }
+
+  /** Returns the part of the point that the cluster may lack, or null if it has all of it. */
+  private @Nullable RestorePoint resumeRestore(RestoreNote note, RestoreAdmin.Phase phase)
+      throws IOException, InterruptedException {
+    note.checkResumable(point);
+    int appliedNumber = note.readAppliedNumber();
+    if (point.getIncrementNumber() == appliedNumber && !point.hasTime()) {
+      return null;
+    }
+    if (point.getIncrementNumber() <= appliedNumber) {
+      throw new IOException("cannot resume: the cluster already has increment " + appliedNumber);
+    }
+    isLaterPass = appliedNumber > 0;
+    RestorePoint remainder = isLaterPass ? point.skipIncrements(appliedNumber) : point;
+    remainder.verifyChecksums();
+    if (note.isPassInterrupted()) {
+      // A write of the interrupted pass could otherwise commit after a later pass or a client's.
+      Thread.sleep(Limits.MAX_TIMEOUT);
+    } else if (phase == RestoreAdmin.Phase.FINISHED) {
+      throw new IOException("cannot resume: the cluster was opened at increment " + appliedNumber);
+    } else {
+      note.recordNextPass(point);
+    }
+    return remainder;
   }
 
   private void checkUnused(RestoreAdmin.Phase phase) throws IOException {
@@ -123,28 +156,6 @@ public final class Restore {
     }
   }
 
-  /** Repeating a finished restore would undo the inserts and deletes that clients made since. */
-  private void checkResumable(int generation, String description) throws IOException {
-    Path file = point.getDirectory().getRestoreFile(generation);
-    String started = Files.exists(file) ? Files.readString(file).strip() : "none";
-    if (started.endsWith(BackupDirectory.FINISHED_LINE)) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "cannot resume: the restore into generation %d has finished",
-              generation));
-    }
-    if (!started.equals(description)) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "cannot resume (%s); the restore into generation %d that was started is: %s",
-              description,
-              generation,
-              started));
-    }
-  }
-
   /** A tombstone is inserted and deleted, so that an import does not revive its key. */
   private void insertRecord(VersionedRecord record) throws IOException {
     byte[] fields = NO_FIELDS;
@@ -159,12 +170,35 @@ public final class Restore {
     Write write =
         Write.replace(fields)
             .withExpiryTime(record.getExpiryTime())
-            .ifRestoring()
             .withMasterSite(selectMasterSite(record));
-    window.submit(record.getKey(), write, fields.length, recordCount + tombstoneCount);
+    window.submit(
+        record.getKey(),
+        isLaterPass ? write.ifRestoringChanges() : write.ifRestoring(),
+        fields.length,
+        recordCount + tombstoneCount);
     if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
       deleteTombstones();
     }
+  }
+
+  private void updateRecord(Key key, FieldChanges changes) throws IOException {
+    recordCount++;
+    List<byte[]> updates = changes.encodeUpdates();
+    for (byte[] update : updates.subList(0, updates.size() - 1)) {
+      submitUpdate(key, update);
+    }
+    if (updates.size() > 1) {
+      window.awaitAll(); // The record has room for the last update only after the removals.
+    }
+    submitUpdate(key, updates.getLast());
+  }
+
+  private void submitUpdate(Key key, byte[] update) throws IOException {
+    window.submit(
+        key,
+        Write.update(update).ifRestoringChanges(),
+        update.length,
+        recordCount + tombstoneCount);
   }
 
   private void countRecord(VersionedRecord record) {

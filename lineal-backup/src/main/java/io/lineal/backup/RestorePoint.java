@@ -1,12 +1,14 @@
 package io.lineal.backup;
 
 import io.lineal.client.VersionedRecord;
+import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a backup holds at one time, or at its end. It needs no cluster. */
@@ -23,6 +25,11 @@ public final class RestorePoint {
   /** Receives each record or tombstone once, with its version in the old cluster. */
   public interface Visitor {
     void visitRecord(VersionedRecord record) throws IOException;
+  }
+
+  /** Receives the changes to a record that precedes the point's first increment. */
+  interface ChangeVisitor {
+    void visitChanges(Key key, FieldChanges changes) throws IOException;
   }
 
   private RestorePoint(
@@ -83,6 +90,33 @@ public final class RestorePoint {
     return matches.getFirst();
   }
 
+  /**
+   * Returns this point without the increments up to {@code appliedNumber}, which is below its own.
+   */
+  RestorePoint skipIncrements(int appliedNumber) throws IOException {
+    if (increments.getFirst().getNumber() > appliedNumber) {
+      throw new IOException(
+          "increment "
+              + increments.getFirst().getNumber()
+              + " is a full one, which does not say what was deleted; restore into a new cluster");
+    }
+    int appliedCount = appliedNumber - increments.getFirst().getNumber() + 1;
+    if (time != null
+        && time.toEpochMilli() < increments.get(appliedCount - 1).manifest().endMillis()) {
+      throw new IOException(
+          "the cluster already has increment " + appliedNumber + ", which ends after " + time);
+    }
+    return new RestorePoint(directory, increments.subList(appliedCount, increments.size()), time);
+  }
+
+  int getIncrementNumber() {
+    return increments.getLast().getNumber();
+  }
+
+  boolean hasTime() {
+    return time != null;
+  }
+
   public void verifyChecksums() throws IOException {
     Increment.verifyChecksums(increments);
   }
@@ -101,14 +135,32 @@ public final class RestorePoint {
   }
 
   void readRecords(Path temporaryDirectory, long bucketBytes, Visitor visitor) throws IOException {
+    readEvents(temporaryDirectory, bucketBytes, visitor, (_, _) -> {});
+  }
+
+  /** Like {@link #readRecords}, for a point that may be from {@link #skipIncrements}. */
+  void readChanges(Path temporaryDirectory, Visitor visitor, ChangeVisitor changeVisitor)
+      throws IOException {
+    readEvents(temporaryDirectory, BUCKET_BYTES, visitor, changeVisitor);
+  }
+
+  private void readEvents(
+      Path temporaryDirectory, long bucketBytes, Visitor visitor, ChangeVisitor changeVisitor)
+      throws IOException {
     for (int first = 0; first < getManifest().partitionCount(); first += GROUP_PARTITION_COUNT) {
       try (Buckets buckets = new Buckets(temporaryDirectory)) {
         for (Path bucket : buckets.splitFiles(listGroupFiles(first), bucketBytes)) {
-          RecordTable table = new RecordTable(time == null ? Long.MAX_VALUE : time.toEpochMilli());
+          RecordTable table =
+              new RecordTable(
+                  time == null ? Long.MAX_VALUE : time.toEpochMilli(),
+                  !increments.getFirst().manifest().isFull());
           EventFile.readEntries(bucket, table::applyEntry);
           Files.delete(bucket);
           for (VersionedRecord record : table.getRecords()) {
             visitor.visitRecord(record);
+          }
+          for (Map.Entry<Key, FieldChanges> changes : table.getBaseChanges().entrySet()) {
+            changeVisitor.visitChanges(changes.getKey(), changes.getValue());
           }
         }
       }

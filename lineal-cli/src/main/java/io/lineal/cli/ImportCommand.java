@@ -75,6 +75,12 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
       description = "Stop once more rows than this are invalid. Default: ${DEFAULT-VALUE}.")
   private long maxRejectedCount;
 
+  @Option(
+      names = "--overwrite",
+      description =
+          "Also replace the records of an earlier import that no client has written since.")
+  private boolean overwrite;
+
   @Override
   int runWith(LinealClient client) throws IOException {
     int defaultSite =
@@ -82,7 +88,10 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
             ? client.getSite()
             : SiteNames.findSite(client.getSiteNames(), masterSite);
     Importer importer =
-        new Importer(client, new Importer.Settings(defaultSite, startLine, maxRejectedCount), this);
+        new Importer(
+            client,
+            new Importer.Settings(defaultSite, startLine, maxRejectedCount, overwrite),
+            this);
     boolean complete;
     try (InputStream input =
         isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {

@@ -35,8 +35,15 @@ final class RestoreCommand extends ClientCommand {
       description = "Restore to the end of this increment, or to a --time within it.")
   private @Nullable Integer incrementNumber;
 
-  @Option(names = "--resume", description = "Continue an interrupted restore.")
+  @Option(
+      names = "--resume",
+      description = "Continue a restore that was interrupted or kept closed.")
   private boolean resume;
+
+  @Option(
+      names = "--keep-closed",
+      description = "Do not open the cluster, so that --resume can apply later increments.")
+  private boolean keepClosed;
 
   @Option(
       names = "--temp-directory",
@@ -53,7 +60,7 @@ final class RestoreCommand extends ClientCommand {
                 client,
                 point,
                 count -> printProgress(() -> String.format(Locale.ROOT, "%,d restored", count)))
-            .restoreRecords(temporaryDirectory, resume);
+            .restoreRecords(temporaryDirectory, resume, keepClosed);
     printResult(
         result,
         List.of(
@@ -64,6 +71,9 @@ final class RestoreCommand extends ClientCommand {
                 result.tombstoneCount(),
                 result.point(),
                 result.generation())));
+    if (keepClosed) {
+      printMessage("Run restore --resume without --keep-closed to open the cluster");
+    }
     if (!point.getMissingSites().isEmpty()) {
       printMessage(
           "lineal: the backup lacks the last writes of "

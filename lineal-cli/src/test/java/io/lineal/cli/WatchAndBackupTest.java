@@ -200,7 +200,9 @@ final class WatchAndBackupTest {
                 _ -> {
                   throw new CancellationException();
                 });
-        assertThatThrownBy(() -> restore.restoreRecords(directory, /* resume= */ false))
+        assertThatThrownBy(
+                () ->
+                    restore.restoreRecords(directory, /* resume= */ false, /* keepClosed= */ false))
             .isInstanceOf(CancellationException.class);
       }
 

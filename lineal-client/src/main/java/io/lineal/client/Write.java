@@ -148,6 +148,19 @@ public final class Write {
     return withCondition(WriteRequest.IF_RESTORING);
   }
 
+  /** Like {@link #ifRestoring}, but the write also changes a present record. */
+  public Write ifRestoringChanges() {
+    return withCondition(WriteRequest.IF_RESTORING_CHANGES);
+  }
+
+  /**
+   * For {@code lineal import}: requires a key that never existed or, if {@code overwrite} is true,
+   * a record that only such writes have changed.
+   */
+  public Write ifImportable(boolean overwrite) {
+    return withCondition(overwrite ? WriteRequest.IF_NEW_OR_IMPORTED : WriteRequest.IF_NEW_IMPORT);
+  }
+
   /**
    * Delays the acknowledgement until {@code count} sites have committed the write. The default is
    * 1, unless the operator has set another.

@@ -273,7 +273,7 @@ public final class PartitionReplica implements Replica {
   }
 
   private static boolean isRestoreWrite(Request request) {
-    return request instanceof WriteRequest write && write.condition() == WriteRequest.IF_RESTORING;
+    return request instanceof WriteRequest write && write.isRestore();
   }
 
   /** A standby may not have applied the end of the restore yet, so only the leader decides. */

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  *        20  u8   1 if the record is present; 0 for a tombstone or a key that never existed
  *        21  u8   1 if it stands in for a record that this replica's disk has damaged; never sent
  *        22  u8   1 if the record has an expiry time; 2 in a reply that hides an expired record
- *        23  a reserved zero byte
+ *        23  u8   1 if its last write, other than a move, was from {@code lineal import}
  *        24  the fields ({@link FieldsFormat}), only if the record is present
  *            i64  expiry time in milliseconds since 1970, only if the record has one
  * </pre>
@@ -39,6 +39,7 @@ public final class RecordFormat {
   private static final int PRESENT = 20;
   private static final int DAMAGED = 21;
   private static final int EXPIRY_STATE = 22;
+  private static final int IMPORTED = 23;
   private static final byte EXPIRED_REPLY = 2;
 
   private RecordFormat() {}
@@ -73,6 +74,14 @@ public final class RecordFormat {
 
   public static boolean isDamaged(byte[] record, int offset) {
     return record[offset + DAMAGED] != 0;
+  }
+
+  public static boolean isImported(byte[] record) {
+    return record[IMPORTED] != 0;
+  }
+
+  public static void setImported(byte[] record, boolean imported) {
+    record[IMPORTED] = (byte) (imported ? 1 : 0);
   }
 
   public static boolean hasExpiry(byte[] record, int offset) {

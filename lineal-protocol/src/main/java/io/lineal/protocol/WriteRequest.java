@@ -8,8 +8,8 @@ import static io.lineal.protocol.Limits.checkRange;
  * @param writeId T1: 64 unpredictable bits, the same in every attempt of this write
  * @param fields a valid {@link FieldsFormat} encoding, or empty for {@code DELETE} and {@code
  *     MOVE}. The one field of an {@code INCREMENT} has the amount as its value
- * @param condition the expected version, or {@link #UNCONDITIONAL}, {@link #IF_ABSENT}, {@link
- *     #IF_PRESENT} or {@link #IF_RESTORING}
+ * @param condition the expected version, {@link #UNCONDITIONAL}, or one of the {@code IF_}
+ *     constants
  * @param siteCount T5: how many sites must commit the write before it is acknowledged, or {@link
  *     #DEFAULT_SITE_COUNT}
  * @param masterSite the site that masters the record afterwards, or {@link #AUTOMATIC_MASTER}
@@ -32,6 +32,15 @@ public record WriteRequest(
 
   /** W7: marks a restore's write. A delete needs a present record, and others an absent one. */
   public static final long IF_RESTORING = -4;
+
+  /** W7: marks an unconditional write of a restore's later pass. */
+  public static final long IF_RESTORING_CHANGES = -5;
+
+  /** Needs version 0, and marks the record as {@linkplain RecordFormat#isImported imported}. */
+  public static final long IF_NEW_IMPORT = -6;
+
+  /** Like {@link #IF_NEW_IMPORT}, but an imported record meets it too. */
+  public static final long IF_NEW_OR_IMPORTED = -7;
 
   public static final int AUTOMATIC_MASTER = -1;
 
@@ -62,11 +71,22 @@ public record WriteRequest(
         ExpiryChange.DEFAULT);
   }
 
+  /** Evaluates the condition for a record that is not marked as imported. */
   public boolean isConditionMet(long version, boolean present) {
     return condition == UNCONDITIONAL
         || condition == version
         || condition == (present ? IF_PRESENT : IF_ABSENT)
-        || (condition == IF_RESTORING && present == (operation == Operation.DELETE));
+        || (condition == IF_RESTORING && present == (operation == Operation.DELETE))
+        || condition == IF_RESTORING_CHANGES
+        || (isImport() && version == 0);
+  }
+
+  public boolean isRestore() {
+    return condition == IF_RESTORING || condition == IF_RESTORING_CHANGES;
+  }
+
+  public boolean isImport() {
+    return condition == IF_NEW_IMPORT || condition == IF_NEW_OR_IMPORTED;
   }
 
   /**
@@ -111,7 +131,7 @@ public record WriteRequest(
    * @throws IllegalArgumentException if it is malformed or exceeds a limit
    */
   public void validate(int clusterSiteCount) {
-    checkRange("condition", condition, IF_RESTORING, Long.MAX_VALUE);
+    checkRange("condition", condition, IF_NEW_OR_IMPORTED, Long.MAX_VALUE);
     checkRange("siteCount", siteCount, 0, clusterSiteCount);
     int minMasterSite = operation == Operation.MOVE ? 0 : AUTOMATIC_MASTER;
     checkRange("masterSite", masterSite, minMasterSite, clusterSiteCount - 1);

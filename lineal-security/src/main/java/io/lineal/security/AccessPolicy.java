@@ -182,7 +182,10 @@ public final class AccessPolicy {
 
   /** The decision never depends on the stored record, so a refusal reveals nothing about it. */
   private void checkFields(WriteRequest write) {
-    boolean createsOnly = write.condition() == WriteRequest.IF_ABSENT || write.condition() == 0;
+    boolean createsOnly =
+        write.condition() == WriteRequest.IF_ABSENT
+            || write.condition() == 0
+            || write.condition() == WriteRequest.IF_NEW_IMPORT;
     if (write.operation() == Operation.DELETE
         || (write.operation() == Operation.REPLACE && !createsOnly)) {
       throw createRefusal("cannot replace or delete a record, which would erase excluded fields");

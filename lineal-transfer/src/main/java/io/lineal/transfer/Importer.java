@@ -7,8 +7,8 @@ import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 
 /**
- * Inserts rows through a window of concurrent writes. Each write is conditional on version 0, so an
- * import neither overwrites a live record nor revives a deleted one, and repeating it is harmless.
+ * Inserts rows through a window of concurrent writes. Each write is conditional, so an import
+ * neither undoes a client's write nor revives a deleted record, and repeating it is harmless.
  */
 public final class Importer {
   /**
@@ -17,8 +17,10 @@ public final class Importer {
    * @param defaultMasterSite the master site of rows that name none
    * @param startLine rows that start before this line are ignored
    * @param maxRejectedCount the import stops once more rows than this are invalid
+   * @param overwrite true to replace records that only imports have written
    */
-  public record Settings(int defaultMasterSite, long startLine, long maxRejectedCount) {}
+  public record Settings(
+      int defaultMasterSite, long startLine, long maxRejectedCount, boolean overwrite) {}
 
   /**
    * The rows processed so far.
@@ -101,7 +103,7 @@ public final class Importer {
     Write write =
         Write.replace(fields)
             .withExpiryTime(row.expiryTime())
-            .ifVersion(0)
+            .ifImportable(settings.overwrite())
             .withMasterSite(masterSite);
     window.submit(key, write, fields.length, lineNumber);
   }

@@ -215,7 +215,9 @@ final class ImporterTest implements Importer.Listener {
   }
 
   private Importer.Progress importRows(RowReader reader, long startLine) throws IOException {
-    Importer importer = new Importer(client, new Importer.Settings(0, startLine, 100), this);
+    Importer importer =
+        new Importer(
+            client, new Importer.Settings(0, startLine, 100, /* overwrite= */ false), this);
     importer.importRows(reader);
     return importer.getProgress();
   }

@@ -109,7 +109,8 @@ final class RestoreScenario {
                             .toString()))
                 .timeout(Limits.MAX_TIMEOUT)
                 .connect()) {
-      new Restore(client, point, _ -> {}).restoreRecords(backupDirectory, /* resume= */ false);
+      new Restore(client, point, _ -> {})
+          .restoreRecords(backupDirectory, /* resume= */ false, /* keepClosed= */ false);
       return SiteRecords.scanSite(client);
     }
   }

@@ -57,7 +57,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     }
     return switch (write.operation()) {
       case UPDATE -> evaluateUpdate(write.fields(), previous);
-      case REPLACE -> createReplacement(write.fields());
+      case REPLACE -> createReplacement(write);
       case DELETE ->
           present
               ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, 0)
@@ -76,7 +76,9 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   static boolean isConditionMet(WriteRequest write, byte[] header) {
     return write.isConditionMet(
-        RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0));
+            RecordFormat.getVersion(header, 0), RecordFormat.isPresent(header, 0))
+        || (write.condition() == WriteRequest.IF_NEW_OR_IMPORTED
+            && RecordFormat.isImported(header));
   }
 
   /** Returns false if {@link #evaluate} reads only the header of the previous record. */
@@ -126,8 +128,10 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     return field.advanceTo(named) ? field : null;
   }
 
-  private static WriteEffect createReplacement(byte[] fields) {
+  private static WriteEffect createReplacement(WriteRequest write) {
+    byte[] fields = write.fields();
     byte[] record = new byte[HEADER_BYTES + fields.length];
+    RecordFormat.setImported(record, write.isImport());
     System.arraycopy(fields, 0, record, HEADER_BYTES, fields.length);
     return new WriteEffect(Status.OK, record, Bytes.EMPTY, 0);
   }
