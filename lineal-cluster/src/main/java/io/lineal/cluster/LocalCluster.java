@@ -196,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
       node = ClusterPlanner.planNode(current, site, role, directory);
-      Ports.checkAvailable(node.name(), node.getAddresses());
+      Ports.checkAvailable(node.name(), node.getAllAddresses());
       ClusterConfig changed = current.withSite(current.getSite(site).withNode(node));
       createMissingCertificates(changed);
       var _ = admin.addNode(node);
@@ -231,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
               current, directory.findNextSiteId(current), Checks.checkName(name), directory);
       ClusterConfig changed = current.withSite(site);
       for (NodeConfig node : site.listNodes()) {
-        Ports.checkAvailable(node.name(), node.getAddresses());
+        Ports.checkAvailable(node.name(), node.getAllAddresses());
       }
       WanControl wan = getWan();
       createMissingCertificates(changed);

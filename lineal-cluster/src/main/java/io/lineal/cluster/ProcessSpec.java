@@ -65,7 +65,7 @@ record ProcessSpec(
           new ProcessSpec(
               node.name(),
               Role.of(node),
-              node.getAddresses(),
+              node.getAllAddresses(),
               cpuPlan.getNodeCpus(),
               JvmOptions.forNode(config, node, machine),
               arguments));

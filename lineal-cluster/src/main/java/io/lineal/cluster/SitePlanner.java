@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Chooses the names and ports of one local site's nodes.
  *
  * @param firstPort the first of the site's {@link #PORT_COUNT} ports: storage nodes first, then
- *     queue nodes
+ *     queue nodes, then the standalone Redis ports of the first storage nodes
  */
 record SitePlanner(
     int site,
@@ -26,6 +26,8 @@ record SitePlanner(
   private static final int NATIVE_AND_HTTP_PORT_COUNT = 2;
   private static final int PORTS_PER_QUEUE_NODE = 5;
   private static final int QUEUE_PORT_OFFSET = 70;
+  private static final int STANDALONE_PORT_OFFSET = 95;
+  private static final int STANDALONE_PORT_COUNT = 3;
 
   static int computeMaxStorageNodeCount(int respPortCount) {
     return QUEUE_PORT_OFFSET / (NATIVE_AND_HTTP_PORT_COUNT + respPortCount);
@@ -59,7 +61,7 @@ record SitePlanner(
         port + 1,
         port + 2,
         respPortCount,
-        directory.getDataDirectory(name));
+        directory.getDataDirectory(name), host, index < STANDALONE_PORT_COUNT ? firstPort + STANDALONE_PORT_OFFSET + index : StorageNodeConfig.NO_PORT);
   }
 
   QueueNodeConfig createQueueNode(int index) {

@@ -143,6 +143,7 @@ final class ConfigReader {
         "http_port",
         "resp_port",
         "resp_port_count",
+        "standalone_resp_port",
         "data_directory");
     int id = section.findValue("id", ConfigReader::parseId).orElseGet(() -> nextDefaultNodeId++);
     StorageNodeConfig node =
@@ -159,7 +160,8 @@ final class ConfigReader {
                     "resp_port_count", createCountParser(StorageNodeConfig.MAX_RESP_PORT_COUNT))
                 .orElse(StorageNodeConfig.DEFAULT_RESP_PORT_COUNT),
             section.getValue("data_directory", text -> resolveDirectory(file, text)),
-            readListenHost(section));
+            readListenHost(section),
+ section.findValue("standalone_resp_port", createCountParser(Address.MAX_PORT)).orElse(StorageNodeConfig.NO_PORT));
     return section.createValidated(() -> validator.addNode(node));
   }
 

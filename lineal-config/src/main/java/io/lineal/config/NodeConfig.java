@@ -22,12 +22,17 @@ public sealed interface NodeConfig permits StorageNodeConfig, QueueNodeConfig {
   /** Returns every address at which the node is reached. */
   List<Address> getAddresses();
 
+  /** Returns {@link #getAddresses}, and those of which other nodes do not know. */
+  default List<Address> getAllAddresses() {
+ return getAddresses();
+}
+
   /** Returns the address that the node binds for {@code advertised}, one of its own. */
   default Address getListenAddress(Address advertised) {
     return new Address(listenHost(), advertised.port());
   }
 
   default List<Address> getListenAddresses() {
-    return getAddresses().stream().map(this::getListenAddress).toList();
+    return getAllAddresses().stream().map(this::getListenAddress).toList();
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -10,6 +11,7 @@ import java.util.stream.Stream;
  *
  * @param id unique in the cluster, and fixed for as long as the node is a member
  * @param respPortCount the number of consecutive Redis ports from {@code respPort}
+ * @param standaloneRespPort the Redis port that forwards every key, or {@link #NO_PORT}. Like {@code listenHost}, it is not part of the placement
  */
 public record StorageNodeConfig(
     int id,
@@ -21,9 +23,10 @@ public record StorageNodeConfig(
     int respPort,
     int respPortCount,
     Path dataDirectory,
-    String listenHost)
+    String listenHost, int standaloneRespPort)
     implements NodeConfig {
 
+  public static final int NO_PORT = 0;
   public static final int MAX_ID = 999_999;
   public static final int MAX_RESP_PORT_COUNT = Settings.MAX_THREADS;
 
@@ -70,7 +73,7 @@ public record StorageNodeConfig(
       int respPort,
       int respPortCount,
       Path dataDirectory) {
-    this(id, site, name, host, nativePort, httpPort, respPort, respPortCount, dataDirectory, host);
+    this(id, site, name, host, nativePort, httpPort, respPort, respPortCount, dataDirectory, host, NO_PORT);
   }
 
   public Address getNativeAddress() {
@@ -89,6 +92,15 @@ public record StorageNodeConfig(
     return IntStream.range(0, respPortCount)
         .mapToObj(index -> new Address(host, respPort + index))
         .toList();
+  }
+
+  public Optional<Address> findStandaloneRespAddress() {
+    return standaloneRespPort == NO_PORT ? Optional.empty() : Optional.of(new Address(host, standaloneRespPort));
+  }
+
+  @Override
+  public List<Address> getAllAddresses() {
+    return Stream.concat(getAddresses().stream(), findStandaloneRespAddress().stream()).toList();
   }
 
   /** Returns the index of the Redis port that the storage thread {@code shard} serves. */

@@ -53,7 +53,7 @@ final class TopologyValidator {
           "host %s of %s contains '_', which TLS does not allow in a name; use an alias or an IP address"
               .formatted(node.host(), owner));
     }
-    for (Address address : node.getAddresses()) {
+    for (Address address : node.getAllAddresses()) {
       claimResource("address " + address, owner);
       checkExposure(address, owner);
       checkExposure(node.getListenAddress(address), owner);

@@ -13,6 +13,8 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import io.lineal.config.Address;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
@@ -61,7 +63,15 @@ public final class Frontend implements AutoCloseable {
             self.getListenAddress(self.getRespAddresses().get(index)).resolveListenAddress(),
             loops.redis().get(index),
             loops.serverChannelClass(),
-            new RedisProtocol(node, index, redisRecords, redis::getConnectionCount));
+            new RedisProtocol(node, index, /* standalone= */ false, redisRecords, redis::getConnectionCount));
+      }
+      Optional<Address> standaloneAddress = self.findStandaloneRespAddress();
+      if (standaloneAddress.isPresent()) {
+        redis.bind(
+            self.getListenAddress(standaloneAddress.get()).resolveListenAddress(),
+            loops.shards(),
+            loops.serverChannelClass(),
+            new RedisProtocol(node, 0, /* standalone= */ true, redisRecords, redis::getConnectionCount));
       }
     } catch (IOException exception) {
       frontend.close();

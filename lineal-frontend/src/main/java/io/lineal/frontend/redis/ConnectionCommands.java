@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 
 /** The commands that clients send when they connect or check a connection. */
-record ConnectionCommands(IntSupplier connectionCount) {
+record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
   /** Clients select features by this number; 7.0 has RESP3 and {@code CLUSTER SHARDS}. */
   private static final String REDIS_VERSION = "7.0.0";
 
@@ -20,7 +20,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
   private static final Map<String, String> SETTINGS = Map.of("SAVE", "", "APPENDONLY", "yes");
 
   void addTo(CommandTable table) {
-    table.addLocal("HELLO", -1, ConnectionCommands::negotiateProtocol);
+    table.addLocal("HELLO", -1, this::negotiateProtocol);
     table.addLocal("CLIENT", -2, ConnectionCommands::runClientSubcommand);
     table.addLocal("CONFIG", -2, ConnectionCommands::getSetting);
     table.addLocal("INFO", -1, _ -> bulk(describeServer()));
@@ -40,7 +40,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
         call -> call.getInteger(1) == 0 ? Reply.OK : Reply.error("ERR only database 0 exists"));
   }
 
-  private static Reply negotiateProtocol(Call call) {
+  private Reply negotiateProtocol(Call call) {
     ConnectionState connection = call.connection();
     if (call.getWordCount() > 1) {
       String version = call.getKeyword(1);
@@ -70,7 +70,7 @@ record ConnectionCommands(IntSupplier connectionCount) {
             Map.entry("version", bulk(REDIS_VERSION)),
             Map.entry("proto", integer(connection.isResp3() ? 3 : 2)),
             Map.entry("id", integer(connection.getId())),
-            Map.entry("mode", bulk("cluster")),
+            Map.entry("mode", bulk(getMode())),
             Map.entry("role", bulk("master")),
             Map.entry("modules", Reply.array())));
   }
@@ -112,13 +112,17 @@ record ConnectionCommands(IntSupplier connectionCount) {
     return Reply.OK;
   }
 
+  private String getMode() {
+ return standalone ? "standalone" : "cluster";
+}
+
   private String describeServer() {
     return String.format(
             Locale.ROOT,
             """
         # Server
         redis_version:%s
-        redis_mode:cluster
+        redis_mode:%s
         server_name:lineal
 
         # Clients
@@ -132,10 +136,10 @@ record ConnectionCommands(IntSupplier connectionCount) {
         master_repl_offset:0
 
         # Cluster
-        cluster_enabled:1
+        cluster_enabled:%d
         """,
             REDIS_VERSION,
-            connectionCount.getAsInt())
+getMode(), connectionCount.getAsInt(), standalone ? 0 : 1)
         .replace("\n", "\r\n");
   }
 }

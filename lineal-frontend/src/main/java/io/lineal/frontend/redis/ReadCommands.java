@@ -27,14 +27,21 @@ record ReadCommands(RecordService records) {
         table,
         "HEXISTS",
         3,
-        (call, record) -> Reply.integer(record.getBytes(call.getBytes(2)) == null ? 0 : 1));
-    addCommand(table, "TYPE", 2, (_, record) -> Reply.status(hasFields(record) ? "hash" : "none"));
+        (call, record) -> Reply.flag(record.getBytes(call.getBytes(2)) != null));
+    addCommand(table, "TYPE", 2, (_, record) -> Reply.status(getTypeName(record)));
     table.addRead("EXISTS", -2, ALL, this::countExisting);
     table.addRead("RECORD.GET", -2, FIRST, this::getRecord);
   }
 
   static boolean hasFields(VersionedRecord record) {
     return countFields(record) > 0;
+  }
+
+  static String getTypeName(VersionedRecord record) {
+    if (!hasFields(record)) {
+      return "none";
+    }
+    return StringCommands.isString(record) ? "string" : "hash";
   }
 
   private void addCommand(
@@ -100,7 +107,7 @@ record ReadCommands(RecordService records) {
     };
   }
 
-  private static int countFields(VersionedRecord record) {
+  static int countFields(VersionedRecord record) {
     return record.isPresent()
         ? FieldsFormat.getCount(record.getEncoding(), RecordFormat.HEADER_BYTES)
         : 0;

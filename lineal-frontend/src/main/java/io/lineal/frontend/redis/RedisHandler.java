@@ -80,7 +80,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     }
     List<Key> keys = command.keys().extract(words);
     for (Key key : keys) {
-      if (key.getSlot() != keys.getFirst().getSlot()) {
+      if (key.getSlot() != keys.getFirst().getSlot() && !slots.isStandalone()) {
         return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
       }
     }

@@ -33,6 +33,10 @@ interface Reply {
     return writer -> writer.writeInteger(value);
   }
 
+  static Reply flag(boolean value) {
+ return integer(value ? 1 : 0);
+}
+
   static Reply bulk(byte[] bytes) {
     return writer -> writer.writeBulk(bytes, 0, bytes.length);
   }

@@ -11,6 +11,7 @@ import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,22 +37,23 @@ final class ScanCommand {
     long cursor = Call.parseInteger(call.getBytes(1), "invalid cursor");
     int count = DEFAULT_COUNT;
     GlobPattern pattern = new GlobPattern(new byte[] {'*'});
-    boolean hashes = true;
+    Predicate<VersionedRecord> typeFilter = ReadCommands::hasFields;
     for (int index = 2; index < call.getWordCount(); index += 2) {
       switch (call.getKeyword(index)) {
         case "COUNT" -> count = parseCount(call.getInteger(index + 1));
         case "MATCH" -> pattern = new GlobPattern(call.getBytes(index + 1));
-        case "TYPE" -> hashes = call.getKeyword(index + 1).equals("HASH");
+        case "TYPE" -> typeFilter = createTypeFilter(call.getKeyword(index + 1));
         default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
       }
     }
     State state = resumeScan(cursor);
     List<Integer> ownerIds = state.ownerIds();
-    ScanPosition position = hashes ? skipForeignSlots(state.position(), ownerIds) : null;
+    ScanPosition position = skipForeignSlots(state.position(), ownerIds);
     if (position == null) {
       return completedFuture(formatReply(0, List.of()));
     }
-    GlobPattern filter = pattern;
+GlobPattern keyPattern = pattern;
+ Predicate<VersionedRecord> filter = typeFilter.and(record -> keyPattern.matches(record.getKey().getBytes()));
     // Matching is quadratic in the worst case, so it stays off the threads that serve records.
     return records
         .scan(call.caller(), position, count)
@@ -73,6 +75,10 @@ final class ScanCommand {
         : new State(ScanPosition.atSlot(0), null);
   }
 
+  private static Predicate<VersionedRecord> createTypeFilter(String typeName) {
+    return record -> ReadCommands.hasFields(record) && ReadCommands.getTypeName(record).equalsIgnoreCase(typeName);
+  }
+
   private static int parseCount(long count) {
     if (count < 1) {
       throw Call.createSyntaxError("COUNT is " + count + "; expected 1 or more");
@@ -80,15 +86,14 @@ final class ScanCommand {
     return (int) Math.min(count, Limits.MAX_MULTI_READ_KEYS);
   }
 
-  private Reply formatPage(RecordPage page, GlobPattern pattern, @Nullable List<Integer> ownerIds) {
+  private Reply formatPage(RecordPage page, Predicate<VersionedRecord> filter, @Nullable List<Integer> ownerIds) {
     List<Reply> keys =
         page.records().stream()
-            .filter(ReadCommands::hasFields)
+            .filter(filter)
             .map(VersionedRecord::getKey)
             .filter(
                 key ->
-                    findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot()
-                        && pattern.matches(key.getBytes()))
+                    findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot())
             .map(key -> Reply.bulk(key.getBytes()))
             .toList();
     ScanPosition next = page.next() == null ? null : skipForeignSlots(page.next(), ownerIds);

@@ -20,12 +20,19 @@ final class SlotMap {
   private final NodeContext node;
   private final Endpoint self;
   private final int partitionCount;
+  private final boolean standalone;
 
-  SlotMap(NodeContext node, int portIndex) {
+  /** If {@code standalone} is true, this endpoint takes every slot. */
+  SlotMap(NodeContext node, int portIndex, boolean standalone) {
+ this.standalone = standalone;
     this.node = node;
     this.self = new Endpoint(node.self(), portIndex);
     this.partitionCount = node.config().partitionCount();
   }
+
+  boolean isStandalone() {
+ return standalone;
+}
 
   Endpoint getSelf() {
     return self;
@@ -75,6 +82,9 @@ final class SlotMap {
   }
 
   private Endpoint getOwner(int slot) {
+ if (standalone) {
+ return self;
+}
     int partition = Slots.getPartition(slot, partitionCount);
     Placement placement = node.view().getPlacement();
     int leaderId = node.view().getLeader(partition);

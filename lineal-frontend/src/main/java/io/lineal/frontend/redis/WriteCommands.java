@@ -43,7 +43,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     Write write = Write.setIfAbsent(call.getBytes(2), call.getBytes(3));
     return records
         .write(call.caller(), call.getKey(), write, null)
-        .thenApply(result -> Reply.integer(result.changed() ? 1 : 0));
+        .thenApply(result -> Reply.flag(result.changed()));
   }
 
   private CompletableFuture<Reply> incrementField(Call call) {
@@ -134,6 +134,8 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
 
   /** Records are independent, so a failure of one delete says nothing about the others. */
   private CompletableFuture<Reply> deleteRecords(Call call) {
+    // NOPERM must mean that no key was deleted.
+ call.keys().forEach(call.caller().policy()::checkKey);
     List<CompletableFuture<WriteResult>> deletes =
         call.keys().stream()
             .distinct()

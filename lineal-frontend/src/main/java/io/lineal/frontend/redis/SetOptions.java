@@ -1,0 +1,51 @@
+package io.lineal.frontend.redis;
+
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.protocol.ExpiryChange;
+
+/** The options of {@code SET}. */
+record SetOptions(boolean ifAbsent, boolean ifPresent, boolean returnsPrevious, ExpiryChange expiry) {
+
+  static SetOptions parse(Call call) {
+    boolean ifAbsent = false;
+    boolean ifPresent = false;
+    boolean returnsPrevious = false;
+    ExpiryChange expiry = ExpiryChange.DEFAULT;
+    for (int index = 3; index < call.getWordCount(); index++) {
+      String keyword = call.getKeyword(index);
+      switch (keyword) {
+        case "NX" -> ifAbsent = true;
+        case "XX" -> ifPresent = true;
+        case "GET" -> returnsPrevious = true;
+        case "KEEPTTL" -> expiry = selectOnlyExpiry(expiry, ExpiryChange.KEEP);
+        default -> {
+          index++;
+          expiry = selectOnlyExpiry(expiry, ExpiryOption.parseName(keyword).parsePositive(call, index));
+        }
+      }
+    }
+    if (ifAbsent && ifPresent) {
+      throw Call.createSyntaxError("NX and XX exclude each other");
+    }
+    return new SetOptions(ifAbsent, ifPresent, returnsPrevious, expiry);
+  }
+
+  boolean isConditionMet(VersionedRecord record) {
+    return record.isPresent() ? !ifAbsent : !ifPresent;
+  }
+
+  Write addCondition(Write write) {
+    if (ifAbsent) {
+      return write.ifAbsent();
+    }
+    return ifPresent ? write.ifPresent() : write;
+  }
+
+  private static ExpiryChange selectOnlyExpiry(ExpiryChange earlier, ExpiryChange later) {
+    if (!earlier.isDefault()) {
+      throw Call.createSyntaxError("expected at most one of EX, PX, EXAT, PXAT and KEEPTTL");
+    }
+    return later;
+  }
+}

@@ -1,0 +1,158 @@
+package io.lineal.frontend.redis;
+
+import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
+import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.lineal.client.ConditionFailedException;
+import io.lineal.client.LinealException;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RefusedException;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.protocol.ExpiryChange;
+import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.Status;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The commands on strings. A string is a record whose only field is {@code _string}. */
+record StringCommands(RecordService records) {
+  private static final byte[] FIELD_NAME = "_string".getBytes(UTF_8);
+  private static final int MAX_EXCHANGE_ATTEMPT_COUNT = 5;
+  private static final Reply WRONG_TYPE =
+      Reply.error("WRONGTYPE the key holds a hash; expected a string");
+
+  void addTo(CommandTable table) {
+    table.addRead("GET", 2, FIRST, call -> readRecord(call).thenApply(StringCommands::formatValue));
+    table.addRead("STRLEN", 2, FIRST, call -> readRecord(call).thenApply(StringCommands::formatLength));
+    table.addRead("MGET", -2, ALL, this::getValues);
+    table.addWrite("SET", -3, FIRST, this::setValue);
+    table.addWrite("SETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.EX));
+    table.addWrite("PSETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.PX));
+    table.addWrite("SETNX", 3, FIRST, call -> tryWrite(call, createWrite(call, 2).ifAbsent()).thenApply(Reply::flag));
+    table.addWrite("GETSET", 3, FIRST, call -> exchangeValue(call, createWrite(call, 2), _ -> true, 1));
+    table.addWrite("GETDEL", 2, FIRST, call -> exchangeValue(call, Write.delete(), VersionedRecord::isPresent, 1));
+    table.addWrite("GETEX", -2, FIRST, this::getAndExpire);
+    table.addWrite("INCR", 2, FIRST, call -> incrementValue(call, 1));
+    table.addWrite("DECR", 2, FIRST, call -> incrementValue(call, -1));
+    table.addWrite("INCRBY", 3, FIRST, call -> incrementValue(call, call.getInteger(2)));
+    table.addWrite("DECRBY", 3, FIRST, this::decrementValue);
+  }
+
+  static boolean isString(VersionedRecord record) {
+    return ReadCommands.countFields(record) == 1 && record.getBytes(FIELD_NAME) != null;
+  }
+
+  private CompletableFuture<VersionedRecord> readRecord(Call call) {
+    return records.read(call.caller(), call.getKey(), call.readOptions(), null);
+  }
+
+  private CompletableFuture<Reply> getValues(Call call) {
+    List<CompletableFuture<Reply>> values =
+        call.keys().stream()
+            .map(key -> records.read(call.caller(), key, call.readOptions(), null))
+            .map(read -> read.thenApply(record -> isHash(record) ? Reply.NULL : formatValue(record)))
+            .toList();
+    return CompletableFuture.allOf(values.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Reply.array(values.stream().map(CompletableFuture::join).toList()));
+  }
+
+  private CompletableFuture<Reply> setValue(Call call) {
+    SetOptions options = SetOptions.parse(call);
+    Write write = createWrite(call, 2).withExpiry(options.expiry());
+    return options.returnsPrevious()
+        ? exchangeValue(call, write, options::isConditionMet, 1)
+        : tryWrite(call, options.addCondition(write)).thenApply(written -> written ? Reply.OK : Reply.NULL);
+  }
+
+  private CompletableFuture<Reply> setExpiring(Call call, ExpiryOption option) {
+    Write write = createWrite(call, 3).withExpiry(option.parsePositive(call, 2));
+    return records.write(call.caller(), call.getKey(), write, null).thenApply(_ -> Reply.OK);
+  }
+
+  private CompletableFuture<Reply> getAndExpire(Call call) {
+    if (call.getWordCount() == 2) {
+      return readRecord(call).thenApply(StringCommands::formatValue);
+    }
+    boolean persists = call.getKeyword(2).equals("PERSIST");
+    if (call.getWordCount() != (persists ? 3 : 4)) {
+      throw Call.createSyntaxError("expected PERSIST, or EX, PX, EXAT or PXAT with a time");
+    }
+    ExpiryChange change = persists ? ExpiryChange.NEVER : ExpiryOption.parseName(call.getKeyword(2)).parsePositive(call, 3);
+    return exchangeValue(call, Write.expire(change), VersionedRecord::isPresent, 1);
+  }
+
+  /** Returns the value that {@code write} replaces, so that only one GETDEL gets a reset token. */
+  private CompletableFuture<Reply> exchangeValue(
+      Call call, Write write, Predicate<VersionedRecord> needsWrite, int attemptNumber) {
+    if (attemptNumber > MAX_EXCHANGE_ATTEMPT_COUNT) {
+      return completedFuture(
+          new Reply.Refusal("TRYAGAIN the key changed during each of " + MAX_EXCHANGE_ATTEMPT_COUNT + " attempts"));
+    }
+    return records
+        .read(call.caller(), call.getKey(), ReadOptions.LATEST, null)
+        .thenCompose(
+            record -> {
+              CompletableFuture<Reply> value = completedFuture(formatValue(record));
+              if (isHash(record) || !needsWrite.test(record)) {
+                return value;
+              }
+              return tryWrite(call, write.ifVersion(record.getVersion()))
+                  .thenCompose(written -> written ? value : exchangeValue(call, write, needsWrite, attemptNumber + 1));
+            });
+  }
+
+  private CompletableFuture<Reply> decrementValue(Call call) {
+    long amount = call.getInteger(2);
+    if (amount == Long.MIN_VALUE) {
+      throw new IllegalArgumentException("decrement would overflow");
+    }
+    return incrementValue(call, -amount);
+  }
+
+  private CompletableFuture<Reply> incrementValue(Call call, long amount) {
+    return records
+        .write(call.caller(), call.getKey(), Write.increment(FIELD_NAME, amount), null)
+        .thenApply(result -> Reply.integer(result.value()))
+        .exceptionally(
+            failure ->
+                LinealException.unwrap(failure) instanceof RefusedException refusal && refusal.getStatus() == Status.NOT_AN_INTEGER
+                    ? Reply.error("ERR value is not an integer or out of range")
+                    : Errors.toReply(failure));
+  }
+
+  /** The result is false if the condition of {@code write} failed. */
+  private CompletableFuture<Boolean> tryWrite(Call call, Write write) {
+    return records
+        .write(call.caller(), call.getKey(), write, null)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> LinealException.unwrap(failure) instanceof ConditionFailedException ? completedFuture(false) : failedFuture(failure));
+  }
+
+  private static Write createWrite(Call call, int valueIndex) {
+    return Write.replace(new FieldsBuilder().set(FIELD_NAME, call.getBytes(valueIndex)).build());
+  }
+
+  private static boolean isHash(VersionedRecord record) {
+    return ReadCommands.hasFields(record) && record.getBytes(FIELD_NAME) == null;
+  }
+
+  private static Reply formatValue(VersionedRecord record) {
+    byte[] value = record.getBytes(FIELD_NAME);
+    if (value != null) {
+      return Reply.bulk(value);
+    }
+    return ReadCommands.hasFields(record) ? WRONG_TYPE : Reply.NULL;
+  }
+
+  private static Reply formatLength(VersionedRecord record) {
+    byte[] value = record.getBytes(FIELD_NAME);
+    return isHash(record) ? WRONG_TYPE : Reply.integer(value == null ? 0 : value.length);
+  }
+}
