@@ -98,3 +98,14 @@ of warm-up and 10 s measured, alternately on a quiet host, in µs per operation:
 
 **TLS still adds about 50%**, against a goal of 15%. Nearly half of that is in the queue, whose cost hardly depends on the engine. Its
 repair polls use the JDK's sockets, so their handshakes, and the compilation of that code, remain the suspect. Neither side was profiled.
+
+## Rights by key prefix
+
+Filtering the records of a scan is not enough. A page's position is the last key that the replica examined, and a feed's position has the same during a snapshot.
+A session's key is often its secret, so a profile service could have collected them from its cursors.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse scans and feeds to such an identity | Not built. Session stores scan, and a profile service wants its own feed |
+| Encrypt positions | Not built. It needs a key that all sites share, and a new format |
+| **Move a hidden position to just before the next allowed prefix** | Chosen. Such a position has 1 KiB |

@@ -50,7 +50,10 @@ final class RedisCompatibilityTest {
   @AutoClose
   private final LocalCluster cluster =
       LocalCluster.start(
-          ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1).withPartitionCount(2));
+          ClusterOptions.forTemporaryDirectory()
+              .withSiteCount(2)
+              .withQueueNodeCount(1)
+              .withPartitionCount(2));
 
   @TempDir private Path directory;
 
@@ -61,13 +64,17 @@ final class RedisCompatibilityTest {
     List<String> commands = List.of(COMMANDS.strip().split("; |\n", -1));
     Path socket = directory.resolve("socket");
     Process valkey =
-        new ProcessBuilder("valkey-server", "--port", "0", "--save", "", "--unixsocket", socket.toString()).start();
+        new ProcessBuilder(
+                "valkey-server", "--port", "0", "--save", "", "--unixsocket", socket.toString())
+            .start();
     try {
       await().until(() -> Files.exists(socket));
-      List<String> expected = readReplies(startClient(addEchoes(commands), "-s", socket.toString()));
+      List<String> expected =
+          readReplies(startClient(addEchoes(commands), "-s", socket.toString()));
 
       assertThat(expected).hasSizeGreaterThan(2 * commands.size());
-      assertThat(readReplies(startClient(addEchoes(commands), "-p", getPort(0)))).containsExactlyElementsOf(expected);
+      assertThat(readReplies(startClient(addEchoes(commands), "-p", getPort(0))))
+          .containsExactlyElementsOf(expected);
     } finally {
       valkey.destroyForcibly();
     }
@@ -78,12 +85,15 @@ final class RedisCompatibilityTest {
     List<String> keys = IntStream.range(0, 30).mapToObj(index -> "token" + index).toList();
     List<String> writes = keys.stream().map(key -> "SET " + key + " " + key).toList();
     assertThat(readReplies(startClient(writes, "-p", getPort(0)))).containsOnly("OK");
-    Process scan = new ProcessBuilder("redis-cli", "-p", getPort(0), "--scan", "--pattern", "token*").start();
+    Process scan =
+        new ProcessBuilder("redis-cli", "-p", getPort(0), "--scan", "--pattern", "token*").start();
     assertThat(readReplies(scan)).containsExactlyInAnyOrderElementsOf(keys);
 
     List<Process> clients = new ArrayList<>();
     for (int nodeIndex = 0; nodeIndex < 4; nodeIndex++) {
-      clients.add(startClient(keys.stream().map(key -> "GETDEL " + key).toList(), "-p", getPort(nodeIndex)));
+      clients.add(
+          startClient(
+              keys.stream().map(key -> "GETDEL " + key).toList(), "-p", getPort(nodeIndex)));
     }
 
     assertThat(clients.stream().flatMap(client -> readReplies(client).stream()))
@@ -92,7 +102,8 @@ final class RedisCompatibilityTest {
   }
 
   private String getPort(int nodeIndex) {
-    return Integer.toString(cluster.getConfig().getStorageNodes().get(nodeIndex).standaloneRespPort());
+    return Integer.toString(
+        cluster.getConfig().getStorageNodes().get(nodeIndex).standaloneRespPort());
   }
 
   /** Labels each reply, so that a difference names its command. */
@@ -100,9 +111,12 @@ final class RedisCompatibilityTest {
     return commands.stream().map(command -> "ECHO '" + command + "'\n" + command).toList();
   }
 
-  private Process startClient(List<String> commands, String option, String address) throws IOException {
+  private Process startClient(List<String> commands, String option, String address)
+      throws IOException {
     Path input = Files.write(Files.createTempFile(directory, "commands", null), commands);
-    return new ProcessBuilder("redis-cli", "--no-raw", option, address).redirectInput(input.toFile()).start();
+    return new ProcessBuilder("redis-cli", "--no-raw", option, address)
+        .redirectInput(input.toFile())
+        .start();
   }
 
   /** Omits the text after an error's code, and the duration that follows a slow reply. */

@@ -37,9 +37,15 @@ final class SessionFrameworksTest {
   @AutoClose
   private final LocalCluster cluster =
       LocalCluster.start(
-          ClusterOptions.forTemporaryDirectory().withSiteCount(2).withQueueNodeCount(1).withPartitionCount(2));
+          ClusterOptions.forTemporaryDirectory()
+              .withSiteCount(2)
+              .withQueueNodeCount(1)
+              .withPartitionCount(2));
 
-  @AutoClose private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  @AutoClose
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
   private final List<Process> processes = new ArrayList<>();
   private final List<Service> services = new ArrayList<>();
 
@@ -57,7 +63,9 @@ final class SessionFrameworksTest {
     for (String framework : FRAMEWORKS) {
       services.add(new Service(framework, startServer(framework, 0), startServer(framework, 1)));
     }
-    await().atMost(Duration.ofMinutes(1)).until(() -> cluster.findLeader(0, 0).equals(Optional.of(victim.name())));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.findLeader(0, 0).equals(Optional.of(victim.name())));
     List<Session> lasting = createSessions(Duration.ofHours(1));
     List<Session> expiring = createSessions(SHORT_LIFETIME);
 
@@ -71,7 +79,8 @@ final class SessionFrameworksTest {
     }
     for (Session session : lasting) {
       assertUserAtBothSites(session, session.user());
-      assertThat(sendRequest(session.service().remotePort(), "/logout", session.cookie()).body()).isEqualTo("ok");
+      assertThat(sendRequest(session.service().remotePort(), "/logout", session.cookie()).body())
+          .isEqualTo("ok");
       assertUserAtBothSites(session, "none");
     }
   }
@@ -81,7 +90,8 @@ final class SessionFrameworksTest {
     for (int index = 0; index < SESSION_COUNT; index++) {
       for (Service service : services) {
         String user = "user" + index;
-        HttpResponse<String> response = sendRequest(service.port(), "/login/" + user + "/" + lifetime.toSeconds(), "");
+        HttpResponse<String> response =
+            sendRequest(service.port(), "/login/" + user + "/" + lifetime.toSeconds(), "");
         String cookie = response.headers().firstValue("Set-Cookie").orElseThrow();
         sessions.add(new Session(service, user, cookie.replaceFirst(";.*", "")));
       }
@@ -89,14 +99,21 @@ final class SessionFrameworksTest {
     return sessions;
   }
 
-  private void assertUserAtBothSites(Session session, String expected) throws IOException, InterruptedException {
+  private void assertUserAtBothSites(Session session, String expected)
+      throws IOException, InterruptedException {
     for (int port : List.of(session.service().port(), session.service().remotePort())) {
-      assertThat(sendRequest(port, "/user", session.cookie()).body()).as(session.service().framework()).isEqualTo(expected);
+      assertThat(sendRequest(port, "/user", session.cookie()).body())
+          .as(session.service().framework())
+          .isEqualTo(expected);
     }
   }
 
-  private HttpResponse<String> sendRequest(int port, String path, String cookie) throws IOException, InterruptedException {
-    HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).header("Cookie", cookie).build();
+  private HttpResponse<String> sendRequest(int port, String path, String cookie)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .header("Cookie", cookie)
+            .build();
     HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return response;
@@ -104,12 +121,14 @@ final class SessionFrameworksTest {
 
   /** Connects a server to the node that does not lead partition 0, and returns its HTTP port. */
   private int startServer(String framework, int site) throws IOException {
-    String redisPort = Integer.toString(cluster.getConfig().getReplicas(site, 0).getLast().standaloneRespPort());
+    String redisPort =
+        Integer.toString(cluster.getConfig().getReplicas(site, 0).getLast().standaloneRespPort());
     List<String> command =
         framework.equals("flask-session")
             ? List.of("python3", "src/test/python/session_server.py", redisPort)
             : List.of("node", "src/test/js/session-server.cjs", framework, redisPort);
-    Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     processes.add(process);
     String line = process.inputReader(UTF_8).readLine();
     assertThat(line).as("the port of " + framework).isNotNull();

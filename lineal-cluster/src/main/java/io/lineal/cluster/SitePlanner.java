@@ -61,7 +61,11 @@ record SitePlanner(
         port + 1,
         port + 2,
         respPortCount,
-        directory.getDataDirectory(name), host, index < STANDALONE_PORT_COUNT ? firstPort + STANDALONE_PORT_OFFSET + index : StorageNodeConfig.NO_PORT);
+        directory.getDataDirectory(name),
+        host,
+        index < STANDALONE_PORT_COUNT
+            ? firstPort + STANDALONE_PORT_OFFSET + index
+            : StorageNodeConfig.NO_PORT);
   }
 
   QueueNodeConfig createQueueNode(int index) {

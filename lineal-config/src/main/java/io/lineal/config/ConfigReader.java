@@ -161,7 +161,9 @@ final class ConfigReader {
                 .orElse(StorageNodeConfig.DEFAULT_RESP_PORT_COUNT),
             section.getValue("data_directory", text -> resolveDirectory(file, text)),
             readListenHost(section),
- section.findValue("standalone_resp_port", createCountParser(Address.MAX_PORT)).orElse(StorageNodeConfig.NO_PORT));
+            section
+                .findValue("standalone_resp_port", createCountParser(Address.MAX_PORT))
+                .orElse(StorageNodeConfig.NO_PORT));
     return section.createValidated(() -> validator.addNode(node));
   }
 

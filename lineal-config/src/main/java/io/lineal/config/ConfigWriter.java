@@ -44,7 +44,8 @@ final class ConfigWriter {
       appendValue("http_port", node.httpPort());
       appendValue("resp_port", node.respPort());
       appendValue("resp_port_count", node.respPortCount());
- node.findStandaloneRespAddress().ifPresent(address -> appendValue("standalone_resp_port", address.port()));
+      node.findStandaloneRespAddress()
+          .ifPresent(address -> appendValue("standalone_resp_port", address.port()));
     }
     for (QueueNodeConfig node : site.queueNodes()) {
       appendNode("queue_nodes", node);

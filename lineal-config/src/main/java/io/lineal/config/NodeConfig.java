@@ -24,8 +24,8 @@ public sealed interface NodeConfig permits StorageNodeConfig, QueueNodeConfig {
 
   /** Returns {@link #getAddresses}, and those of which other nodes do not know. */
   default List<Address> getAllAddresses() {
- return getAddresses();
-}
+    return getAddresses();
+  }
 
   /** Returns the address that the node binds for {@code advertised}, one of its own. */
   default Address getListenAddress(Address advertised) {

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  *
  * @param id unique in the cluster, and fixed for as long as the node is a member
  * @param respPortCount the number of consecutive Redis ports from {@code respPort}
- * @param standaloneRespPort the Redis port that forwards every key, or {@link #NO_PORT}. Like {@code listenHost}, it is not part of the placement
+ * @param standaloneRespPort the Redis port that forwards every key, or {@link #NO_PORT}. Like
+ *     {@code listenHost}, it is not part of the placement
  */
 public record StorageNodeConfig(
     int id,
@@ -23,7 +24,8 @@ public record StorageNodeConfig(
     int respPort,
     int respPortCount,
     Path dataDirectory,
-    String listenHost, int standaloneRespPort)
+    String listenHost,
+    int standaloneRespPort)
     implements NodeConfig {
 
   public static final int NO_PORT = 0;
@@ -73,7 +75,18 @@ public record StorageNodeConfig(
       int respPort,
       int respPortCount,
       Path dataDirectory) {
-    this(id, site, name, host, nativePort, httpPort, respPort, respPortCount, dataDirectory, host, NO_PORT);
+    this(
+        id,
+        site,
+        name,
+        host,
+        nativePort,
+        httpPort,
+        respPort,
+        respPortCount,
+        dataDirectory,
+        host,
+        NO_PORT);
   }
 
   public Address getNativeAddress() {
@@ -95,7 +108,9 @@ public record StorageNodeConfig(
   }
 
   public Optional<Address> findStandaloneRespAddress() {
-    return standaloneRespPort == NO_PORT ? Optional.empty() : Optional.of(new Address(host, standaloneRespPort));
+    return standaloneRespPort == NO_PORT
+        ? Optional.empty()
+        : Optional.of(new Address(host, standaloneRespPort));
   }
 
   @Override

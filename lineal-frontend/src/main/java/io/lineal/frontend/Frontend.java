@@ -1,5 +1,6 @@
 package io.lineal.frontend;
 
+import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.http.HttpProtocol;
@@ -14,7 +15,6 @@ import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import io.lineal.config.Address;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
@@ -63,7 +63,8 @@ public final class Frontend implements AutoCloseable {
             self.getListenAddress(self.getRespAddresses().get(index)).resolveListenAddress(),
             loops.redis().get(index),
             loops.serverChannelClass(),
-            new RedisProtocol(node, index, /* standalone= */ false, redisRecords, redis::getConnectionCount));
+            new RedisProtocol(
+                node, index, /* standalone= */ false, redisRecords, redis::getConnectionCount));
       }
       Optional<Address> standaloneAddress = self.findStandaloneRespAddress();
       if (standaloneAddress.isPresent()) {
@@ -71,7 +72,8 @@ public final class Frontend implements AutoCloseable {
             self.getListenAddress(standaloneAddress.get()).resolveListenAddress(),
             loops.shards(),
             loops.serverChannelClass(),
-            new RedisProtocol(node, 0, /* standalone= */ true, redisRecords, redis::getConnectionCount));
+            new RedisProtocol(
+                node, 0, /* standalone= */ true, redisRecords, redis::getConnectionCount));
       }
     } catch (IOException exception) {
       frontend.close();

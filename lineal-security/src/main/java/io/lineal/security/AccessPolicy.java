@@ -174,7 +174,7 @@ public final class AccessPolicy {
     return RecordFormat.selectFields(record, field -> !isExcluded(field));
   }
 
-  private void checkKey(Key key) {
+  public void checkKey(Key key) {
     if (!keyScope.contains(key)) {
       throw createRefusal("has no right to this key, which lacks its key prefixes");
     }

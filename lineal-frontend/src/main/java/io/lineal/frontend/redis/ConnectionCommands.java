@@ -113,8 +113,8 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
   }
 
   private String getMode() {
- return standalone ? "standalone" : "cluster";
-}
+    return standalone ? "standalone" : "cluster";
+  }
 
   private String describeServer() {
     return String.format(
@@ -139,7 +139,9 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
         cluster_enabled:%d
         """,
             REDIS_VERSION,
-getMode(), connectionCount.getAsInt(), standalone ? 0 : 1)
+            getMode(),
+            connectionCount.getAsInt(),
+            standalone ? 0 : 1)
         .replace("\n", "\r\n");
   }
 }

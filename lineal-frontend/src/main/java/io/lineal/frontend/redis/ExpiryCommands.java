@@ -25,7 +25,11 @@ record ExpiryCommands(RecordService records) {
   }
 
   private void addPair(CommandTable table, String writeName, String readName, ExpiryOption option) {
-    table.addWrite(writeName, -3, FIRST, call -> changeExpiry(call, option.parseTime(call, 2).onlyIf(parseCondition(call))));
+    table.addWrite(
+        writeName,
+        -3,
+        FIRST,
+        call -> changeExpiry(call, option.parseTime(call, 2).onlyIf(parseCondition(call))));
     table.addRead(
         readName,
         2,
@@ -43,7 +47,12 @@ record ExpiryCommands(RecordService records) {
   }
 
   private static Condition parseCondition(Call call) {
-    String options = call.getWordsFrom(3).stream().map(Call::toKeyword).distinct().sorted().collect(joining(" "));
+    String options =
+        call.getWordsFrom(3).stream()
+            .map(Call::toKeyword)
+            .distinct()
+            .sorted()
+            .collect(joining(" "));
     return switch (options) {
       case "" -> Condition.ALWAYS;
       case "NX" -> Condition.UNSET;

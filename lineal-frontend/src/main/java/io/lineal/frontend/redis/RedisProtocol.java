@@ -10,7 +10,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Presents a site as a Redis Cluster or, if it is standalone, as one Redis server, on one port. docs/redis.md describes it. */
+/**
+ * Presents a site as a Redis Cluster or, if it is standalone, as one Redis server, on one port.
+ * docs/redis.md describes it.
+ */
 public final class RedisProtocol implements Listener.Protocol {
   private final CommandTable commands = new CommandTable();
   private final AtomicLong lastConnectionId = new AtomicLong();
@@ -20,7 +23,11 @@ public final class RedisProtocol implements Listener.Protocol {
   private final boolean readsLatest;
 
   public RedisProtocol(
-      NodeContext node, int portIndex, boolean standalone, RecordService records, IntSupplier connectionCount) {
+      NodeContext node,
+      int portIndex,
+      boolean standalone,
+      RecordService records,
+      IntSupplier connectionCount) {
     slots = new SlotMap(node, portIndex, standalone);
     authenticator = node.security() == null ? null : node.security().authenticator();
     this.records = records;
@@ -28,11 +35,11 @@ public final class RedisProtocol implements Listener.Protocol {
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node::countSites).addTo(commands);
     new ScanCommand(records, slots).addTo(commands);
-new StringCommands(records).addTo(commands);
-new ExpiryCommands(records).addTo(commands);
- if (!standalone) {
- new ClusterCommands(node, slots).addTo(commands);
-}
+    new StringCommands(records).addTo(commands);
+    new ExpiryCommands(records).addTo(commands);
+    if (!standalone) {
+      new ClusterCommands(node, slots).addTo(commands);
+    }
     new ConnectionCommands(connectionCount, standalone).addTo(commands);
   }
 

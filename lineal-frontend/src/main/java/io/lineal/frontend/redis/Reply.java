@@ -34,8 +34,8 @@ interface Reply {
   }
 
   static Reply flag(boolean value) {
- return integer(value ? 1 : 0);
-}
+    return integer(value ? 1 : 0);
+  }
 
   static Reply bulk(byte[] bytes) {
     return writer -> writer.writeBulk(bytes, 0, bytes.length);

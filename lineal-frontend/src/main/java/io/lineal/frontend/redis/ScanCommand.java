@@ -52,8 +52,9 @@ final class ScanCommand {
     if (position == null) {
       return completedFuture(formatReply(0, List.of()));
     }
-GlobPattern keyPattern = pattern;
- Predicate<VersionedRecord> filter = typeFilter.and(record -> keyPattern.matches(record.getKey().getBytes()));
+    GlobPattern keyPattern = pattern;
+    Predicate<VersionedRecord> filter =
+        typeFilter.and(record -> keyPattern.matches(record.getKey().getBytes()));
     // Matching is quadratic in the worst case, so it stays off the threads that serve records.
     return records
         .scan(call.caller(), position, count)
@@ -76,7 +77,9 @@ GlobPattern keyPattern = pattern;
   }
 
   private static Predicate<VersionedRecord> createTypeFilter(String typeName) {
-    return record -> ReadCommands.hasFields(record) && ReadCommands.getTypeName(record).equalsIgnoreCase(typeName);
+    return record ->
+        ReadCommands.hasFields(record)
+            && ReadCommands.getTypeName(record).equalsIgnoreCase(typeName);
   }
 
   private static int parseCount(long count) {
@@ -86,14 +89,13 @@ GlobPattern keyPattern = pattern;
     return (int) Math.min(count, Limits.MAX_MULTI_READ_KEYS);
   }
 
-  private Reply formatPage(RecordPage page, Predicate<VersionedRecord> filter, @Nullable List<Integer> ownerIds) {
+  private Reply formatPage(
+      RecordPage page, Predicate<VersionedRecord> filter, @Nullable List<Integer> ownerIds) {
     List<Reply> keys =
         page.records().stream()
             .filter(filter)
             .map(VersionedRecord::getKey)
-            .filter(
-                key ->
-                    findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot())
+            .filter(key -> findCoveredSlot(key.getSlot(), ownerIds) == key.getSlot())
             .map(key -> Reply.bulk(key.getBytes()))
             .toList();
     ScanPosition next = page.next() == null ? null : skipForeignSlots(page.next(), ownerIds);

@@ -5,7 +5,8 @@ import io.lineal.client.Write;
 import io.lineal.protocol.ExpiryChange;
 
 /** The options of {@code SET}. */
-record SetOptions(boolean ifAbsent, boolean ifPresent, boolean returnsPrevious, ExpiryChange expiry) {
+record SetOptions(
+    boolean ifAbsent, boolean ifPresent, boolean returnsPrevious, ExpiryChange expiry) {
 
   static SetOptions parse(Call call) {
     boolean ifAbsent = false;
@@ -21,7 +22,8 @@ record SetOptions(boolean ifAbsent, boolean ifPresent, boolean returnsPrevious, 
         case "KEEPTTL" -> expiry = selectOnlyExpiry(expiry, ExpiryChange.KEEP);
         default -> {
           index++;
-          expiry = selectOnlyExpiry(expiry, ExpiryOption.parseName(keyword).parsePositive(call, index));
+          expiry =
+              selectOnlyExpiry(expiry, ExpiryOption.parseName(keyword).parsePositive(call, index));
         }
       }
     }

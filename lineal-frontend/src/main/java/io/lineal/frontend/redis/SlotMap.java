@@ -24,15 +24,15 @@ final class SlotMap {
 
   /** If {@code standalone} is true, this endpoint takes every slot. */
   SlotMap(NodeContext node, int portIndex, boolean standalone) {
- this.standalone = standalone;
+    this.standalone = standalone;
     this.node = node;
     this.self = new Endpoint(node.self(), portIndex);
     this.partitionCount = node.config().partitionCount();
   }
 
   boolean isStandalone() {
- return standalone;
-}
+    return standalone;
+  }
 
   Endpoint getSelf() {
     return self;
@@ -82,9 +82,9 @@ final class SlotMap {
   }
 
   private Endpoint getOwner(int slot) {
- if (standalone) {
- return self;
-}
+    if (standalone) {
+      return self;
+    }
     int partition = Slots.getPartition(slot, partitionCount);
     Placement placement = node.view().getPlacement();
     int leaderId = node.view().getLeader(partition);

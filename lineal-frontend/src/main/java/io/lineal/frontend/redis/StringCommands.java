@@ -29,14 +29,24 @@ record StringCommands(RecordService records) {
 
   void addTo(CommandTable table) {
     table.addRead("GET", 2, FIRST, call -> readRecord(call).thenApply(StringCommands::formatValue));
-    table.addRead("STRLEN", 2, FIRST, call -> readRecord(call).thenApply(StringCommands::formatLength));
+    table.addRead(
+        "STRLEN", 2, FIRST, call -> readRecord(call).thenApply(StringCommands::formatLength));
     table.addRead("MGET", -2, ALL, this::getValues);
     table.addWrite("SET", -3, FIRST, this::setValue);
     table.addWrite("SETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.EX));
     table.addWrite("PSETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.PX));
-    table.addWrite("SETNX", 3, FIRST, call -> tryWrite(call, createWrite(call, 2).ifAbsent()).thenApply(Reply::flag));
-    table.addWrite("GETSET", 3, FIRST, call -> exchangeValue(call, createWrite(call, 2), _ -> true, 1));
-    table.addWrite("GETDEL", 2, FIRST, call -> exchangeValue(call, Write.delete(), VersionedRecord::isPresent, 1));
+    table.addWrite(
+        "SETNX",
+        3,
+        FIRST,
+        call -> tryWrite(call, createWrite(call, 2).ifAbsent()).thenApply(Reply::flag));
+    table.addWrite(
+        "GETSET", 3, FIRST, call -> exchangeValue(call, createWrite(call, 2), _ -> true, 1));
+    table.addWrite(
+        "GETDEL",
+        2,
+        FIRST,
+        call -> exchangeValue(call, Write.delete(), VersionedRecord::isPresent, 1));
     table.addWrite("GETEX", -2, FIRST, this::getAndExpire);
     table.addWrite("INCR", 2, FIRST, call -> incrementValue(call, 1));
     table.addWrite("DECR", 2, FIRST, call -> incrementValue(call, -1));
@@ -56,7 +66,8 @@ record StringCommands(RecordService records) {
     List<CompletableFuture<Reply>> values =
         call.keys().stream()
             .map(key -> records.read(call.caller(), key, call.readOptions(), null))
-            .map(read -> read.thenApply(record -> isHash(record) ? Reply.NULL : formatValue(record)))
+            .map(
+                read -> read.thenApply(record -> isHash(record) ? Reply.NULL : formatValue(record)))
             .toList();
     return CompletableFuture.allOf(values.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> Reply.array(values.stream().map(CompletableFuture::join).toList()));
@@ -67,7 +78,8 @@ record StringCommands(RecordService records) {
     Write write = createWrite(call, 2).withExpiry(options.expiry());
     return options.returnsPrevious()
         ? exchangeValue(call, write, options::isConditionMet, 1)
-        : tryWrite(call, options.addCondition(write)).thenApply(written -> written ? Reply.OK : Reply.NULL);
+        : tryWrite(call, options.addCondition(write))
+            .thenApply(written -> written ? Reply.OK : Reply.NULL);
   }
 
   private CompletableFuture<Reply> setExpiring(Call call, ExpiryOption option) {
@@ -83,7 +95,10 @@ record StringCommands(RecordService records) {
     if (call.getWordCount() != (persists ? 3 : 4)) {
       throw Call.createSyntaxError("expected PERSIST, or EX, PX, EXAT or PXAT with a time");
     }
-    ExpiryChange change = persists ? ExpiryChange.NEVER : ExpiryOption.parseName(call.getKeyword(2)).parsePositive(call, 3);
+    ExpiryChange change =
+        persists
+            ? ExpiryChange.NEVER
+            : ExpiryOption.parseName(call.getKeyword(2)).parsePositive(call, 3);
     return exchangeValue(call, Write.expire(change), VersionedRecord::isPresent, 1);
   }
 
@@ -92,7 +107,10 @@ record StringCommands(RecordService records) {
       Call call, Write write, Predicate<VersionedRecord> needsWrite, int attemptNumber) {
     if (attemptNumber > MAX_EXCHANGE_ATTEMPT_COUNT) {
       return completedFuture(
-          new Reply.Refusal("TRYAGAIN the key changed during each of " + MAX_EXCHANGE_ATTEMPT_COUNT + " attempts"));
+          new Reply.Refusal(
+              "TRYAGAIN the key changed during each of "
+                  + MAX_EXCHANGE_ATTEMPT_COUNT
+                  + " attempts"));
     }
     return records
         .read(call.caller(), call.getKey(), ReadOptions.LATEST, null)
@@ -103,7 +121,11 @@ record StringCommands(RecordService records) {
                 return value;
               }
               return tryWrite(call, write.ifVersion(record.getVersion()))
-                  .thenCompose(written -> written ? value : exchangeValue(call, write, needsWrite, attemptNumber + 1));
+                  .thenCompose(
+                      written ->
+                          written
+                              ? value
+                              : exchangeValue(call, write, needsWrite, attemptNumber + 1));
             });
   }
 
@@ -121,7 +143,8 @@ record StringCommands(RecordService records) {
         .thenApply(result -> Reply.integer(result.value()))
         .exceptionally(
             failure ->
-                LinealException.unwrap(failure) instanceof RefusedException refusal && refusal.getStatus() == Status.NOT_AN_INTEGER
+                LinealException.unwrap(failure) instanceof RefusedException refusal
+                        && refusal.getStatus() == Status.NOT_AN_INTEGER
                     ? Reply.error("ERR value is not an integer or out of range")
                     : Errors.toReply(failure));
   }
@@ -132,7 +155,10 @@ record StringCommands(RecordService records) {
         .write(call.caller(), call.getKey(), write, null)
         .thenApply(_ -> true)
         .exceptionallyCompose(
-            failure -> LinealException.unwrap(failure) instanceof ConditionFailedException ? completedFuture(false) : failedFuture(failure));
+            failure ->
+                LinealException.unwrap(failure) instanceof ConditionFailedException
+                    ? completedFuture(false)
+                    : failedFuture(failure));
   }
 
   private static Write createWrite(Call call, int valueIndex) {

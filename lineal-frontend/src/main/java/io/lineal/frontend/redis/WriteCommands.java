@@ -135,7 +135,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   /** Records are independent, so a failure of one delete says nothing about the others. */
   private CompletableFuture<Reply> deleteRecords(Call call) {
     // NOPERM must mean that no key was deleted.
- call.keys().forEach(call.caller().policy()::checkKey);
+    call.keys().forEach(call.caller().policy()::checkKey);
     List<CompletableFuture<WriteResult>> deletes =
         call.keys().stream()
             .distinct()
