@@ -58,8 +58,10 @@ final class MonitoringTest {
 
   @BeforeEach
   void restoreCluster() throws IOException {
-    if (!cluster.isRunning(QUEUE_NODE)) {
-      cluster.startNode(QUEUE_NODE);
+    for (String name : List.of(QUEUE_NODE, node.name())) {
+      if (!cluster.isRunning(name)) {
+        cluster.startNode(name);
+      }
     }
     cluster.waitUntilReady(TIMEOUT);
   }
@@ -122,6 +124,7 @@ final class MonitoringTest {
               .singleElement()
               .asString()
               .contains(QUEUE_NODE, "unreachable");
+          assertThat(readText("#summary")).contains(QUEUE_NODE + " is unreachable");
         });
   }
 
@@ -134,9 +137,67 @@ final class MonitoringTest {
           assertThat(page.readTexts("#queue-nodes td:nth-child(3)"))
               .hasSize(6)
               .containsOnly("ready");
-          assertThat(page.readTagNames(".charts polyline")).hasSize(10);
+          assertThat(page.readTagNames(".charts path")).hasSize(10);
         });
-    assertThat(page.readConsole()).noneMatch(message -> message.contains("status.js"));
+    assertThat(page.readConsole()).noneMatch(message -> message.contains(".js"));
+  }
+
+  @Test
+  void cutOffSiteIsNamedAndItsValuesAreUnknown() throws IOException {
+    client.writeAsync(Key.of("remote"), Write.update(Map.of("a", "1")).withMasterSite(1)).join();
+    cluster.getWan().cutSite(1);
+    try {
+      waitUntilAsserted(
+          () -> {
+            assertThat(readText("#summary"))
+                .contains("us-west does not reach us-east", "no node of us-east answers");
+            assertThat(page.readTexts("figure li:nth-child(2)")).hasSize(5).containsOnly("unknown");
+            assertThat(readText("#lag-values li:first-child")).matches("[1-9][0-9,]+");
+            assertThat(readText("#lag-matrix"))
+                .contains("messages unknown")
+                .doesNotContain("0 messages");
+            assertThat(readText("#queue-nodes tr:last-child")).contains("us-east", "unknown");
+          });
+      waitForLookup("remote", "present (the master is silent");
+    } finally {
+      cluster.getWan().heal();
+    }
+    waitUntilAsserted(
+        () -> assertThat(readText("#summary")).startsWith("All 4 storage nodes ready"));
+  }
+
+  @Test
+  void pageOfADeadNodeShowsNoNodeAsReady() throws IOException {
+    waitUntilAsserted(() -> assertThat(readText("#nodes")).contains("ready"));
+
+    cluster.killNode(node.name());
+
+    waitUntilAsserted(
+        () ->
+            assertThat(readText("body"))
+                .contains("This node does not answer")
+                .doesNotContain("ready"));
+  }
+
+  @Test
+  void lookupTellsMissingPresentAndDeletedKeysApart() {
+    waitForLookup("phases", "missing");
+    client.update("phases", Map.of("a", "1"));
+    waitForLookup("phases", "present,");
+    client.delete("phases");
+    waitForLookup("phases", "deleted");
+  }
+
+  @Test
+  void refreshKeepsTheSelection() {
+    String cell = "#nodes tr:nth-child(2) td:nth-child(2)";
+    waitUntilAsserted(() -> assertThat(readText(cell)).isEqualTo(node.name()));
+    page.selectText(cell);
+
+    await()
+        .atMost(TIMEOUT)
+        .during(Duration.ofSeconds(5))
+        .until(() -> page.readSelection().equals(node.name()));
   }
 
   @ParameterizedTest
@@ -161,6 +222,18 @@ final class MonitoringTest {
         });
     assertThat(page.readTagNames("#location *, #replicas td *")).isEmpty();
     assertThat(page.readTexts("title")).containsExactly("Lineal status");
+  }
+
+  private void waitForLookup(String key, String expected) {
+    waitUntilAsserted(
+        () -> {
+          page.locateKey(key);
+          assertThat(readText("#location")).startsWith(key).contains(expected);
+        });
+  }
+
+  private String readText(String selector) {
+    return String.join("\n", page.readTexts(selector));
   }
 
   /** A write for two sites takes the WAN's round trip, so its latency is well above 1 ms. */

@@ -50,6 +50,15 @@ final class StatusPage implements AutoCloseable {
     return mapElements(selector, "element => element.localName");
   }
 
+  void selectText(String selector) {
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
+  }
+
+  String readSelection() {
+    return String.valueOf(browser.executeScript("return getSelection().toString()"));
+  }
+
   void locateKey(String key) {
     WebElement input = browser.findElement(By.id("key"));
     input.clear();

@@ -24,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Probes, metrics, status, key lookup and the static files. */
 record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor monitor) {
+  private static final String SCRIPT_TYPE = "text/javascript; charset=utf-8";
+
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
@@ -40,7 +42,9 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
             Map.entry("/v1/openapi.yaml", loadFile("openapi.yaml", "application/yaml")),
             Map.entry("/", loadFile("status.html", "text/html; charset=utf-8")),
             Map.entry("/status.css", loadFile("status.css", "text/css; charset=utf-8")),
-            Map.entry("/status.js", loadFile("status.js", "text/javascript; charset=utf-8")));
+            Map.entry("/charts.js", loadFile("charts.js", SCRIPT_TYPE)),
+            Map.entry("/problems.js", loadFile("problems.js", SCRIPT_TYPE)),
+            Map.entry("/status.js", loadFile("status.js", SCRIPT_TYPE)));
     endpoints.forEach((path, endpoint) -> router.addRoute(GET, path, List.of(), endpoint));
   }
 

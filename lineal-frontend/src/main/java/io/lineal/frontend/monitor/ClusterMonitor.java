@@ -46,6 +46,7 @@ public final class ClusterMonitor {
         || (cachedStatus.isDone() && now - cachedStatusNanos > STATUS_CACHE_NANOS)) {
       ObjectNode cluster = MAPPER.createObjectNode();
       cluster.put("name", config.name()).put("partition_count", config.partitionCount());
+      cluster.put("replica_count", config.replicaCount());
       cluster.put("time_millis", System.currentTimeMillis());
       ArrayNode siteNames = cluster.putArray("sites");
       ArrayNode siteIds = cluster.putArray("site_ids");
