@@ -123,9 +123,9 @@ class NativePortTest {
       Map<String, Frame> requestsByCause =
           Map.of(
               "malformed fields", createWrite(client, KEY, new byte[3]),
-              "condition is -5",
+              "condition is -8",
                   new WriteFrame(
-                      new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -5, 1, -1)),
+                      new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -8, 1, -1)),
               "siteCount is 2",
                   new WriteFrame(
                       new WriteRequest(1, KEY, deadline, 1, Operation.UPDATE, FIELDS, -1, 2, -1)),
