@@ -106,7 +106,9 @@ class SiteTakeoverCommandTest extends SiteLossFixture {
         () -> secured.runCommand("site", "status", "--site", "us-west").assertSuccess());
     CommandResult rebuild =
         secured.runCommand("site", "rebuild", "--site", "us-west", "--wait", "4m");
-    assertThat(rebuild.assertSuccess().output()).containsOnlyOnce("may be lost");
+    assertThat(rebuild.assertSuccess().output().lines())
+        .filteredOn(line -> line.contains("may be lost"))
+        .hasSize(cluster.getConfig().partitionCount());
   }
 
   private CommandResult runTakeover(String siteNames) {
