@@ -21,7 +21,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CheckCommandTest {
@@ -57,13 +56,7 @@ final class CheckCommandTest {
     assertShortRunPasses(scenario, 1, 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"site-takeover, 3", "site-replace, 2", "prefix-inserts, 2"})
-  void siteChangeScenarioPasses(String scenario, int siteCount) {
-    assertShortRunPasses(scenario, siteCount, 10);
-  }
-
-  private static void assertShortRunPasses(String scenario, int siteCount, int durationSeconds) {
+  static void assertShortRunPasses(String scenario, int siteCount, int durationSeconds) {
     CommandResult result =
         runCommand(
             "check",
