@@ -78,7 +78,7 @@ public final class SiteAdmin {
 
   public SiteReport fetchReport() throws IOException {
     List<ReplicaStatus> replicas =
-        nodes.fetchStatuses(NodeStatus.class).stream()
+        nodes.fetchStatuses(NodeStatus.class, this::hasAllLeaders).stream()
             .flatMap(node -> node.replicas.stream())
             .toList();
     List<Condition> conditions =
@@ -101,6 +101,16 @@ public final class SiteAdmin {
             .distinct()
             .sorted()
             .toList());
+  }
+
+  private boolean hasAllLeaders(List<NodeStatus> statuses) {
+    return statuses.stream()
+            .flatMap(node -> node.replicas.stream())
+            .filter(ReplicaStatus::leader)
+            .map(ReplicaStatus::partition)
+            .distinct()
+            .count()
+        == client.getAdmin().getPartitionCount();
   }
 
   private void requireOtherSite() throws IOException {

@@ -307,6 +307,7 @@ public final class PartitionReplica implements Replica {
     host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
     host.expiryClock().tick();
+    health.getSiteContacts().forgetSites(partition.state().getMembership().getInactiveSites());
     health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();
     if (role instanceof Leader leader) {

@@ -1,5 +1,6 @@
 package io.lineal.core.health;
 
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Host;
 import io.lineal.protocol.Limits;
@@ -59,6 +60,11 @@ public final class SiteContacts {
         host.broadcast(host.getSite(), ping);
       }
     }
+  }
+
+  /** Stops pinging {@code sites}, so that reaching one of them is no reason to change leaders. */
+  public void forgetSites(SiteSet sites) {
+    leadersBySite.keySet().removeIf(sites::contains);
   }
 
   /** A status names the leader of its site, and reaches standbys too. */

@@ -244,6 +244,7 @@ public final class StandbyFeed {
             status == null ? UNKNOWN : status.generation(),
             pushedPosition,
             status == null ? 0 : status.incarnation(),
-            readyPosition));
+            readyPosition,
+            state.getFenceTimer().getRemainingNanos()));
   }
 }

@@ -29,6 +29,8 @@ public sealed interface Message {
    * @param pushedPosition the last entry pushed in that generation
    * @param standbyIncarnation the start of the standby to which {@code readyPosition} applies
    * @param readyPosition F4: the committed end of the log after that start, or -1 if not known yet
+   * @param fenceWaitNanos T1: the time until no write from before the latest fence in {@code
+   *     applied} can be retried
    */
   record Heartbeat(
       long epoch,
@@ -38,7 +40,8 @@ public sealed interface Message {
       long generation,
       long pushedPosition,
       long standbyIncarnation,
-      long readyPosition)
+      long readyPosition,
+      long fenceWaitNanos)
       implements Message {}
 
   /**

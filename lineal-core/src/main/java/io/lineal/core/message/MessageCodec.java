@@ -225,13 +225,14 @@ public final class MessageCodec {
     output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.expiredPosition());
     output.putLong(heartbeat.generation());
     output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyIncarnation());
-    output.putLong(heartbeat.readyPosition());
+    output.putLong(heartbeat.readyPosition()).putLong(heartbeat.fenceWaitNanos());
   }
 
   private static Heartbeat readHeartbeat(ByteBuffer input) {
     return new Heartbeat(
         input.getLong(),
         Progress.read(input),
+        input.getLong(),
         input.getLong(),
         input.getLong(),
         input.getLong(),

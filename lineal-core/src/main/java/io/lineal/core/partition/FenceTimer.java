@@ -24,6 +24,18 @@ public final class FenceTimer {
     return host.hasReached(retryExpiryNanos);
   }
 
+  public long getRemainingNanos() {
+    return Math.max(retryExpiryNanos - host.getNanos(), 0);
+  }
+
+  /** Shortens the wait of a standby that has learned of the same fence later than its leader. */
+  public void followLeader(Membership leaderMembership, long remainingNanos) {
+    if (leaderMembership.getFirstVersion() == firstVersion
+        && remainingNanos < getRemainingNanos()) {
+      retryExpiryNanos = host.getNanos() + Math.max(remainingNanos, 0);
+    }
+  }
+
   void update(Membership committed) {
     if (committed.getFirstVersion() != firstVersion) {
       firstVersion = committed.getFirstVersion();

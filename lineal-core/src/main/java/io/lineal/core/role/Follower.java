@@ -92,6 +92,10 @@ final class Follower {
 
   void handleHeartbeat(Heartbeat heartbeat) {
     partition.state().getWriteExpiry().raiseTo(heartbeat.expiredPosition());
+    partition
+        .state()
+        .getFenceTimer()
+        .followLeader(heartbeat.applied().membership(), heartbeat.fenceWaitNanos());
     submitCommitted(heartbeat.applied().position());
     lagTimer.update(heartbeat.applied().position(), partition.state().getPosition());
     if (heartbeat.generation() == generation

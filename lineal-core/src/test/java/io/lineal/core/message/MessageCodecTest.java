@@ -58,7 +58,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(2520996165L);
+        .isEqualTo(188523969L);
   }
 
   private List<Message> createMessages() {
@@ -74,6 +74,7 @@ class MessageCodecTest {
                 drawVector(),
                 drawMembership(),
                 drawVector()),
+            drawLong(),
             drawLong(),
             drawLong(),
             drawLong(),
