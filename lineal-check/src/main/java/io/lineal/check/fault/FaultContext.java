@@ -132,13 +132,14 @@ public final class FaultContext {
 
   /** Fails the run if {@code event} does not happen. */
   void waitForEvent(String event, Polling.Condition condition) throws IOException {
-    if (!Polling.waitUntil(NodeFaults.RECOVERY_TIMEOUT, condition)) {
+    waitForEvent(event, NodeFaults.RECOVERY_TIMEOUT, condition);
+  }
+
+  void waitForEvent(String event, Duration timeout, Polling.Condition condition)
+      throws IOException {
+    if (!Polling.waitUntil(timeout, condition)) {
       throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "expected %s within %d s",
-              event,
-              NodeFaults.RECOVERY_TIMEOUT.toSeconds()));
+          String.format(Locale.ROOT, "expected %s within %d s", event, timeout.toSeconds()));
     }
   }
 

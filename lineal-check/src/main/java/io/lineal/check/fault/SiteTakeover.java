@@ -20,6 +20,7 @@ record SiteTakeover(FaultContext context, SiteConfig site) {
   private static final Duration MAX_RANGE_LEAD = Duration.ofSeconds(5);
 
   private static final Duration RETIRED_DURATION = Duration.ofSeconds(3);
+  private static final int MIN_REWRITES_PER_SECOND = 5000;
 
   List<NodeConfig> listNodes() {
     return context.nodes.listNodes(site.id());
@@ -72,6 +73,7 @@ record SiteTakeover(FaultContext context, SiteConfig site) {
         new SiteAdmin(context.endpoints.getClient(context.endpoints.listSiteIds().getFirst()));
     context.waitForEvent(
         "the end of the takeover of " + site.name(),
+        NodeFaults.RECOVERY_TIMEOUT.plusSeconds(context.recordCount / MIN_REWRITES_PER_SECOND),
         () ->
             admin.fetchReport().partitions().stream()
                     .flatMap(partition -> partition.takeovers().stream())
