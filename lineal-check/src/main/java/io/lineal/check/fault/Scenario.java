@@ -38,6 +38,9 @@ public enum Scenario {
   ALTERED_RECORD(
       "Alters one of a million records on disk; verify must find and repair it (one round)",
       AlteredRecordScenario::runRound),
+  EXPIRY(
+      "Lets records expire during failovers, a cut and a restart of all nodes (one round)",
+      ExpiryScenario::runRound),
   RESIZE(
       "Adds three storage nodes, removes them, and replaces a queue node",
       MembershipScenarios::resizeSite),
@@ -248,6 +251,7 @@ public enum Scenario {
           FEED_REBUILD,
           SITE_ADD_REMOVE,
           SITE_REPLACE,
+          EXPIRY,
           PREFIX_INSERTS ->
           true;
       default -> takesSiteOver();
