@@ -3,6 +3,8 @@ package io.lineal.store;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
+import io.lineal.store.disk.DiskReader;
+import io.lineal.store.disk.StoreFile;
 import io.lineal.store.disk.StoreTasks;
 import io.lineal.store.disk.ThreadedReader;
 import io.lineal.store.log.RecordLog;
@@ -30,6 +32,7 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
   final List<Key> damagedKeys = new ArrayList<>();
   final CachedStore store;
   final BlockingStore blocking;
+  boolean inReadBurst;
 
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::index));
@@ -45,8 +48,7 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
       throws IOException {
     this.random = random;
     Executor disk = task -> schedule(drawDiskNanos(), task);
-    StoreTasks tasks =
-        new StoreTasks(this, new ThreadedReader(disk, disk), cause -> failure = cause);
+    StoreTasks tasks = new StoreTasks(this, createReader(disk), cause -> failure = cause);
     RecordLog log = RecordLog.open(directory, SLOTS, SEGMENT_BYTES, pool, tasks, disk);
     store =
         new CachedStore(
@@ -54,6 +56,21 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
     store.setDamageListener(damagedKeys::add);
     store.start();
     blocking = new BlockingStore(store, this::runUntil);
+  }
+
+  private DiskReader createReader(Executor disk) {
+    DiskReader reader = new ThreadedReader(disk, disk);
+    return new DiskReader() {
+      @Override
+      public void read(StoreFile file, long offset, int length, Callback callback) {
+        reader.read(file, offset, length, callback);
+      }
+
+      @Override
+      public boolean isInBurst() {
+        return inReadBurst;
+      }
+    };
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.lineal.store.log;
 import io.lineal.protocol.Key;
 import io.lineal.store.disk.StoreTasks;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -34,6 +33,7 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private final CleaningPolicy policy;
   private final SegmentWalk walk;
   private long stepNanos;
+  private long urgencyNanos;
 
   public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache) {
     this.log = log;
@@ -55,9 +55,12 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   @Override
   public boolean isReady() {
+    boolean inBurst = tasks.isInReadBurst();
+    if (inBurst && tasks.getNanos() - urgencyNanos > POLL_NANOS) {
+      updateUrgency(listCandidates()); // A burst may never end, and dead entries keep accumulating.
+    }
     double urgency = Math.max(policy.getUrgency(), MIN_URGENCY);
-    boolean due =
-        urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !tasks.isInReadBurst();
+    boolean due = urgency * (tasks.getNanos() - stepNanos) > STEP_PERIOD_NANOS && !inBurst;
     boolean ready = log.hasRoom() && (due || urgency > 1);
     if (ready) {
       stepNanos = tasks.getNanos();
@@ -115,16 +118,10 @@ public final class Cleaner implements SegmentWalk.Visitor {
   }
 
   private void cleanNextSegment() {
-    List<Segment> candidates = new ArrayList<>();
     boolean hasRetired = false;
     for (Segment segment : log.getSealedSegments()) {
       segment.retired = segment.durable && segment.getLiveBytes() == 0;
       hasRetired |= segment.retired;
-      if (segment.durable
-          && !segment.retired
-          && (segment.retryNanos == null || tasks.getNanos() - segment.retryNanos > 0)) {
-        candidates.add(segment);
-      }
     }
     long idleNanos = tasks.getNanos() - log.getCommitNanos();
     if (hasRetired && idleNanos > MAX_COMMIT_DELAY_NANOS) {
@@ -132,16 +129,26 @@ public final class Cleaner implements SegmentWalk.Visitor {
     } else if (idleNanos > MAX_SPARE_NANOS) {
       log.deleteSpareFiles();
     }
-    Segment victim =
-        policy.selectVictim(
-            candidates,
-            log.getLiveBytes(),
-            log.getTotalOutdatedBytes(),
-            cache.getDeltaMemoryUsage());
+    List<Segment> candidates = listCandidates();
+    updateUrgency(candidates);
+    Segment victim = policy.selectVictim(candidates, log.getLiveBytes());
     if (victim == null) {
       tasks.schedule(POLL_NANOS, this::cleanNextSegment);
     } else {
       walk.start(victim);
     }
+  }
+
+  private List<Segment> listCandidates() {
+    return log.getSealedSegments().stream()
+        .filter(segment -> segment.durable && !segment.retired)
+        .filter(segment -> segment.retryNanos == null || tasks.getNanos() - segment.retryNanos > 0)
+        .toList();
+  }
+
+  private void updateUrgency(List<Segment> candidates) {
+    urgencyNanos = tasks.getNanos();
+    policy.updateUrgency(
+        candidates, log.getLiveBytes(), log.getTotalOutdatedBytes(), cache.getDeltaMemoryUsage());
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.store.log;
 
 import io.lineal.store.disk.StoreTasks;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ final class CleaningPolicy {
   private long oldSegmentNanos;
   private long budgetedOutdatedBytes;
   private long mergeBudgetBytes;
+  private long deadBytes;
+  private long dueBytes;
   private double urgency;
   private boolean behind;
 
@@ -54,7 +57,7 @@ final class CleaningPolicy {
     return behind;
   }
 
-  /** Returns the cleaning that was due at the last selection, over what may be postponed. */
+  /** Returns the cleaning that was due at the last update, over what may be postponed. */
   double getUrgency() {
     return urgency;
   }
@@ -77,24 +80,28 @@ final class CleaningPolicy {
     budgetedOutdatedBytes = totalOutdatedBytes;
   }
 
-  /** Selects among {@code candidates}, oldest first, of a store with {@code liveBytes} in all. */
-  @Nullable Segment selectVictim(
+  /** Measures the cleaning that {@code candidates} need, in a store with {@code liveBytes}. */
+  void updateUrgency(
       List<Segment> candidates, long liveBytes, long totalOutdatedBytes, double deltaMemoryUsage) {
-    long deadBytes = 0;
     long outdatedBytes = 0;
-    Segment emptiest = null;
+    deadBytes = 0;
     for (Segment segment : candidates) {
       deadBytes += segment.dataLength - segment.getLiveBytes();
       outdatedBytes += segment.outdatedBytes;
-      if (emptiest == null || getLiveFraction(segment) < getLiveFraction(emptiest)) {
-        emptiest = segment;
-      }
     }
     addMergeBudget(totalOutdatedBytes, outdatedBytes / (liveBytes + 1.0), deltaMemoryUsage);
-    behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
-    long dueBytes =
+    dueBytes =
         Math.max(deadBytes - (long) ((TARGET_SPACE_FACTOR - 1) * liveBytes), mergeBudgetBytes);
     urgency = dueBytes / (MAX_POSTPONED_FRACTION * liveBytes + 2L * segmentBytes);
+  }
+
+  /** Selects among the {@code candidates} of the last {@link #updateUrgency}, oldest first. */
+  @Nullable Segment selectVictim(List<Segment> candidates, long liveBytes) {
+    behind = deadBytes > (MAX_SPACE_FACTOR - 1) * liveBytes + 4L * segmentBytes;
+    Segment emptiest =
+        candidates.stream()
+            .min(Comparator.comparingDouble(CleaningPolicy::getLiveFraction))
+            .orElse(null);
     if (emptiest != null && dueBytes > segmentBytes) {
       mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
       return emptiest;
