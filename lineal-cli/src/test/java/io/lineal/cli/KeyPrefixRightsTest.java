@@ -11,14 +11,17 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.Write;
+import io.lineal.core.feed.FeedCursor;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Slots;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +40,12 @@ final class KeyPrefixRightsTest {
   // One hash tag puts hidden keys before, between and after these, in one slot.
   private static final List<String> VISIBLE_KEYS = List.of("{t}b:", "{t}b:1", "{t}d:1");
   private static final String HIDDEN_KEY = "{t}c:secret0";
+
+  // If these gave different pages, a binary search would find every byte of a hidden key.
+  private static final ScanPosition BEFORE_LAST_HIDDEN_KEY =
+      ScanPosition.after(Key.of("{t}e:secret0"));
+  private static final ScanPosition AFTER_LAST_HIDDEN_KEY =
+      ScanPosition.after(Key.of("{t}e:secret4"));
 
   private final SecuredCluster secured = new SecuredCluster(1, 1, 1);
   private final String token =
@@ -122,8 +131,8 @@ final class KeyPrefixRightsTest {
     for (Matcher cursor = cursorPattern.matcher(pages.getLast());
         cursor.find();
         cursor.reset(pages.getLast())) {
-      assertThat(new String(Base64.getUrlDecoder().decode(cursor.group(1)), UTF_8))
-          .doesNotContain("secret");
+      assertThat(cursor.group(1))
+          .doesNotContain(HexFormat.of().formatHex("secret".getBytes(UTF_8)));
       pages.add(sendHttp("GET /v1/records?cursor=" + cursor.group(1)));
     }
     assertThat(pages).hasSizeGreaterThan(3);
@@ -143,6 +152,32 @@ final class KeyPrefixRightsTest {
       }
     }
     assertThat(keys).isEqualTo(VISIBLE_KEYS);
+  }
+
+  @Test
+  void scanDoesNotCompareItsPositionWithOtherKeys() {
+    try (LinealClient client = secured.createBuilder(token).connect()) {
+      assertThat(client.scan(BEFORE_LAST_HIDDEN_KEY, 1))
+          .usingRecursiveComparison()
+          .isEqualTo(client.scan(AFTER_LAST_HIDDEN_KEY, 1));
+    }
+  }
+
+  @Test
+  void httpScanDoesNotCompareItsCursorWithOtherKeys() throws IOException {
+    assertThat(fetchHttpPage(BEFORE_LAST_HIDDEN_KEY))
+        .contains("records")
+        .isEqualTo(fetchHttpPage(AFTER_LAST_HIDDEN_KEY));
+  }
+
+  @Test
+  void feedDoesNotCompareItsPositionWithOtherKeys() {
+    try (LinealClient client = secured.createBuilder(token).connect()) {
+      FeedCursor start = FeedCursor.parse(pullNextPosition(client, new byte[0]), 0, 1);
+
+      assertThat(pullNextPosition(client, start, BEFORE_LAST_HIDDEN_KEY))
+          .isEqualTo(pullNextPosition(client, start, AFTER_LAST_HIDDEN_KEY));
+    }
   }
 
   @Test
@@ -166,6 +201,26 @@ final class KeyPrefixRightsTest {
       assertThat(result.exitCode()).as(prefixes).isNotZero();
       assertThat(result.toString()).contains("prefix");
     }
+  }
+
+  private String fetchHttpPage(ScanPosition position) throws IOException {
+    String cursor = "1-" + position.slot() + "-" + HexFormat.of().formatHex(position.afterKey());
+    String response = sendHttp("GET /v1/records?cursor=" + cursor);
+    return response.substring(response.indexOf('{'));
+  }
+
+  private static byte[] pullNextPosition(
+      LinealClient client, FeedCursor start, ScanPosition position) {
+    return pullNextPosition(client, start.mapScanPosition(_ -> position).encode());
+  }
+
+  private static byte[] pullNextPosition(LinealClient client, byte[] position) {
+    int partition =
+        Slots.getPartition(
+            BEFORE_LAST_HIDDEN_KEY.slot(), client.getAdmin().getTopology().getPartitionCount());
+    PullRequest pull =
+        new PullRequest(partition, position, PullRequest.Start.SNAPSHOT, /* forBackup= */ false);
+    return client.getAdmin().pullChangesAsync(pull).join().position();
   }
 
   private String sendHttp(String methodAndPath) throws IOException {

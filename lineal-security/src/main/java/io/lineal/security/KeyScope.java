@@ -53,7 +53,8 @@ public final class KeyScope {
 
   /**
    * Returns a position that precedes the same keys of this scope, and names no stored key outside
-   * it. A scan's position is its last key, which can be a secret such as a session token.
+   * it. A scan's position is its last key, which can be a secret such as a session token. A
+   * requested position must be masked too, or a binary search over positions would find that key.
    */
   public ScanPosition maskPosition(ScanPosition position) {
     if (position.afterKey().length == 0 || contains(position.afterKey())) {

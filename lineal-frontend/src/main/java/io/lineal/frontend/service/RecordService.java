@@ -99,7 +99,7 @@ public final class RecordService {
         Operation.SCAN,
         System.nanoTime(),
         node.client()
-            .scanAsync(position, limit)
+            .scanAsync(scope.maskPosition(position), limit)
             .thenApply(
                 page ->
                     new RecordPage(

@@ -19,16 +19,23 @@ import java.util.function.Consumer;
  */
 record PageRequests(ClientService service, RequestAuthorizer authorizer, Consumer<Frame> sender) {
   void handleScan(ScanFrame scan) {
+    ScanFrame masked;
     Consumer<Frame> onAnswer;
     try {
       RequestValidator.validateScan(scan);
       onAnswer = authorizer.authorizeScan(scan, scan.digestsOnly() ? this::sendDigests : sender);
+      masked =
+          new ScanFrame(
+              scan.requestId(),
+              authorizer.maskPosition(scan.from()),
+              scan.maxBytes(),
+              scan.digestsOnly());
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(scan.requestId(), e));
       return;
     }
     submitToReplica(
-        scan.requestId(), scan.from().slot(), replica -> replica.submitScan(scan, onAnswer));
+        scan.requestId(), scan.from().slot(), replica -> replica.submitScan(masked, onAnswer));
   }
 
   void handlePull(PullFrame pull) {
@@ -36,7 +43,8 @@ record PageRequests(ClientService service, RequestAuthorizer authorizer, Consume
     FeedCursor position;
     Consumer<Frame> onAnswer;
     try {
-      position = RequestValidator.validatePull(pull.request(), partitionCount);
+      FeedCursor requested = RequestValidator.validatePull(pull.request(), partitionCount);
+      position = requested == null ? null : requested.mapScanPosition(authorizer::maskPosition);
       onAnswer = authorizer.authorizePull(pull.request(), partitionCount, sender);
     } catch (IllegalArgumentException | AccessException e) {
       sender.accept(Refusals.createForException(pull.requestId(), e));

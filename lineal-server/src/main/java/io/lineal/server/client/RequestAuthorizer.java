@@ -5,6 +5,7 @@ import io.lineal.core.spi.Responder;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
+import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.wire.ChangePageFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ScanFrame;
@@ -66,6 +67,11 @@ record RequestAuthorizer(Principal principal) {
                     reply.requestId(),
                     filterPage(reply.page(), pull.partition(), partitionCount, policy))
                 : frame);
+  }
+
+  /** See {@link KeyScope#maskPosition}. */
+  ScanPosition maskPosition(ScanPosition position) {
+    return principal.getPolicy().getKeyScope().maskPosition(position);
   }
 
   private AccessPolicy getReadPolicy() {
