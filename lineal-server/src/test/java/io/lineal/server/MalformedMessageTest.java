@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 
+import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
@@ -13,10 +16,15 @@ import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
+import io.lineal.protocol.wire.WriteFrame;
 import io.lineal.server.net.NodeIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +35,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class MalformedMessageTest {
   private static final int PEER_NODE = 1;
+  private static final int UNUSED_SITE = 9;
 
   private ClusterConfig config;
   private TestCluster cluster;
@@ -89,6 +99,66 @@ class MalformedMessageTest {
 
     assertThat(getRequestCount()).as("a restart resets the counter").isEqualTo(requestCount);
     assertThat(output).contains("peer message is invalid");
+  }
+
+  @Test
+  void messagesThatNameAnUnusedSiteStopNoReplica() throws IOException {
+    cluster.getClient(0).update("user", Map.of("password", "old"));
+    long requestCount = getRequestCount();
+    long epoch = cluster.getStatus(0).at("/replicas/0/epoch").asLong();
+    Membership membership = Membership.createInitial(0, SiteSet.ofFirst(UNUSED_SITE + 1));
+    List<Message> messages =
+        List.of(
+            new Message.Pong(UNUSED_SITE, 0, 0),
+            new Message.StreamBatch(UNUSED_SITE, epoch, 0, 1, Bytes.EMPTY),
+            new Message.MembershipReply(0, membership),
+            new Message.EndReply(
+                0, UNUSED_SITE, 0, new SequenceVector(UNUSED_SITE + 1), membership),
+            new Message.PrefixRequest(KeyPrefix.of("unused:"), UNUSED_SITE, 0));
+
+    try (WireClient peer = connectAsPeer()) {
+      for (Message message : messages) {
+        peer.send(new PeerFrame(0, MessageCodec.encode(message)));
+      }
+      // The malformed last message closes the connection once the others have been read.
+      peer.send(
+          new PeerFrame(0, encodeCopyRequest(UNUSED_SITE + 1, 0)), new PeerFrame(0, Bytes.EMPTY));
+      peer.receiveRemainingText();
+    }
+
+    cluster.getClient(0).update("user", Map.of("password", "new"));
+    cluster.getClient(0).update("unused:1", Map.of("password", "new"));
+    assertThat(getRequestCount()).as("a restart resets the counter").isEqualTo(requestCount + 2);
+  }
+
+  @Test
+  void requestsThatNameAnUnusedSiteStopNoReplica() throws IOException {
+    LinealClient client = cluster.getClient(0);
+    client.update("user", Map.of("password", "old"));
+    long requestCount = getRequestCount();
+    SequenceVector cursor = new SequenceVector();
+    cursor.set(UNUSED_SITE, 5);
+    byte[] position = new FeedCursor(client.awaitClusterId(), cursor, null).encode();
+
+    try (WireClient connection = WireClient.connect(cluster.getNode(0), 0)) {
+      WriteRequest move =
+          new WriteRequest(
+              1,
+              Key.of("user"),
+              connection.getDeadlineNanos(),
+              1,
+              Operation.MOVE,
+              Bytes.EMPTY,
+              WriteRequest.UNCONDITIONAL,
+              1,
+              UNUSED_SITE);
+      assertThat(connection.call(new WriteFrame(move)).status()).isEqualTo(Status.INVALID);
+    }
+    PullRequest pull =
+        new PullRequest(0, position, PullRequest.Start.CURRENT, /* forBackup= */ false);
+    client.getAdmin().pullChangesAsync(pull).join();
+
+    assertThat(getRequestCount()).as("a restart resets the counter").isEqualTo(requestCount);
   }
 
   private WireClient connectAsPeer() throws IOException {
