@@ -48,3 +48,9 @@ The entries are now in pages, which are dropped as they expire. The collector th
 With these changes, two runs of 30 minutes did 39,750 and 36,500 operations/s per core, against 33,700 in the run of 10 minutes before them.
 148 and 109 of 180 windows passed, against 16 of 60. [The manual](../docs/performance.md#the-whole-density) has their other figures. The hot set shifts in one window of six,
 so a run in which every shift fails has at most 150. A third run, with [smaller index leaves](index-directory.md), averaged 4.8 cores in its first 18 minutes. Its report was lost.
+
+## A burst that never ends
+
+The pause for read bursts had a fault, which a reviewer found under steady writes with 32 MB of cache. The cleaner measured its backlog only between segments, so a walk that paused
+in the middle of one never learned that it had become urgent. 180 MB of records grew to 2.9 GB in 150 s, and filled the disk. It now measures the backlog every 100 ms of a burst.
+The same load used 230 MB after four minutes (`ReadBurstTest`). The runs above predate this fix.

@@ -34,7 +34,7 @@ A ratio of 1.5 needs 29% less CPU. The kernel alone has 29% of the samples, and 
 
 | Change | Method | Result | Kept |
 | --- | --- | --- | --- |
-| [Overlapping checkpoints](overlapping-checkpoints.md) | | A third fewer records written | Yes |
+| [Overlapping checkpoints](overlapping-checkpoints.md) | Disk bytes per write | About half. Its CPU was not timed by itself | Yes |
 | Route only the calls that are due at a tick | Its frames | They had 0.8% | Yes |
 | Compare the first 8 bytes of field names as one word | Its frames | They had 1.7%. Not timed by itself | Yes |
 | Read records past the three store filters, whose shared call sites were not inlined | Its frames | They had about 1.5%. Not timed by itself | Yes |

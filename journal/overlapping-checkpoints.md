@@ -34,3 +34,12 @@ Pacing each group over its last interval would be simpler. But after a load, hal
 
 A record that moves to another size class must keep its group. The code had marked it clean and then dirty, which would have let an earlier checkpoint complete without it.
 `FlusherTest` covers that, and `PowerLossTest` runs with up to five flushes at once.
+
+## Measured
+
+By reference, the main job wrote 2.9 KB to disk per write, where earlier runs of this store wrote 5.5 to 6.4 KB. Those were on another day, and shorter.
+[The stalls](log-structured-store.md#the-stalls-of-the-cached-main-job) of every earlier run did not occur in the one undisturbed run since. I have not shown that this change ended them.
+
+**By value it was not enough.** The disk was asked for 500 to 660 MiB/s, and the run [still collapsed](speed-measurements.md).
+
+A reviewer cut the power of one machine three times under load, with 96 MB of retention. No record of 30 million acknowledged writes was wrong.

@@ -109,3 +109,5 @@ A session's key is often its secret, so a profile service could have collected t
 | Refuse scans and feeds to such an identity | Not built. Session stores scan, and a profile service wants its own feed |
 | Encrypt positions | Not built. It needs a key that all sites share, and a new format |
 | **Move a hidden position to just before the next allowed prefix** | Chosen. Such a position has 1 KiB |
+
+My first version masked only the positions in replies. A reviewer found hidden keys by a binary search over requested positions, so those are masked too.

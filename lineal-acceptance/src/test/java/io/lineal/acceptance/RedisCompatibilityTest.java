@@ -44,7 +44,7 @@ final class RedisCompatibilityTest {
       SET a 1 EX 9223372036854775807; SET a 1 LATER; GETEX a EX; GET a
       HSET h f 1; TYPE h; GET h; STRLEN h; GETDEL h; SET h 1 GET; MGET h a; SETNX h 1
       EXPIREAT h 4000000000; HSET h g 2; HDEL h f; EXPIRETIME h; PEXPIRE h -1; HSET h k 3; HGETALL h
-      SET h 1; TYPE h
+      HSET h _string 1; GETDEL h; HLEN h; SET h 1; TYPE h
       """;
 
   @AutoClose

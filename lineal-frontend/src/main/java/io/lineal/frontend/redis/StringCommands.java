@@ -166,15 +166,15 @@ record StringCommands(RecordService records) {
   }
 
   private static boolean isHash(VersionedRecord record) {
-    return ReadCommands.hasFields(record) && record.getBytes(FIELD_NAME) == null;
+    return ReadCommands.hasFields(record) && !isString(record);
   }
 
   private static Reply formatValue(VersionedRecord record) {
-    byte[] value = record.getBytes(FIELD_NAME);
-    if (value != null) {
-      return Reply.bulk(value);
+    if (isHash(record)) {
+      return WRONG_TYPE;
     }
-    return ReadCommands.hasFields(record) ? WRONG_TYPE : Reply.NULL;
+    byte[] value = record.getBytes(FIELD_NAME);
+    return value == null ? Reply.NULL : Reply.bulk(value);
   }
 
   private static Reply formatLength(VersionedRecord record) {
