@@ -214,3 +214,23 @@ Alternately, three runs each, on a busy host. The first "before" run was the mos
 
 So the ratio is 1.5 on a quiet host, and misses the target on a busy one. The `PATCH` runs also had
 [longer append pauses](many-connections.md#options), and about half the rate.
+
+## One buffer for an HTTP response, and Valkey
+
+In a profile of HTTP reads, system calls had 60%, JSON 9%, and the header map, Netty's encoder and its two writes about 8%. So `ResponseWriter` now encodes
+a response into one buffer, and `PlainRecordWriter` writes a record without Jackson if no byte needs an escape. In the next profile they had 2.6% and 4.9%;
+they were not timed apart.
+
+The set-up above, with the old node, the new node and `valkey-server` running side by side, and one driver that gave each 3 s in turn. Median and range
+of ten rounds, in three starts of the servers, in µs:
+
+| | Before | After | Valkey, one thread |
+| --- | --- | --- | --- |
+| `HGETALL` | 23.1 (19.8 to 25.7) | 24.0 (20.9 to 25.9) | 24.9 (20.6 to 29.6) |
+| HTTP `GET` | 39.1 (35.6 to 46.4) | 35.2 (29.2 to 43.2) | |
+| Their ratio | 1.72 (1.42 to 1.94) | 1.48 (1.31 to 1.69) | |
+
+Both targets are met at the median, and neither safely: the ratio exceeded 1.5 in four rounds, and Valkey was cheaper in five. With `io-threads 2`, Valkey
+cost 44 to 49 µs. Records with other than plain ASCII gain only the first change.
+
+Most of the remaining difference is the change of thread, which an HTTP client cannot avoid. `HGETALL` on a port that was chosen without regard to the key cost 26 to 36 µs in five rounds.

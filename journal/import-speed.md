@@ -130,3 +130,25 @@ Two sites 150 ms apart, one node each, imports by reference. Rows/s in the last 
 
 So the gain shows only in the quiet run, and five sites were not run. By value, their 15 queue nodes would write about 1.3 GB/s,
 which is more than one shared disk syncs.
+
+### A profile by role
+
+Three sites with two storage nodes and three queue nodes each, imports by reference, on the same kind of machine. It was full at about 22,000 rows/s.
+One profiled run, 12 to 18 s after the start, on a busy host:
+
+| Threads | µs per row | Of which |
+| --- | --- | --- |
+| Shards of the importing site, two copies | about 49 | Applying 23%, appending 16%, routing 16% |
+| Shards of each other site | about 28 | Applying 28%, copying arrays 16%, sockets 18%, appending 11% |
+| JIT compilers of all nodes | 71 | Over half in the queue nodes |
+| I/O threads of nine queue nodes | 49 | |
+| `store-prefault` | 36 | |
+| The importer | 34 | Main thread 11, client 9, parsing 5, compiler 5, collector 4 |
+
+The importing site costs more because it also receives and forwards every row, and logs each record that moves to it in full (B3). Its four
+shard threads allow about 80,000 rows/s at that cost, so I expect them to be the limit on 32 cores. No method has over 11% of a shard. The one
+plain waste, 6% for routing every waiting write at each tick, had meanwhile been removed with the calls' schedule. **Nothing else was changed,
+and 80,000 rows/s at five sites is not shown.**
+
+Two sites with one node each then took 26, 22 and 25 s for the 900,000 rows, and at most 70,000 in a second. I tried to test the byte limits of five
+sites with 16 KB rows, which need less CPU per byte, but the machine was full at about 100 MB/s, below the goal's 170.

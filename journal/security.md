@@ -111,3 +111,24 @@ A session's key is often its secret, so a profile service could have collected t
 | **Move a hidden position to just before the next allowed prefix** | Chosen. Such a position has 1 KiB |
 
 My first version masked only the positions in replies. A reviewer found hidden keys by a binary search over requested positions, so those are masked too.
+
+### One connection for the polls
+
+The suspect was right. A queue node polls each peer twice a second, and a storage node polls every 3 s, and each poll made a handshake in the
+JDK's TLS. They now keep their connection. The bytes are the same, and a client reconnects if the server has closed, so the protocol's version stays.
+Each response still has its identity checked, and a connection is dropped once the name no longer resolves to its address.
+
+The same load with 50 s of warm-up and 15 s measured, alternately, in µs per operation. The host stole 1.3 to 4.5% of the CPU time, and 31% in the marked run.
+
+| | Storage | Queue | Servers, over plaintext | Client |
+| --- | --- | --- | --- | --- |
+| Plaintext | 6.15, 6.20, 6.70 | 1.53, 1.50, 1.62 | | 4.7, 4.7, 5.0 |
+| TLS, before | 7.94, 8.91\*, 8.30 | 2.32, 3.62\*, 2.38 | 34%, 63%\*, 28% | 5.5, 6.3\*, 5.8 |
+| TLS, after | 7.73, 7.70, 8.21 | 1.74, 1.73, 2.05 | 23%, 22%, 23% | 5.5, 5.6, 5.8 |
+
+**The goal of 15% is still missed.** The earlier 50% probably included compilation, which the longer warm-up leaves out. What remains is in the
+shards, at 1.4 µs per operation. Of a shard's samples, BoringSSL itself has 7%, copies 2.4%, and Netty's handler with its native calls about 8%.
+
+One more option was tried: chunks of one TLS record with `setWrapDataSize(0)`, so that the handler does not copy chunks together. Two nodes
+of one cluster ran one variant each. The copy (2.5%) disappeared, but `SslHandler.wrap` had 14.2% of the samples against 14.6%, and that node
+used 3 to 5% more CPU once warm. Not kept.

@@ -11,7 +11,7 @@ and refuses calls. A restarted node has the same problem. Repeating the queue cl
 
 | Option | Verdict |
 | --- | --- |
-| JDK 25's ahead-of-time cache | Not built. It needs a training cluster at build time and a cache per JVM and class path, and it holds profiles, not compiled code |
+| JDK 25's ahead-of-time cache | [Built later](#the-ahead-of-time-cache), and not kept |
 | Send some `ANY` reads to the new standby | Not built. It changes the client's read path, and warms no write |
 | Hold requests during a handover | Nothing to build: clients already retry through it. The refusals came afterwards |
 | One first handover at a time | Not built. Each pause stays as long, and a multi-read waits for every one of them |
@@ -50,6 +50,28 @@ but missed bounds in three of six runs, each with 4 to 34% of the CPU time taken
 A restart now costs the warm-up's CPU, which could have lengthened the gap at a rejoin on a full machine. With five sites on
 8 cores, 15 of 16 rejoins after a kill had a gap of at most 451 ms, and one of 824 ms. The build before had 636 ms on
 one machine and 1,141 ms on a slower one; those were other machines, so this shows no loss rather than a gain.
+
+## The ahead-of-time cache
+
+The branch `aot-cache` (`cfc27c0`) starts storage nodes from JDK 25's cache. Its `bin/train-aot-cache` records a node that restarts as a standby
+and then leads, at two sites under the main job. That takes 110 s and writes 51 MB. `AOTMode=on` ensured that the nodes used it.
+
+The set-up above, with 100,000 records, on one machine, in three rounds with different orders. The figures are from the 10 s window with the
+first handovers, so they are lower than those of 5 s. No request failed.
+
+| New nodes | Multi-read p99, ms | Read p99, ms | Slowest read of the run, ms | CPU time stolen |
+| --- | --- | --- | --- | --- |
+| Cold | 57, 187, 203 | 3.7, 21, 16 | 106, 272, 270 | 0.3%, 4%, 4% |
+| The cache | 63, 90, 297 | 5.7, 8.4, 42 | 123, 125, 346 | 0.8%, 0.7%, 11% |
+| **The scratch cluster** | 8.8, 38, 99 | 3.8, 12, 12 | 47, 75, 135 | 0%, 5%, 9% |
+| Both | 14, 42, 59 (113 in the next window) | 4.3, 11, 17 | 46, 80, 191 | 0.6%, 6%, 13% |
+
+Seven of the twelve runs were disturbed. Among the other five, the cache is no better than a cold node, and adds nothing to the scratch cluster.
+It holds linked classes and profiles, but no compiled methods, so I conclude that interpretation, not class loading, makes a new leader slow.
+
+The cache does shorten a restart. On an idle machine, alternately, a node listened after 2.6, 2.7 and 2.7 s instead of 3.2 s three times, and was
+ready after 3.7 to 3.8 s instead of 4.4 to 4.5. Its standby serves meanwhile, so that does not pay for a training cluster with each build and JDK.
+The scratch cluster stays. [Commands](command-start-time.md) use such a cache.
 
 ## Mistakes
 
