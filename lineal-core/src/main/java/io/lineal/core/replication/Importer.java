@@ -166,8 +166,13 @@ final class Importer {
     return mayImport() && commitLog.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
   }
 
+  /**
+   * K4: the other sites may be unable to import, and so to free this log, until a takeover ends.
+   */
   private boolean isCopyPaused() {
-    return trimmer.isNearlyFull() && hasCurrentSite();
+    return trimmer.isNearlyFull()
+        && hasCurrentSite()
+        && membership.getPending().getSuccession().getFencedSites().isEmpty();
   }
 
   /**
