@@ -145,7 +145,7 @@ code's links inside a site.
 ### Review of the core's changes
 
 I read the changes to `lineal-core` from `c12201a` to `ec7959e` against the rules in
-[the architecture](../docs/architecture.md), and found no safety bug.
+[the protocol](../docs/protocol.md), and found no safety bug.
 
 | Change | Why it is safe |
 | --- | --- |

@@ -1,0 +1,123 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and what failed. Its figures
+and class names are those of its time. [The manual](../README.md#documentation) describes the product as it is now.
+
+## Replication and failover
+
+- [The commit path](commit-path.md)
+- [Imports by reference or by value](imports-by-reference.md)
+- [Owners for the leader's state](leader-state-owners.md)
+- [Contended keys](contended-keys.md)
+- [Prefixes that name their insert site](insert-prefixes.md)
+- [The level of a read that names none](read-defaults.md)
+- [Expiry of records](expiry.md)
+- [Deadlines across a suspension](deadline-clock.md)
+- [Failover on real processes, under load](failover.md)
+- [The gap that clients see when a storage node fails](failover-gap.md)
+- [Health means progress](health.md)
+- [Back pressure](back-pressure.md)
+- [Overload, and data larger than memory](overload.md)
+
+## Catch-up
+
+- [Checkpoint copies without snapshots](checkpoint-copies.md)
+- [Catch-up under live load](catch-up.md)
+- [Catch-up: what limits it, and what it costs the other sites](catch-up-at-size.md)
+- [Pacing a catch-up](catch-up-pacing.md)
+- [Restarting and rebuilding a node whose data exceeds its memory](restart-and-rebuild.md)
+- [Rebuilding a replica on another node](substitute-replicas.md)
+
+## Sites and nodes
+
+- [Draining a site](site-drain.md)
+- [Rebuilding a site that has lost its disks](site-rebuild.md)
+- [Taking over a lost site](site-takeover.md)
+- [Adding and removing sites](site-membership.md)
+- [Retiring the nodes of a replaced site](retiring-replaced-nodes.md)
+- [Four wrong answers at the edges of feeds, backups and rebuilds](lost-writes-and-cluster-identity.md)
+- [Changing the nodes of a site under load](placement.md)
+- [What grows faster than the cluster](scale-out.md)
+- [A rolling restart that fails no request](rolling-restart.md)
+- [A cold JVM as a leader](warm-up.md)
+
+## The queue
+
+- [The choice of queue](queue-choice.md)
+- [The queue's own quorum protocol](queue-protocol.md)
+- [Queue nodes with empty or old disks](queue-old-disks.md)
+- [One queue node with two disks](queue-disk-registration.md)
+- [The first start of a site with many queue nodes](queue-first-start.md)
+- [The queue's use of the disk](queue-disk-use.md)
+- [The bookie's input buffer](queue-input-buffer.md)
+
+## The store
+
+- [A log-structured store](log-structured-store.md)
+- [RocksDB at its best](rocksdb-at-its-best.md)
+- [Cache layout](cache-layout.md)
+- [The cost of an index lookup](index-directory.md)
+- [Checkpoints](checkpoints.md)
+- [Overlapping checkpoints](overlapping-checkpoints.md)
+- [Four times more data than memory](beyond-memory.md)
+- [The seconds after the hot set shifts](hot-set-shift.md)
+- [400 million records at one site](full-size.md)
+
+## Interfaces
+
+- [Retries and ordering in the Java client](client-retries-and-ordering.md)
+- [Redis Cluster semantics on per-record masters](redis-frontend.md)
+- [Redis strings, and clients without cluster support](redis-strings.md)
+- [The CPU cost of a read through Redis and HTTP](frontend-read-path.md)
+- [A thousand clients with one request each](many-connections.md)
+
+## Feeds, backups and bulk files
+
+- [The change feed, and backups as stored feeds](change-feed.md)
+- [Where a backup ends, and what it checks](backup-completeness.md)
+- [Exports that lose nothing and run nothing](export-completeness.md)
+- [Ambiguous import files](import-ambiguity.md)
+- [Import speed](import-speed.md)
+- [Later passes of an import and of a restore](migration-passes.md)
+- [Comparing replicas under writes](verify.md)
+
+## Security and bad input
+
+- [Security](security.md)
+- [Addresses are hints, identities are checked](identities-and-addresses.md)
+- [Private data files](private-files.md)
+- [Malformed messages between storage nodes](malformed-peer-messages.md)
+- [Slow connections and fuzzing](slow-connections.md)
+- [Results that do not depend on the locale](locale-independence.md)
+
+## CPU and latency
+
+- [Threading and batching in the storage node](threading-and-batching.md)
+- [CPU and allocation on the request path](request-path.md)
+- [The CPU that a lightly loaded cluster uses](fixed-cost.md)
+- [Where the main job's CPU goes, and what would not remove it](main-job-cpu.md)
+- [Where the main job's CPU and tail latency go](cpu-placement.md)
+- [Why 10 s windows missed their limits](tail-latency.md)
+- [The start time of a command](command-start-time.md)
+
+## Measuring
+
+- [The benchmark's method](benchmark-method.md)
+- [The baseline](baseline.md)
+- [One benchmark on several generator machines](distributed-benchmark.md)
+- [Comparing with Valkey and MongoDB](peers.md)
+- [YCSB as an outside check](ycsb.md)
+- [Running 26 JVMs on one machine](local-cluster.md)
+- [The WAN proxy polls on a timer](wan-proxy.md)
+- [Latency and queue metrics](monitoring.md)
+
+## Tests and reviews
+
+- [The simulator: what it found, and what it can find](simulator.md)
+- [The fault check](fault-check.md)
+- [Failing disks, links, addresses and clocks in `lineal check`](fault-sandbox.md)
+- [Tests that fail on 0.1.0](regression-tests.md)
+- [The time of CI](ci-time.md)
+- [Our assumptions against the libraries' sources](library-assumptions.md)
+- [Review of the operations features](review.md)
+- [A second reading of the store and of the changed tests](store-review.md)
