@@ -1,7 +1,6 @@
 package io.lineal.check;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
@@ -9,6 +8,7 @@ import io.lineal.check.verify.HistoryChecker;
 import io.lineal.check.verify.SiteCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.check.verify.WriteGaps;
+import io.lineal.cluster.fault.Fault;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;

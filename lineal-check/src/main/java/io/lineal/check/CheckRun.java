@@ -1,14 +1,11 @@
 package io.lineal.check;
 
-import io.lineal.check.fault.FaultContext;
-import io.lineal.check.fault.FaultLog;
+import io.lineal.check.fault.CheckContext;
 import io.lineal.check.fault.Scenario;
 import io.lineal.check.fault.StatusMonitor;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.load.AccessProbe;
 import io.lineal.check.load.Auditor;
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
 import io.lineal.check.load.HashWorkload;
 import io.lineal.check.load.OutageProbes;
@@ -23,6 +20,9 @@ import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Machine;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
@@ -56,7 +56,7 @@ public final class CheckRun implements AutoCloseable {
   private final ClusterConfig config;
   private final CheckOptions options;
   private final String runId = "check-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-  private final Recorder recorder = new Recorder();
+  private final Recorder recorder;
   private final List<String> problems = new ArrayList<>();
   private final List<Violation> violations = new ArrayList<>();
   private final Map<String, Long> scenarioCounts = new LinkedHashMap<>();
@@ -71,6 +71,8 @@ public final class CheckRun implements AutoCloseable {
   private CheckRun(ClusterConfig config, CheckOptions options) throws IOException {
     this.config = config;
     this.options = options;
+    log = new FaultLog(options.progress());
+    recorder = new Recorder(log);
     endpoints = new Endpoints(config, options.seed());
     hashes = new HashWorkload(endpoints, recorder, runId);
     workload =
@@ -84,7 +86,6 @@ public final class CheckRun implements AutoCloseable {
             Math.clamp(
                 Machine.detect().coreCount() / FULL_TRAFFIC_CORE_COUNT, MIN_TRAFFIC_SCALE, 1));
     monitor = new StatusMonitor(config, endpoints);
-    log = new FaultLog(recorder, options.progress());
   }
 
   /** Runs {@code scenario} on a new cluster, which it removes afterwards. */
@@ -124,14 +125,15 @@ public final class CheckRun implements AutoCloseable {
         run.outageProbes = new OutageProbes(run.endpoints, run.recorder, run.runId);
         run.runStep(run.outageProbes::createRecords);
       }
-      FaultContext context =
-          new FaultContext(
+      CheckContext context =
+          new CheckContext(
               cluster,
               clusterOptions,
               sandbox,
               run.endpoints,
               run.monitor,
               run.log,
+              run.recorder,
               run.workload,
               run.runId,
               options.recordCount(),
@@ -222,7 +224,7 @@ public final class CheckRun implements AutoCloseable {
     }
   }
 
-  private void runFinalChecks(FaultContext context) throws IOException, InterruptedException {
+  private void runFinalChecks(CheckContext context) throws IOException, InterruptedException {
     try {
       context.runFinalChecks();
     } finally {
@@ -234,7 +236,7 @@ public final class CheckRun implements AutoCloseable {
   private void auditAndWrite() throws IOException, InterruptedException {
     options.progress().accept("Auditing every replica");
     List<Integer> sites = new ArrayList<>(endpoints.listSiteIds());
-    for (Fault fault : recorder.getFaults()) {
+    for (Fault fault : log.getFaults()) {
       if (fault.kind() == Fault.Kind.DESTROY_SITE) {
         sites.removeIf(fault::affectsSite);
       } else if (fault.kind() == Fault.Kind.REBUILD_SITE && !sites.contains(fault.site())) {

@@ -1,7 +1,7 @@
 package io.lineal.cli;
 
-import io.lineal.bench.fault.Fault;
 import io.lineal.bench.fault.FaultPlan;
+import io.lineal.bench.fault.MeasuredFault;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -13,7 +13,7 @@ final class FaultOptions {
       required = true,
       paramLabel = "NAME",
       description = "Injects a fault and measures its cost: ${COMPLETION-CANDIDATES}.")
-  private Fault fault = Fault.KILL_STORAGE;
+  private MeasuredFault fault = MeasuredFault.KILL_STORAGE;
 
   @Option(names = "--fault-site", paramLabel = "SITE", description = "Default: the last site.")
   private @Nullable String siteName;

@@ -6,7 +6,6 @@ import io.lineal.bench.Benchmark;
 import io.lineal.bench.TrafficListener;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
-import io.lineal.bench.fault.NodeFailure.Action;
 import io.lineal.bench.fault.NodeFailure.Target;
 import io.lineal.bench.fault.SiteCut.Interruption;
 import io.lineal.bench.generator.Tally;
@@ -14,8 +13,9 @@ import io.lineal.bench.report.Report;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Role;
+import io.lineal.cluster.fault.Fault.Kind;
+import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -26,7 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
-/** Runs the benchmark, with its checks and audit, while a scenario injects a fault. */
+/** Runs the benchmark, with its checks and audit, while a measurement injects a fault. */
 public final class FaultBenchmark {
   private final LocalCluster cluster;
   private final FaultPlan plan;
@@ -55,17 +55,15 @@ public final class FaultBenchmark {
 
   public FaultReport run(double rate) throws IOException, InterruptedException {
     ClusterConfig config = cluster.getConfig();
-    SiteConfig site =
-        plan.siteName() == null ? config.sites().getLast() : config.getSite(plan.siteName());
     try (Driver driver = LinealDriver.forLocalCluster(cluster.getDirectory());
         Probes probes = new Probes(config)) {
-      Scenario scenario =
-          createScenario(
-              new FaultContext(cluster, workload, site, plan.duration(), probes, progress));
-      Injector injector = new Injector(scenario, probes);
+      FaultMeasurement measurement =
+          createMeasurement(
+              new BenchContext(cluster, new FaultLog(this::printProgress), plan, workload, probes));
+      Injector injector = new Injector(measurement, probes);
       Report load = new Benchmark(driver, workload, 0, progress).run(rate, injector);
       List<Figure> figures = new ArrayList<>(injector.figures);
-      figures.addAll(scenario.summarizeLoad(load));
+      figures.addAll(measurement.summarizeLoad(load));
       figures.add(
           Figure.createWithMax(
               "writes refused as QUEUE_FULL",
@@ -87,17 +85,22 @@ public final class FaultBenchmark {
     }
   }
 
-  private Scenario createScenario(FaultContext context) {
+  private void printProgress(String line) {
+    progress.println(line);
+    progress.flush();
+  }
+
+  private FaultMeasurement createMeasurement(BenchContext context) {
     return switch (plan.fault()) {
-      case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.KILL);
-      case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.FREEZE);
-      case WIPE_STORAGE -> new NodeFailure(context, Target.STORAGE, Action.WIPE);
-      case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.KILL);
-      case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, Action.FREEZE);
+      case KILL_STORAGE -> new NodeFailure(context, Target.STORAGE, Kind.KILL);
+      case FREEZE_STORAGE -> new NodeFailure(context, Target.STORAGE, Kind.FREEZE);
+      case WIPE_STORAGE -> new NodeFailure(context, Target.STORAGE, Kind.WIPE);
+      case KILL_QUEUE -> new NodeFailure(context, Target.QUEUE, Kind.KILL);
+      case FREEZE_QUEUE -> new NodeFailure(context, Target.QUEUE, Kind.FREEZE);
       case KILL_STORAGE_AND_ZOOKEEPER ->
-          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Action.KILL);
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Kind.KILL);
       case FREEZE_STORAGE_AND_ZOOKEEPER ->
-          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Action.FREEZE);
+          new NodeFailure(context, Target.STORAGE_AND_ZOOKEEPER, Kind.FREEZE);
       case CUT_SITE -> new SiteCut(context, Interruption.NONE);
       case CUT_SITE_KILL_SOURCE -> new SiteCut(context, Interruption.KILL_SOURCE);
       case CUT_SITE_KILL_RECEIVER -> new SiteCut(context, Interruption.KILL_RECEIVER);
@@ -109,16 +112,16 @@ public final class FaultBenchmark {
     };
   }
 
-  /** Runs the scenario on a thread of its own, for the measured period of the traffic. */
+  /** Runs the measurement on a thread of its own, for the measured period of the traffic. */
   private final class Injector implements TrafficListener {
-    private final Scenario scenario;
+    private final FaultMeasurement measurement;
     private final Probes probes;
-    private final FutureTask<List<Figure>> task = new FutureTask<>(this::runScenario);
+    private final FutureTask<List<Figure>> task = new FutureTask<>(this::runMeasurement);
     private List<Figure> figures = List.of();
     private long startNanos;
 
-    private Injector(Scenario scenario, Probes probes) {
-      this.scenario = scenario;
+    private Injector(FaultMeasurement measurement, Probes probes) {
+      this.measurement = measurement;
       this.probes = probes;
     }
 
@@ -130,7 +133,7 @@ public final class FaultBenchmark {
 
     @Override
     public void onTally(int endSecond, int site, Tally tally) {
-      scenario.addTally(createInterval(endSecond - 1, endSecond), site, tally);
+      measurement.addTally(createInterval(endSecond - 1, endSecond), site, tally);
     }
 
     @Override
@@ -144,13 +147,13 @@ public final class FaultBenchmark {
       probes.stopProbes();
     }
 
-    private List<Figure> runScenario() throws IOException, InterruptedException {
+    private List<Figure> runMeasurement() throws IOException, InterruptedException {
       Interval load =
           createInterval(
               workload.warmupSeconds(), workload.warmupSeconds() + workload.durationSeconds());
-      scenario.startProbes();
+      measurement.startProbes();
       Thread.sleep(Duration.ofNanos(load.startNanos() - System.nanoTime()));
-      return scenario.injectFault(load);
+      return measurement.injectFault(load);
     }
 
     private Interval createInterval(int startSecond, int endSecond) {

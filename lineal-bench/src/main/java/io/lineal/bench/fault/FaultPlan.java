@@ -9,4 +9,4 @@ import org.jspecify.annotations.Nullable;
  * @param siteName the site that fails, or null for the last one
  * @param duration how long a node stays down or a link stays cut
  */
-public record FaultPlan(Fault fault, @Nullable String siteName, Duration duration) {}
+public record FaultPlan(MeasuredFault fault, @Nullable String siteName, Duration duration) {}

@@ -4,11 +4,9 @@ import io.lineal.bench.generator.Counter;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
-import io.lineal.client.LinealClient;
-import io.lineal.cluster.ClientCredentials;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.NodeAdmin;
 import io.lineal.cluster.Role;
+import io.lineal.cluster.fault.MembershipFaults;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,11 +19,10 @@ import org.jspecify.annotations.Nullable;
  * leads ZooKeeper. No request may fail, and while the change lasts the p99 of that site's clients
  * must stay within twice its limit.
  */
-final class MembershipChange implements Scenario {
+final class MembershipChange implements FaultMeasurement {
   private static final double MAX_P99_TO_LIMIT = 2;
 
-  private final FaultContext context;
-  private final LocalCluster cluster;
+  private final BenchContext context;
   private final Role role;
   private final List<Probe> writers = new ArrayList<>();
   private final Tally changeTally = new Tally();
@@ -33,58 +30,39 @@ final class MembershipChange implements Scenario {
   private volatile @Nullable Interval load;
   private volatile @Nullable Interval change;
 
-  MembershipChange(FaultContext context, Role role) {
+  MembershipChange(BenchContext context, Role role) {
     this.context = context;
-    this.cluster = context.cluster();
     this.role = role;
   }
 
   @Override
   public void startProbes() {
-    writers.addAll(context.probes().startAllWriters(context.site().id()));
+    writers.addAll(context.probes.startAllWriters(context.site.id()));
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException {
+  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
     this.load = load;
-    List<String> seeds =
-        context.site().storageNodes().stream()
-            .map(node -> node.getNativeAddress().toString())
-            .toList();
-    try (LinealClient client =
-        ClientCredentials.createBuilder(cluster.getConfig()).seeds(seeds).connect()) {
-      NodeAdmin admin = new NodeAdmin(client, _ -> {});
-      List<NodeConfig> added = new ArrayList<>();
-      while (added.size() < (role == Role.STORAGE ? seeds.size() : 1)) {
-        added.add(cluster.addNode(admin, role));
-      }
-      context.printProgress(
-          "Added: " + admin.waitUntilSettled(added, getRemainingTime(load)).formatSummary());
-      long addedNanos = System.nanoTime();
-      List<NodeConfig> removed =
-          role == Role.STORAGE
-              ? added
-              : List.of(cluster.getConfig().getNode(context.findZooKeeperLeader()));
-      context.printProgress(
-          "Removed: " + admin.removeNodes(removed, getRemainingTime(load)).formatSummary());
-      for (NodeConfig node : removed) {
-        cluster.deleteNode(node);
-      }
-      change = Interval.endNow(load.startNanos());
-      return List.of(
-          Figure.create("time to add, s", (addedNanos - load.startNanos()) / 1e9),
-          Figure.create("time to remove, s", (System.nanoTime() - addedNanos) / 1e9),
-          Figure.create(
-              "longest write gap, ms",
-              Probes.computeLongestGapMillis(writers, Interval.endNow(load.startNanos()))));
-    }
+    int site = context.site.id();
+    NodeAdmin admin = new NodeAdmin(context.probes.getClient(site), _ -> {});
+    int addedCount = role == Role.STORAGE ? context.site.storageNodes().size() : 1;
+    List<NodeConfig> added = createFaults(admin, load).addNodes(role, addedCount, _ -> {});
+    long addedNanos = System.nanoTime();
+    createFaults(admin, load)
+        .removeNodes(role == Role.STORAGE ? added : List.of(context.findZooKeeperLeader(site)));
+    Interval period = Interval.endNow(load.startNanos());
+    change = period;
+    return List.of(
+        Figure.create("time to add, s", (addedNanos - load.startNanos()) / 1e9),
+        Figure.create("time to remove, s", (period.endNanos() - addedNanos) / 1e9),
+        Figure.create("longest write gap, ms", Probes.computeLongestGapMillis(writers, period)));
   }
 
   @Override
   public synchronized void addTally(Interval second, int site, Tally tally) {
     Interval measured = load;
     Interval ended = change;
-    if (site == context.site().id() && measured != null && measured.contains(second.startNanos())) {
+    if (site == context.site.id() && measured != null && measured.contains(second.startNanos())) {
       (ended == null || ended.contains(second.startNanos()) ? changeTally : laterTally)
           .addTally(tally);
     }
@@ -110,7 +88,9 @@ final class MembershipChange implements Scenario {
     return figures;
   }
 
-  private static Duration getRemainingTime(Interval load) {
-    return Duration.ofNanos(load.endNanos() - System.nanoTime());
+  /** A change must end before {@code load} does. */
+  private MembershipFaults createFaults(NodeAdmin admin, Interval load) {
+    return new MembershipFaults(
+        context.cluster, context.log, admin, Duration.ofNanos(load.endNanos() - System.nanoTime()));
   }
 }

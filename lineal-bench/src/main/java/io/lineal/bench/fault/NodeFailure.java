@@ -6,7 +6,7 @@ import io.lineal.bench.report.Report;
 import io.lineal.bench.report.Report.Window;
 import io.lineal.bench.report.RunRecord;
 import io.lineal.cluster.ClusterStatus;
-import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,7 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** Fails a site's nodes in turn for as long as the load lasts, and measures the write gaps. */
-final class NodeFailure implements Scenario {
+final class NodeFailure implements FaultMeasurement {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration MAX_REJOIN_TIME = Duration.ofSeconds(60);
   private static final double MAX_RECOVERY_SECONDS = 30;
@@ -25,14 +25,16 @@ final class NodeFailure implements Scenario {
   private static final double MAX_GAP_MILLIS = 1000;
   private static final double MAX_DOUBLE_FAILURE_GAP_MILLIS = 3000;
 
-  private final FaultContext context;
-  private final LocalCluster cluster;
+  private final BenchContext context;
   private final Target target;
-  private final Action action;
+  private final Kind kind;
   private final List<Interval> rejoins = new ArrayList<>();
   private final List<Probe> writers = new ArrayList<>();
   private final NavigableSet<Double> failureSeconds = new TreeSet<>();
   private long loadStartNanos;
+  private long rejoinNanos;
+  private double maxFailureGapMillis;
+  private double maxRejoinGapMillis;
 
   enum Target {
     STORAGE,
@@ -40,23 +42,15 @@ final class NodeFailure implements Scenario {
     STORAGE_AND_ZOOKEEPER
   }
 
-  enum Action {
-    KILL,
-    FREEZE,
-    /** A kill that also empties the data directory. */
-    WIPE
-  }
-
-  NodeFailure(FaultContext context, Target target, Action action) {
+  NodeFailure(BenchContext context, Target target, Kind kind) {
     this.context = context;
-    this.cluster = context.cluster();
     this.target = target;
-    this.action = action;
+    this.kind = kind;
   }
 
   @Override
   public void startProbes() {
-    writers.addAll(context.probes().startAllWriters(context.site().id()));
+    writers.addAll(context.probes.startAllWriters(context.site.id()));
   }
 
   @Override
@@ -64,31 +58,18 @@ final class NodeFailure implements Scenario {
     Thread.sleep(SETTLING_TIME);
     loadStartNanos = load.startNanos();
     double healthyMillis = measureGap(load.startNanos());
-    double failureMillis = 0;
-    double rejoinMillis = 0;
     int failureCount = 0;
-    long cycleNanos = context.duration().plus(MAX_REJOIN_TIME).toNanos();
+    long cycleNanos = context.duration.plus(MAX_REJOIN_TIME).toNanos();
     do {
-      List<String> nodes = selectNodes(failureCount++);
-      double failure = failNodes(nodes);
-      double rejoin = rejoinNodes(nodes, load);
-      context.printProgress(
-          String.format(
-              Locale.ROOT,
-              "%s: gap %.0f ms at the failure, %.0f ms at the rejoin",
-              nodes,
-              failure,
-              rejoin));
-      failureMillis = Math.max(failureMillis, failure);
-      rejoinMillis = Math.max(rejoinMillis, rejoin);
-    } while (action != Action.WIPE && load.contains(System.nanoTime() + cycleNanos));
+      measureFailure(selectNodes(failureCount++), load);
+    } while (kind != Kind.WIPE && load.contains(System.nanoTime() + cycleNanos));
     double limit =
         target == Target.STORAGE_AND_ZOOKEEPER ? MAX_DOUBLE_FAILURE_GAP_MILLIS : MAX_GAP_MILLIS;
     return List.of(
         Figure.create("failures", failureCount),
         Figure.create("longest write gap before the first failure, ms", healthyMillis),
-        Figure.createWithMax("longest write gap at a failure, ms", failureMillis, limit),
-        Figure.createWithMax("longest write gap at a rejoin, ms", rejoinMillis, limit));
+        Figure.createWithMax("longest write gap at a failure, ms", maxFailureGapMillis, limit),
+        Figure.createWithMax("longest write gap at a rejoin, ms", maxRejoinGapMillis, limit));
   }
 
   @Override
@@ -105,15 +86,14 @@ final class NodeFailure implements Scenario {
     double readySeconds =
         rejoins.stream().mapToDouble(Interval::getMillis).max().orElseThrow() / 1e3;
     String readyName = "longest time from a rejoin until the node is ready, s";
-    if (action != Action.WIPE) {
+    if (kind != Kind.WIPE) {
       return List.of(
           Figure.createWithMax(readyName, readySeconds, MAX_RECOVERY_SECONDS),
           Figure.create(
               "longest time from a failure until the limits hold, s",
               failed.stream().mapToDouble(this::computeSecondsSinceFailure).max().orElse(0)));
     }
-    double megabytes =
-        context.workload().recordCount() / 1e6 * context.workload().record().sizeBytes();
+    double megabytes = context.workload.recordCount() / 1e6 * context.workload.record().sizeBytes();
     return List.of(
         Figure.create(readyName, readySeconds),
         Figure.create("rebuild rate in that time, uncompressed MB/s", megabytes / readySeconds),
@@ -140,53 +120,50 @@ final class NodeFailure implements Scenario {
     return (nanos - loadStartNanos) / 1e9;
   }
 
-  private List<String> selectNodes(int index) throws IOException {
+  private List<NodeConfig> selectNodes(int index) throws IOException {
     List<? extends NodeConfig> candidates =
-        target == Target.QUEUE ? context.site().queueNodes() : context.site().storageNodes();
-    String node = candidates.get(index % candidates.size()).name();
-    if (target != Target.STORAGE_AND_ZOOKEEPER) {
-      return List.of(node);
-    }
-    return List.of(context.findZooKeeperLeader(), node);
+        target == Target.QUEUE ? context.site.queueNodes() : context.site.storageNodes();
+    NodeConfig node = candidates.get(index % candidates.size());
+    return target == Target.STORAGE_AND_ZOOKEEPER
+        ? List.of(context.findZooKeeperLeader(context.site.id()), node)
+        : List.of(node);
   }
 
-  private double failNodes(List<String> nodes) throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    failureSeconds.add(getLoadSecond(startNanos));
-    if (action == Action.FREEZE) {
-      for (String node : nodes) {
-        cluster.freezeNode(node);
-      }
-    } else {
-      cluster.killNode(nodes.toArray(String[]::new));
-    }
-    if (action == Action.WIPE) {
-      cluster.wipeNode(nodes.getFirst());
-    }
-    Thread.sleep(context.duration());
-    return measureGap(startNanos);
-  }
-
-  private double rejoinNodes(List<String> nodes, Interval load)
+  private void measureFailure(List<NodeConfig> nodes, Interval load)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    for (String node : nodes) {
-      if (action == Action.FREEZE) {
-        cluster.resumeNode(node);
-      } else {
-        cluster.startNode(node);
-      }
-    }
-    context.waitForStatus(load, nodes + " was ready", ClusterStatus::ready);
-    rejoins.add(Interval.endNow(startNanos));
+    String names = nodes.stream().map(NodeConfig::name).toList().toString();
+    long failureNanos = System.nanoTime();
+    failureSeconds.add(getLoadSecond(failureNanos));
+    context.nodes.failNodes(
+        kind,
+        names,
+        context.site.id(),
+        nodes,
+        () -> {
+          Thread.sleep(context.duration);
+          rejoinNanos = System.nanoTime();
+        });
+    context.waitForStatus(load, names + " was ready", ClusterStatus::ready);
+    rejoins.add(Interval.endNow(rejoinNanos));
     Thread.sleep(SETTLING_TIME);
-    context.waitForStatus(load, nodes + " had rejoined", this::isBalanced);
+    context.waitForStatus(load, names + " had rejoined", this::isBalanced);
     Thread.sleep(SETTLING_TIME);
-    return measureGap(startNanos);
+    double failure =
+        Probes.computeLongestGapMillis(writers, new Interval(failureNanos, rejoinNanos));
+    double rejoin = measureGap(rejoinNanos);
+    context.log.printProgress(
+        String.format(
+            Locale.ROOT,
+            "%s: gap %.0f ms at the failure, %.0f ms at the rejoin",
+            names,
+            failure,
+            rejoin));
+    maxFailureGapMillis = Math.max(maxFailureGapMillis, failure);
+    maxRejoinGapMillis = Math.max(maxRejoinGapMillis, rejoin);
   }
 
   private boolean isBalanced(ClusterStatus status) {
-    int site = context.site().id();
+    int site = context.site.id();
     return status.ready()
         && status.sites().get(site).partitions().stream()
             .allMatch(ClusterStatus.Partition::ledByPreferredNode);

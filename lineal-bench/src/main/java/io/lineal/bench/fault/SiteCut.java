@@ -4,9 +4,10 @@ import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.cluster.ClusterStatus;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Role;
 import io.lineal.cluster.wan.LinkStatus;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a site off, heals the cut, and measures until every replica is current again. */
-final class SiteCut implements Scenario {
+final class SiteCut implements FaultMeasurement {
   private static final Duration HEALTHY_TIME = Duration.ofSeconds(10);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(5);
   private static final double MAX_REFUSAL_MILLIS = 100;
@@ -27,8 +28,7 @@ final class SiteCut implements Scenario {
   // Longer than a copy waits for a source, so that a second cut abandons it.
   private static final Duration INTERRUPTION_TIME = Duration.ofSeconds(8);
 
-  private final FaultContext context;
-  private final LocalCluster cluster;
+  private final BenchContext context;
   private final int site;
   private final Interruption interruption;
   private final SiteObserver observer;
@@ -36,7 +36,9 @@ final class SiteCut implements Scenario {
   private final Tally catchUpTally = new Tally();
   private List<Probe> localWriters = List.of();
   private List<Probe> remoteWriters = List.of();
-  private @Nullable Traveller traveller;
+  private @Nullable CrossSiteSession session;
+  private @Nullable ClusterStatus statusBeforeHeal;
+  private long healNanos;
   private volatile Interval healthyPeriod = new Interval(0, 0);
   private volatile Interval catchUpPeriod = new Interval(0, 0);
 
@@ -48,27 +50,27 @@ final class SiteCut implements Scenario {
     CUT_AGAIN
   }
 
-  SiteCut(FaultContext context, Interruption interruption) {
+  SiteCut(BenchContext context, Interruption interruption) {
     this.context = context;
-    this.cluster = context.cluster();
-    this.site = context.site().id();
+    this.site = context.site.id();
     this.interruption = interruption;
     observer = new SiteObserver(context);
   }
 
   @Override
   public void startProbes() {
-    localWriters = context.probes().startWriters(site, site);
-    remoteWriters = context.probes().startRemoteWriters(site);
-    traveller = new Traveller(context);
+    localWriters = context.probes.startWriters(site, site);
+    remoteWriters = context.probes.startRemoteWriters(site);
+    session = new CrossSiteSession(context);
   }
 
   @Override
   public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
     healthyPeriod = new Interval(load.startNanos(), load.startNanos() + HEALTHY_TIME.toNanos());
     Thread.sleep(HEALTHY_TIME);
-    List<Figure> figures = new ArrayList<>(cutSite(load));
-    figures.addAll(healSite(load));
+    List<Figure> figures = new ArrayList<>();
+    context.wan.cutSite(site, () -> figures.addAll(measureCut(load)));
+    figures.addAll(measureCatchUp(load));
     figures.addAll(observer.summarizePeaks());
     return figures;
   }
@@ -103,11 +105,9 @@ final class SiteCut implements Scenario {
     return figures;
   }
 
-  private List<Figure> cutSite(Interval load) throws IOException, InterruptedException {
-    context.printProgress("Cutting " + context.site().name());
-    cluster.getWan().cutSite(site);
+  private List<Figure> measureCut(Interval load) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Interval cut = new Interval(startNanos, startNanos + context.duration().toNanos());
+    Interval cut = new Interval(startNanos, startNanos + context.duration.toNanos());
     ClusterStatus status =
         observer.waitForStatus(load, "the cut did", _ -> !cut.contains(System.nanoTime()));
     double refusalMillis =
@@ -116,25 +116,28 @@ final class SiteCut implements Scenario {
             .mapToDouble(sample -> sample.interval().getMillis())
             .max()
             .orElse(0);
-    return List.of(
-        Figure.create(
-            "messages behind at the end of the cut", observer.countMessagesBehind(status)),
-        Figure.create(
-            "mean disk use of a queue node by then, MB",
-            cluster.getDiskBytes(Role.QUEUE) / 1e6 / cluster.getConfig().getQueueNodes().size()),
-        Figure.createWithMax(
-            "slowest refusal after 5 s of the cut, ms", refusalMillis, MAX_REFUSAL_MILLIS),
-        Figure.createWithMax(
-            "longest gap of local writes during the cut, ms",
-            Probes.computeLongestGapMillis(localWriters, cut),
-            MAX_LOCAL_GAP_MILLIS));
+    List<Figure> figures =
+        List.of(
+            Figure.create(
+                "messages behind at the end of the cut", observer.countMessagesBehind(status)),
+            Figure.create(
+                "mean disk use of a queue node by then, MB",
+                context.cluster.getDiskBytes(Role.QUEUE)
+                    / 1e6
+                    / context.config.getQueueNodes().size()),
+            Figure.createWithMax(
+                "slowest refusal after 5 s of the cut, ms", refusalMillis, MAX_REFUSAL_MILLIS),
+            Figure.createWithMax(
+                "longest gap of local writes during the cut, ms",
+                Probes.computeLongestGapMillis(localWriters, cut),
+                MAX_LOCAL_GAP_MILLIS));
+    statusBeforeHeal = context.cluster.getStatus();
+    healNanos = System.nanoTime();
+    return figures;
   }
 
-  private List<Figure> healSite(Interval load) throws IOException, InterruptedException {
-    context.printProgress("Healing " + context.site().name());
-    ClusterStatus before = cluster.getStatus();
-    long healNanos = System.nanoTime();
-    cluster.getWan().heal();
+  private List<Figure> measureCatchUp(Interval load) throws IOException, InterruptedException {
+    ClusterStatus before = Objects.requireNonNull(statusBeforeHeal);
     observer.waitForStatus(load, "the sites reconnected", SiteCut::isConnected);
     Interval reconnection = Interval.endNow(healNanos);
     catchUpPeriod = new Interval(reconnection.endNanos(), load.endNanos());
@@ -142,7 +145,7 @@ final class SiteCut implements Scenario {
       interruptCopy(load);
     }
     ClusterStatus after =
-        observer.waitForStatus(load, "the site caught up", FaultContext::isCurrent);
+        observer.waitForStatus(load, "the site caught up", BenchContext::isCurrent);
     catchUpPeriod = Interval.endNow(reconnection.endNanos());
     double seconds = Interval.endNow(healNanos).getMillis() / 1000;
 
@@ -160,7 +163,7 @@ final class SiteCut implements Scenario {
           Figure.create(
               "longest gap of local writes meanwhile, ms",
               Probes.computeLongestGapMillis(localWriters, catchUpPeriod)));
-      figures.addAll(Objects.requireNonNull(traveller).summarizeVisits(catchUpPeriod));
+      figures.addAll(Objects.requireNonNull(session).summarizeRequests(catchUpPeriod));
     }
     return figures;
   }
@@ -170,20 +173,16 @@ final class SiteCut implements Scenario {
         load,
         "a checkpoint copy was under way",
         status -> observer.hasCopied(status, INTERRUPTED_COPY_PROGRESS));
-    context.printProgress("Interrupting the copy: " + interruption);
     if (interruption == Interruption.CUT_AGAIN) {
-      cluster.getWan().cutSite(site);
-      Thread.sleep(INTERRUPTION_TIME);
-      cluster.getWan().heal();
+      context.wan.cutSite(site, () -> Thread.sleep(INTERRUPTION_TIME));
     } else {
-      String node =
-          (interruption == Interruption.KILL_SOURCE ? context.getNextSite() : context.site())
-              .storageNodes()
-              .getFirst()
-              .name();
-      cluster.killNode(node);
+      SiteConfig failed =
+          interruption == Interruption.KILL_SOURCE ? context.getNextSite() : context.site;
+      NodeConfig node = failed.storageNodes().getFirst();
+      context.nodes.sendKill(List.of(node));
       Thread.sleep(INTERRUPTION_TIME);
-      cluster.startNode(node);
+      // No wait until the node is ready: the caller must observe the logs meanwhile.
+      context.cluster.startNode(node.name());
     }
   }
 

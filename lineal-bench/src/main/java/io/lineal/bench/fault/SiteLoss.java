@@ -3,29 +3,28 @@ package io.lineal.bench.fault;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.config.NodeConfig;
-import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * T5: cuts a site off and kills all its nodes, then looks for its acknowledged writes at the other
- * sites. The site is restarted afterwards, because the audit needs every replica.
+ * Cuts a site off and kills all its nodes, then looks for its acknowledged writes at the other
+ * sites (T5). The site is restarted afterwards, because the audit needs every replica.
  */
-final class SiteLoss implements Scenario {
+final class SiteLoss implements FaultMeasurement {
   private static final Duration HEALTHY_TIME = Duration.ofSeconds(10);
   private static final int WRITERS_PER_PARTITION = 16;
 
-  private final FaultContext context;
+  private final BenchContext context;
   private final Map<Key, Long> singleSiteVersions = new ConcurrentHashMap<>();
   private final Map<Key, Long> twoSiteVersions = new ConcurrentHashMap<>();
 
-  SiteLoss(FaultContext context) {
+  SiteLoss(BenchContext context) {
     this.context = context;
   }
 
@@ -37,53 +36,46 @@ final class SiteLoss implements Scenario {
 
   @Override
   public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
-    LocalCluster cluster = context.cluster();
-    String[] nodes =
-        cluster.getConfig().getNodes().stream()
-            .filter(node -> node.site() == context.site().id())
-            .map(NodeConfig::name)
-            .toArray(String[]::new);
+    List<NodeConfig> nodes = context.site.listNodes();
+    List<Figure> figures = new ArrayList<>();
     Thread.sleep(HEALTHY_TIME);
     // The cut holds back the bytes in the proxy, which would otherwise outlive their sender.
-    cluster.getWan().cutSite(context.site().id());
-    cluster.killNode(nodes);
-    Thread.sleep(context.duration());
-    List<Figure> figures =
-        List.of(
-            Figure.createWithMin("records written for two sites", twoSiteVersions.size(), 1),
-            Figure.createWithMax(
-                "  whose last acknowledged write another site lacks",
-                countMissing(twoSiteVersions),
-                0),
-            Figure.create("records written for one site", singleSiteVersions.size()),
-            Figure.create(
-                "  whose last acknowledged write another site lacks",
-                countMissing(singleSiteVersions)));
-    for (String node : nodes) {
-      cluster.startNode(node);
-    }
-    cluster.getWan().heal();
-    context.waitForStatus(load, "the site had rejoined", FaultContext::isCurrent);
+    context.wan.cutSite(
+        context.site.id(),
+        () -> {
+          context.nodes.sendKill(nodes);
+          Thread.sleep(context.duration);
+          figures.addAll(summarizeLosses());
+        });
+    context.nodes.startNodes(nodes);
+    context.waitForStatus(load, "the site had rejoined", BenchContext::isCurrent);
     return figures;
   }
 
+  private List<Figure> summarizeLosses() {
+    String missingName = "  whose last acknowledged write another site lacks";
+    return List.of(
+        Figure.createWithMin("records written for two sites", twoSiteVersions.size(), 1),
+        Figure.createWithMax(missingName, countMissing(twoSiteVersions), 0),
+        Figure.create("records written for one site", singleSiteVersions.size()),
+        Figure.create(missingName, countMissing(singleSiteVersions)));
+  }
+
   private void startWriters(int siteCount, Map<Key, Long> versions) {
-    int site = context.site().id();
-    LinealClient client = context.probes().getClient(site);
+    int site = context.site.id();
+    LinealClient client = context.probes.getClient(site);
     Write write = Probes.createWrite(site).withSiteCount(siteCount);
     for (int index = 0; index < WRITERS_PER_PARTITION; index++) {
-      for (Key key : context.probes().createRecords("sites-" + siteCount + "-" + index, site)) {
-        context.probes().startProbe(() -> versions.put(key, client.write(key, write).version()));
+      for (Key key : context.probes.createRecords("sites-" + siteCount + "-" + index, site)) {
+        context.probes.startProbe(() -> versions.put(key, client.write(key, write).version()));
       }
     }
   }
 
   private int countMissing(Map<Key, Long> versions) {
     List<LinealClient> survivors =
-        context.cluster().getConfig().sites().stream()
-            .map(SiteConfig::id)
-            .filter(site -> site != context.site().id())
-            .map(context.probes()::getClient)
+        context.wan.listOtherSites(context.site.id()).stream()
+            .map(context.probes::getClient)
             .toList();
     return (int)
         versions.entrySet().stream()

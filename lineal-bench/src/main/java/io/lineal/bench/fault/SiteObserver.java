@@ -12,12 +12,12 @@ import java.util.function.Predicate;
 final class SiteObserver {
   private static final Duration PRINT_INTERVAL = Duration.ofSeconds(5);
 
-  private final FaultContext context;
+  private final BenchContext context;
   private long nextPrintNanos = System.nanoTime();
   private long peakLogBytes;
   private long peakResidentBytes;
 
-  SiteObserver(FaultContext context) {
+  SiteObserver(BenchContext context) {
     this.context = context;
   }
 
@@ -52,7 +52,7 @@ final class SiteObserver {
         Figure.createWithMax(
             "largest log of a site, MB",
             peakLogBytes / 1e6,
-            context.cluster().getConfig().settings().maxLogBytes() / 1e6),
+            context.config.settings().maxLogBytes() / 1e6),
         Figure.create("peak memory of all storage and queue nodes, MB", peakResidentBytes / 1e6));
   }
 
@@ -69,20 +69,20 @@ final class SiteObserver {
     }
     nextPrintNanos = System.nanoTime() + PRINT_INTERVAL.toNanos();
     long residentBytes =
-        context.cluster().getResidentBytes(Role.STORAGE)
-            + context.cluster().getResidentBytes(Role.QUEUE);
+        context.cluster.getResidentBytes(Role.STORAGE)
+            + context.cluster.getResidentBytes(Role.QUEUE);
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
-    context.printProgress(
+    context.log.printProgress(
         String.format(
             Locale.ROOT,
             "%s %s; logs %s MB; memory %d MB",
-            context.site().name(),
+            context.site.name(),
             getSite(status).lags().getFirst().formatSummary(),
             logBytes.stream().map(bytes -> bytes / 1_000_000).toList(),
             residentBytes / 1_000_000));
   }
 
   private ClusterStatus.Site getSite(ClusterStatus status) {
-    return status.sites().get(context.site().id());
+    return status.sites().get(context.site.id());
   }
 }

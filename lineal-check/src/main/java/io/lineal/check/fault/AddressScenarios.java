@@ -1,8 +1,9 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault.Kind;
-import io.lineal.check.load.Concurrently.Step;
 import io.lineal.check.sandbox.HostNames;
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.Fault.Kind;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
@@ -23,7 +24,7 @@ final class AddressScenarios {
 
   private AddressScenarios() {}
 
-  static void reuseAddress(FaultContext context) throws IOException, InterruptedException {
+  static void reuseAddress(CheckContext context) throws IOException, InterruptedException {
     reuseAddress(context, context.drawQueueNodes(context.drawSite()));
   }
 
@@ -31,7 +32,7 @@ final class AddressScenarios {
    * P1: the first of three queue nodes dies, and the second answers at its addresses too. When the
    * third dies, the second alone is no majority.
    */
-  static void reuseAddress(FaultContext context, List<QueueNodeConfig> nodes)
+  static void reuseAddress(CheckContext context, List<QueueNodeConfig> nodes)
       throws IOException, InterruptedException {
     QueueNodeConfig dead = nodes.get(0);
     QueueNodeConfig survivor = nodes.get(1);
@@ -57,7 +58,7 @@ final class AddressScenarios {
   }
 
   /** P22: once a moved node is ready, its site must tolerate the loss of another node. */
-  static void moveNodes(FaultContext context) throws IOException, InterruptedException {
+  static void moveNodes(CheckContext context) throws IOException, InterruptedException {
     for (NodeConfig node : HostNames.listNamedNodes(context.config)) {
       context.log.recordFault(
           Kind.NEW_ADDRESS, node.name(), node.site(), () -> moveNode(context, node));
@@ -77,7 +78,7 @@ final class AddressScenarios {
     }
   }
 
-  private static void moveNode(FaultContext context, NodeConfig node)
+  private static void moveNode(CheckContext context, NodeConfig node)
       throws IOException, InterruptedException {
     HostNames names = context.getSandbox().getHostNames();
     context.getSandbox().getFirewall().removeHost(node, names.getAddress(node));

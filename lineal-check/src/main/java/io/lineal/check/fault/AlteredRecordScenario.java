@@ -1,8 +1,8 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
-import io.lineal.check.load.Concurrently;
 import io.lineal.client.VersionedRecord;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Slots;
 import io.lineal.verify.Difference;
@@ -22,10 +22,10 @@ final class AlteredRecordScenario {
   private static final int RECORD_COUNT = 1_000_000;
   private static final int KEYS_PER_SECOND = 100_000;
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final Verifier verifier;
 
-  private AlteredRecordScenario(FaultContext context) {
+  private AlteredRecordScenario(CheckContext context) {
     this.context = context;
     this.verifier =
         new Verifier(
@@ -35,7 +35,7 @@ final class AlteredRecordScenario {
             new Throttle(KEYS_PER_SECOND));
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     new AlteredRecordScenario(context).alterAndRepair();
   }
 
@@ -78,7 +78,7 @@ final class AlteredRecordScenario {
     List<PartitionReport> reports =
         verifyCluster(Map.of(record.getKey().toString(), List.of(node.name())));
 
-    Repairer repairer = new Repairer(verifier, context.log.progress());
+    Repairer repairer = new Repairer(verifier, context.log::printProgress);
     context.log.recordFault(
         Fault.Kind.REBUILD_REPLICA,
         node.name(),
@@ -125,17 +125,14 @@ final class AlteredRecordScenario {
     context.waitUntilReady();
     long startNanos = System.nanoTime();
     List<PartitionReport> reports = verifier.verifyAll(_ -> {});
-    context
-        .log
-        .progress()
-        .accept(
-            String.format(
-                Locale.ROOT,
-                "Verified %,d keys in %.1f s: %d differ, %d lag",
-                reports.stream().mapToLong(PartitionReport::keyCount).sum(),
-                (System.nanoTime() - startNanos) / 1e9,
-                reports.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
-                reports.stream().mapToLong(PartitionReport::laggingKeyCount).sum()));
+    context.log.printProgress(
+        String.format(
+            Locale.ROOT,
+            "Verified %,d keys in %.1f s: %d differ, %d lag",
+            reports.stream().mapToLong(PartitionReport::keyCount).sum(),
+            (System.nanoTime() - startNanos) / 1e9,
+            reports.stream().mapToLong(PartitionReport::differingKeyCount).sum(),
+            reports.stream().mapToLong(PartitionReport::laggingKeyCount).sum()));
     checkReports(reports, expectedSuspects);
     return reports;
   }

@@ -19,11 +19,9 @@ import java.util.concurrent.atomic.LongAdder;
  */
 record BulkRecords(List<BulkLoader> loaders, long recordCount) {
   /** Returns once every site has the records. */
-  static BulkRecords load(FaultContext context, int site) throws IOException {
-    context
-        .log
-        .progress()
-        .accept(String.format(Locale.ROOT, "Loading %,d records", context.recordCount));
+  static BulkRecords load(CheckContext context, int site) throws IOException {
+    context.log.printProgress(
+        String.format(Locale.ROOT, "Loading %,d records", context.recordCount));
     int partitionCount = context.config.partitionCount();
     long recordsPerPartition = Math.ceilDiv(context.recordCount, partitionCount);
     List<BulkLoader> loaders = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.verify.ExpiryCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.client.LinealClient;
@@ -8,6 +7,7 @@ import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.cluster.fault.Concurrently;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.ReadLevel;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class ExpiryScenario {
   private static final int MAX_VIOLATION_COUNT = 20;
   private static final List<ReadLevel> LEVELS = List.of(ReadLevel.values());
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final List<Written> records = new CopyOnWriteArrayList<>();
   private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
   private final AtomicLong presentCount = new AtomicLong();
@@ -44,11 +44,11 @@ final class ExpiryScenario {
 
   private record Written(String key, long version, Instant expiryTime) {}
 
-  private ExpiryScenario(FaultContext context) {
+  private ExpiryScenario(CheckContext context) {
     this.context = context;
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     ExpiryScenario scenario = new ExpiryScenario(context);
     List<Concurrently.Step> steps = new ArrayList<>();
     for (SiteConfig site : context.config.sites()) {

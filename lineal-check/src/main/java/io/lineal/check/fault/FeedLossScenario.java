@@ -2,8 +2,6 @@ package io.lineal.check.fault;
 
 import io.lineal.backup.Backup;
 import io.lineal.backup.RestorePoint;
-import io.lineal.check.history.Fault;
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.verify.FeedCheck;
 import io.lineal.check.verify.RecordComparison;
 import io.lineal.client.ChangeBatch;
@@ -12,6 +10,9 @@ import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
@@ -35,26 +36,26 @@ final class FeedLossScenario {
   /** Its slot is 0, so site 0 inserts it. */
   private static final Key LOST_KEY = Key.of("{3560}lost-insert");
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final Path backupDirectory;
   private final FeedConsumer affectedConsumer;
   private final FeedConsumer unaffectedConsumer;
 
-  private FeedLossScenario(FaultContext context) {
+  private FeedLossScenario(CheckContext context) {
     this.context = context;
     this.backupDirectory = context.cluster.getDirectory().resolve("backup");
     this.affectedConsumer = new FeedConsumer(context.endpoints.getClient(LOST_SITE));
     this.unaffectedConsumer = new FeedConsumer(context.endpoints.getClient(SURVIVING_SITE));
   }
 
-  static void rebuildSite(FaultContext context) throws IOException, InterruptedException {
+  static void rebuildSite(CheckContext context) throws IOException, InterruptedException {
     List<NodeConfig> nodes = context.nodes.listNodes(LOST_SITE);
     new FeedLossScenario(context)
         .loseSite(() -> context.nodes.wipeNodes(Fault.Kind.DESTROY_SITE, LOST_SITE, nodes));
     SiteScenarios.rebuild(context, context.config.getSite(LOST_SITE), nodes);
   }
 
-  static void takeOverSite(FaultContext context) throws IOException, InterruptedException {
+  static void takeOverSite(CheckContext context) throws IOException, InterruptedException {
     SiteTakeover takeover = new SiteTakeover(context, context.config.getSite(LOST_SITE));
     Instant lossTime = Instant.now();
     FeedLossScenario scenario = new FeedLossScenario(context);

@@ -1,11 +1,12 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.verify.FeedCheck;
 import io.lineal.client.ChangeBatch;
 import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.NodeFaults;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -23,18 +24,18 @@ final class FeedScenario {
   private static final int BATCHES_PER_COMMIT = 20;
   private static final Duration DOWNTIME = Duration.ofSeconds(3);
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final FeedCheck check = new FeedCheck();
   private String committedPosition;
   private int site;
   private long killCount;
 
-  private FeedScenario(FaultContext context) {
+  private FeedScenario(CheckContext context) {
     this.context = context;
     this.committedPosition = FeedPosition.createEmpty(context.endpoints.getClient(0)).encode();
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     FeedScenario scenario = new FeedScenario(context);
     context.addFinalCheck(scenario::compareWithStore);
     for (int site = 0; site < context.config.sites().size(); site++) {
@@ -82,7 +83,7 @@ final class FeedScenario {
 
   /** Leaves the consumer down until a feed from its position has to skip. */
   private void waitUntilTrimmed() throws IOException, InterruptedException {
-    context.log.progress().accept("Waiting until the logs are trimmed past the consumer");
+    context.log.printProgress("Waiting until the logs are trimmed past the consumer");
     long deadlineNanos = System.nanoTime() + NodeFaults.RECOVERY_TIMEOUT.toNanos();
     while (!openFeed().nextBatch().hasSkipped()) {
       if (System.nanoTime() - deadlineNanos > 0) {

@@ -1,50 +1,46 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
 import io.lineal.cluster.NodeAdmin;
 import io.lineal.cluster.Role;
+import io.lineal.cluster.fault.MembershipFaults;
+import io.lineal.cluster.fault.MembershipFaults.Interruption;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.server.placement.MembershipReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Collectors;
 
 /** One round of each scenario that changes the nodes of a site. */
 final class MembershipScenarios {
   private static final int ADDED_NODE_COUNT = 3;
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final int site;
   private final NodeAdmin admin;
+  private final MembershipFaults membership;
 
-  private MembershipScenarios(FaultContext context) {
+  private MembershipScenarios(CheckContext context) {
     this.context = context;
     site = context.drawSite();
     admin = new NodeAdmin(context.endpoints.getClient(site), _ -> {});
+    membership = new MembershipFaults(context.cluster, context.log, admin, TIMEOUT);
   }
 
-  static void resizeSite(FaultContext context) throws IOException, InterruptedException {
+  static void resizeSite(CheckContext context) throws IOException, InterruptedException {
     MembershipScenarios round = new MembershipScenarios(context);
-    round.removeNodes(round.addNodes(Role.STORAGE, ADDED_NODE_COUNT, _ -> {}));
+    round.membership.removeNodes(round.addNodes(Role.STORAGE, ADDED_NODE_COUNT, _ -> {}));
     NodeConfig replaced = context.drawElement(round.getSite().queueNodes());
     var _ = round.addNodes(Role.QUEUE, 1, _ -> {});
-    round.removeNodes(List.of(replaced));
+    round.membership.removeNodes(List.of(replaced));
   }
 
-  static void interruptMoves(FaultContext context) throws IOException, InterruptedException {
+  static void interruptMoves(CheckContext context) throws IOException, InterruptedException {
     MembershipScenarios round = new MembershipScenarios(context);
     round.interruptStorageMoves();
     round.interruptLogMoves();
-  }
-
-  private interface Interruption {
-    void injectFault(NodeConfig addedNode) throws IOException, InterruptedException;
   }
 
   /** The site's first node is the coordinator. The last kill is for good. */
@@ -62,7 +58,7 @@ final class MembershipScenarios {
     var _ = admin.drainNode(added.getFirst());
     waitForReplicaMove();
     context.nodes.sendKill(added);
-    removeNodes(added);
+    membership.removeNodes(added);
   }
 
   private void interruptLogMoves() throws IOException, InterruptedException {
@@ -77,13 +73,11 @@ final class MembershipScenarios {
                   () -> admin.listNodes().queueNodes().getLast().logCount() > 0);
               context.nodes.wipeNode(target);
             });
-    String leader =
-        context.waitForValue("a ZooKeeper leader", () -> context.cluster.findZooKeeperLeader(site));
-    List<QueueNodeConfig> killed =
-        original.stream().filter(node -> node.name().equals(leader)).toList();
+    NodeConfig leader = context.findZooKeeperLeader(site);
+    List<QueueNodeConfig> killed = original.stream().filter(leader::equals).toList();
     var _ = admin.drainNode(killed.getFirst());
     context.nodes.sendKill(killed);
-    removeNodes(killed);
+    membership.removeNodes(killed);
   }
 
   private void waitForReplicaMove() throws IOException {
@@ -93,18 +87,8 @@ final class MembershipScenarios {
 
   private List<NodeConfig> addNodes(Role role, int count, Interruption interruption)
       throws IOException, InterruptedException {
-    List<NodeConfig> nodes = new ArrayList<>();
-    context.log.recordFault(
-        Fault.Kind.ADD_NODES,
-        String.format(Locale.ROOT, "%d %s at %s", count, role, getSite().name()),
-        site,
-        () -> {
-          while (nodes.size() < count) {
-            nodes.add(context.cluster.addNode(admin, role));
-          }
-          interruption.injectFault(nodes.getFirst());
-          checkDataMoved(admin.waitUntilSettled(nodes, TIMEOUT), nodes);
-        });
+    List<NodeConfig> nodes = membership.addNodes(role, count, interruption);
+    checkDataMoved(admin.listNodes(), nodes);
     return nodes;
   }
 
@@ -118,20 +102,6 @@ final class MembershipScenarios {
             .noneMatch(node -> names.contains(node.address()) && node.logCount() > 0)) {
       throw new IOException("nothing moved to %s: %s".formatted(names, report.formatSummary()));
     }
-  }
-
-  private void removeNodes(List<? extends NodeConfig> nodes)
-      throws IOException, InterruptedException {
-    context.log.recordFault(
-        Fault.Kind.REMOVE_NODES,
-        nodes.stream().map(NodeConfig::name).collect(Collectors.joining(", ")),
-        site,
-        () -> {
-          var _ = admin.removeNodes(nodes, TIMEOUT);
-          for (NodeConfig node : nodes) {
-            context.cluster.deleteNode(node);
-          }
-        });
   }
 
   private SiteConfig getSite() {

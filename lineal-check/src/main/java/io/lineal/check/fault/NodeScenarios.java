@@ -1,6 +1,7 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
@@ -18,18 +19,18 @@ final class NodeScenarios {
 
   private NodeScenarios() {}
 
-  static void killLeader(FaultContext context) throws IOException, InterruptedException {
+  static void killLeader(CheckContext context) throws IOException, InterruptedException {
     killLeader(context, context.drawSite());
   }
 
-  static void killLeader(FaultContext context, int site) throws IOException, InterruptedException {
+  static void killLeader(CheckContext context, int site) throws IOException, InterruptedException {
     context.expectIncrement(
         "failovers",
         site,
         () -> context.nodes.killNode(context.drawLeader(site), context.getFailoverDuration()));
   }
 
-  static void freezeLeader(FaultContext context) throws IOException, InterruptedException {
+  static void freezeLeader(CheckContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     context.expectIncrement(
         "failovers",
@@ -38,7 +39,7 @@ final class NodeScenarios {
   }
 
   /** The cut ensures that acknowledged writes exist only at this site when its memory is lost. */
-  static void crashBeforePublication(FaultContext context)
+  static void crashBeforePublication(CheckContext context)
       throws IOException, InterruptedException {
     SiteConfig site = context.config.getSite(context.drawSite());
     context.log.recordFault(
@@ -59,25 +60,25 @@ final class NodeScenarios {
         });
   }
 
-  static void killCluster(FaultContext context) throws IOException, InterruptedException {
+  static void killCluster(CheckContext context) throws IOException, InterruptedException {
     context.nodes.killCluster(Duration.ofSeconds(1));
   }
 
-  static void wipeDisks(FaultContext context) throws IOException, InterruptedException {
+  static void wipeDisks(CheckContext context) throws IOException, InterruptedException {
     for (List<NodeConfig> group : drawNodeGroups(context)) {
       context.nodes.wipeNode(group.get(0));
       context.nodes.wipeNode(group.get(1));
     }
   }
 
-  static void rollBackDisks(FaultContext context) throws IOException, InterruptedException {
+  static void rollBackDisks(CheckContext context) throws IOException, InterruptedException {
     for (List<NodeConfig> group : drawNodeGroups(context)) {
       context.nodes.rollBackNode(group.get(0), Duration.ofSeconds(15));
       context.nodes.wipeNode(group.get(1));
     }
   }
 
-  static void restartAllNodes(FaultContext context) throws IOException, InterruptedException {
+  static void restartAllNodes(CheckContext context) throws IOException, InterruptedException {
     for (NodeConfig node : context.config.getNodes()) {
       context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
       context.log.recordFault(
@@ -90,7 +91,7 @@ final class NodeScenarios {
   }
 
   /** P16: kills one node repeatedly, with a small and then a large number of records. */
-  static void sampleFailovers(FaultContext context) throws IOException, InterruptedException {
+  static void sampleFailovers(CheckContext context) throws IOException, InterruptedException {
     StorageNodeConfig node = context.config.getReplicas(context.drawSite(), 0).getFirst();
     BulkLoader loader = new BulkLoader(context.endpoints.getClient(node.site()), 0);
     for (int recordCount : FAILOVER_RECORD_COUNTS) {
@@ -115,7 +116,7 @@ final class NodeScenarios {
   }
 
   /** Returns one site's queue nodes and its storage nodes, each in random order. */
-  private static List<List<NodeConfig>> drawNodeGroups(FaultContext context) {
+  private static List<List<NodeConfig>> drawNodeGroups(CheckContext context) {
     SiteConfig site = context.config.getSite(context.drawSite());
     List<List<NodeConfig>> groups =
         List.of(new ArrayList<>(site.queueNodes()), new ArrayList<>(site.storageNodes()));

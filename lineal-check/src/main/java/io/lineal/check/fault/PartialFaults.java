@@ -1,9 +1,11 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault.Kind;
-import io.lineal.check.load.Concurrently.Step;
 import io.lineal.check.sandbox.Sandbox;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.Fault.Kind;
+import io.lineal.cluster.fault.FaultLog;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;

@@ -1,6 +1,6 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.StorageNodeConfig;
@@ -22,19 +22,19 @@ final class PartialScenarios {
 
   private PartialScenarios() {}
 
-  static void fillDisk(FaultContext context) throws IOException, InterruptedException {
+  static void fillDisk(CheckContext context) throws IOException, InterruptedException {
     failLeader(context, context.getPartialFaults()::fillDisk);
   }
 
-  static void limitDisk(FaultContext context) throws IOException, InterruptedException {
+  static void limitDisk(CheckContext context) throws IOException, InterruptedException {
     failLeader(context, context.getPartialFaults()::limitDisk);
   }
 
-  static void hangDisk(FaultContext context) throws IOException, InterruptedException {
+  static void hangDisk(CheckContext context) throws IOException, InterruptedException {
     failLeader(context, context.getPartialFaults()::hangDisk);
   }
 
-  static void cutFromQueue(FaultContext context) throws IOException, InterruptedException {
+  static void cutFromQueue(CheckContext context) throws IOException, InterruptedException {
     failLeader(
         context,
         (leader, duration) -> {
@@ -45,15 +45,15 @@ final class PartialScenarios {
         });
   }
 
-  static void cutFromSites(FaultContext context) throws IOException, InterruptedException {
+  static void cutFromSites(CheckContext context) throws IOException, InterruptedException {
     failLeader(context, context.getPartialFaults()::cutFromSites);
   }
 
-  static void cutFromStandby(FaultContext context) throws IOException, InterruptedException {
+  static void cutFromStandby(CheckContext context) throws IOException, InterruptedException {
     failLeader(context, context.getPartialFaults()::cutFromReplicas);
   }
 
-  static void requireSlowQueueNode(FaultContext context) throws IOException, InterruptedException {
+  static void requireSlowQueueNode(CheckContext context) throws IOException, InterruptedException {
     List<QueueNodeConfig> nodes = context.drawQueueNodes(context.drawSite());
     context
         .getPartialFaults()
@@ -61,7 +61,7 @@ final class PartialScenarios {
     waitForRejoin(context, nodes.getFirst());
   }
 
-  private static void failLeader(FaultContext context, LeaderFault fault)
+  private static void failLeader(CheckContext context, LeaderFault fault)
       throws IOException, InterruptedException {
     StorageNodeConfig leader = (StorageNodeConfig) context.drawLeader(context.drawSite());
     fault.injectFault(leader, FAULT_DURATION);
@@ -69,7 +69,7 @@ final class PartialScenarios {
   }
 
   /** The return of a node, and of leadership to it, must not interrupt the writes either. */
-  static void waitForRejoin(FaultContext context, NodeConfig node)
+  static void waitForRejoin(CheckContext context, NodeConfig node)
       throws IOException, InterruptedException {
     context.log.recordFault(
         Fault.Kind.REJOIN,
@@ -84,7 +84,7 @@ final class PartialScenarios {
         });
   }
 
-  private static boolean isLeader(FaultContext context, NodeConfig node) {
+  private static boolean isLeader(CheckContext context, NodeConfig node) {
     return IntStream.range(0, context.config.partitionCount())
         .mapToObj(partition -> context.cluster.findLeader(node.site(), partition))
         .anyMatch(Optional.of(node.name())::equals);

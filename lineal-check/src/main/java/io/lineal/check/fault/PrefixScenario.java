@@ -1,9 +1,10 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.KeyClass;
-import io.lineal.check.load.Concurrently;
 import io.lineal.cluster.PrefixAdmin;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Limits;
@@ -18,11 +19,11 @@ import java.util.List;
 final class PrefixScenario {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(6);
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final PrefixAdmin admin;
   private final String sharedPrefix;
 
-  private PrefixScenario(FaultContext context) {
+  private PrefixScenario(CheckContext context) {
     this.context = context;
     admin =
         new PrefixAdmin(
@@ -30,7 +31,7 @@ final class PrefixScenario {
     sharedPrefix = KeyClass.INSERT.createKey(context.runId, "");
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     PrefixScenario scenario = new PrefixScenario(context);
     for (SiteConfig site : context.config.sites()) {
       scenario.setPrefix(context.workload.getTokenPrefix(site.id()), site);

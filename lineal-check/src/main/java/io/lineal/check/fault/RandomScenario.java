@@ -1,7 +1,9 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.load.Concurrently;
-import io.lineal.check.load.Concurrently.Step;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.NodeFaults;
+import io.lineal.cluster.fault.WanFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
@@ -18,17 +20,17 @@ import java.util.List;
  * is drawn before the round starts, so the seed alone determines the schedule.
  */
 final class RandomScenario {
-  private final FaultContext context;
+  private final CheckContext context;
   private final NodeFaults nodes;
   private final WanFaults wan;
 
-  private RandomScenario(FaultContext context) {
+  private RandomScenario(CheckContext context) {
     this.context = context;
     nodes = context.nodes;
     wan = context.wan;
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     Concurrently.runSteps(new RandomScenario(context).drawRound());
   }
 

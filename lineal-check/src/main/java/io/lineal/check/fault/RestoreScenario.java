@@ -3,7 +3,6 @@ package io.lineal.check.fault;
 import io.lineal.backup.Backup;
 import io.lineal.backup.Restore;
 import io.lineal.backup.RestorePoint;
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Recorder;
 import io.lineal.check.load.RestoreCalls;
 import io.lineal.check.verify.RestoreCheck;
@@ -12,6 +11,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.Concurrently;
 import io.lineal.config.Settings;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -31,19 +31,19 @@ final class RestoreScenario {
   /** The sites share one clock here, so only its rounding to milliseconds needs a margin. */
   private static final long MARGIN_NANOS = Duration.ofMillis(2).toNanos();
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final Recorder recorder;
   private final RestoreCalls calls;
   private final Path backupDirectory;
 
-  private RestoreScenario(FaultContext context) {
+  private RestoreScenario(CheckContext context) {
     this.context = context;
-    this.recorder = context.log.recorder();
+    this.recorder = context.recorder;
     this.calls = new RestoreCalls(context.endpoints, recorder);
     this.backupDirectory = context.cluster.getDirectory().resolve("backup");
   }
 
-  static void runRound(FaultContext context) throws IOException, InterruptedException {
+  static void runRound(CheckContext context) throws IOException, InterruptedException {
     new RestoreScenario(context).backUpAndDelete();
   }
 
@@ -57,7 +57,7 @@ final class RestoreScenario {
     Instant time = Instant.now();
     long latestNanos = recorder.getElapsedNanos() + MARGIN_NANOS;
     Thread.sleep(Duration.ofNanos(MARGIN_NANOS));
-    context.log.progress().accept("Deleting records after " + time);
+    context.log.printProgress("Deleting records after " + time);
     calls.deleteRecords();
     int nextSite = (site + 1) % context.config.sites().size();
     NodeScenarios.killLeader(context, nextSite);
@@ -77,7 +77,7 @@ final class RestoreScenario {
 
   private void checkRestore(Instant time, RestoreCheck check)
       throws IOException, InterruptedException {
-    context.log.progress().accept("Restoring into a new cluster");
+    context.log.printProgress("Restoring into a new cluster");
     RestorePoint point = RestorePoint.select(backupDirectory, time);
     Map<Key, VersionedRecord> restored = restoreIntoNewCluster(point);
     Map<Key, VersionedRecord> selected = new HashMap<>();

@@ -132,7 +132,7 @@ public enum Scenario {
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
 
   private interface Round {
-    void runRound(FaultContext context) throws IOException, InterruptedException;
+    void runRound(CheckContext context) throws IOException, InterruptedException;
   }
 
   private final String description;
@@ -212,7 +212,7 @@ public enum Scenario {
   }
 
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
-  public void injectFaults(FaultContext context, Duration duration)
+  public void injectFaults(CheckContext context, Duration duration)
       throws IOException, InterruptedException {
     if (runsOnceAfterDuration()) {
       Thread.sleep(duration);
@@ -236,11 +236,11 @@ public enum Scenario {
   }
 
   /** A slow machine sends too few calls within the duration, so it gets more rounds. */
-  private static boolean needsAnotherRound(FaultContext context, long deadlineNanos) {
+  private static boolean needsAnotherRound(CheckContext context, long deadlineNanos) {
     long overrunNanos = System.nanoTime() - deadlineNanos;
     return overrunNanos < 0
         || (overrunNanos < MAX_OVERRUN.toNanos()
-            && !HistoryChecker.hasEnoughWrites(context.log.recorder().getCalls()));
+            && !HistoryChecker.hasEnoughWrites(context.recorder.getCalls()));
   }
 
   private boolean runsOnceAfterDuration() {

@@ -1,8 +1,9 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
 import io.lineal.cluster.SiteAdmin;
 import io.lineal.cluster.SiteReport;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
@@ -17,7 +18,7 @@ final class SiteScenarios {
   private SiteScenarios() {}
 
   /** Site 0 is the insert site of partition 0, so every drain of it moves an insert record. */
-  static void drainSite(FaultContext context) throws IOException, InterruptedException {
+  static void drainSite(CheckContext context) throws IOException, InterruptedException {
     SiteConfig site = context.config.sites().getFirst();
     SiteAdmin admin = createAdmin(context, site);
     List<NodeConfig> nodes = context.nodes.listNodes(site.id());
@@ -34,13 +35,13 @@ final class SiteScenarios {
     admin.undrainSite();
   }
 
-  static void rebuildSite(FaultContext context) throws IOException, InterruptedException {
+  static void rebuildSite(CheckContext context) throws IOException, InterruptedException {
     SiteConfig site = context.config.sites().getFirst();
     WanScenarios.destroySite(context, site.id());
     rebuild(context, site, context.nodes.listNodes(site.id()));
   }
 
-  static void rebuildStorage(FaultContext context) throws IOException, InterruptedException {
+  static void rebuildStorage(CheckContext context) throws IOException, InterruptedException {
     SiteConfig site = context.config.sites().getFirst();
     Thread.sleep(WanScenarios.TRIM_DURATION);
     // The cut leaves acknowledged writes in this site's queue alone.
@@ -55,7 +56,7 @@ final class SiteScenarios {
     rebuild(context, site, site.storageNodes());
   }
 
-  static void rebuild(FaultContext context, SiteConfig site, List<? extends NodeConfig> emptyNodes)
+  static void rebuild(CheckContext context, SiteConfig site, List<? extends NodeConfig> emptyNodes)
       throws IOException, InterruptedException {
     SiteAdmin admin = createAdmin(context, site);
     for (NodeConfig node : emptyNodes) {
@@ -67,7 +68,7 @@ final class SiteScenarios {
     context.log.recordFault(Fault.Kind.REBUILD_SITE, site.name(), site.id(), admin::rebuildSite);
   }
 
-  private static SiteAdmin createAdmin(FaultContext context, SiteConfig site) {
+  private static SiteAdmin createAdmin(CheckContext context, SiteConfig site) {
     return new SiteAdmin(
         context.endpoints.getClient(site.id()), NodeFaults.RECOVERY_TIMEOUT, _ -> {});
   }

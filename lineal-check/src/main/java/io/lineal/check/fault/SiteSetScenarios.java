@@ -1,7 +1,8 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
 import io.lineal.cluster.SiteMembershipAdmin;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,7 +14,7 @@ final class SiteSetScenarios {
 
   private SiteSetScenarios() {}
 
-  static void addAndRemoveSite(FaultContext context) throws IOException, InterruptedException {
+  static void addAndRemoveSite(CheckContext context) throws IOException, InterruptedException {
     removeSite(context, addSite(context));
   }
 
@@ -21,12 +22,12 @@ final class SiteSetScenarios {
    * Site 0 has named the cluster, orders the inserts of partition 0, and masters the loaded
    * records.
    */
-  static void replaceFirstSite(FaultContext context) throws IOException, InterruptedException {
+  static void replaceFirstSite(CheckContext context) throws IOException, InterruptedException {
     var _ = addSite(context);
     removeSite(context, context.config.sites().getFirst());
   }
 
-  private static SiteConfig addSite(FaultContext context) throws IOException, InterruptedException {
+  private static SiteConfig addSite(CheckContext context) throws IOException, InterruptedException {
     BulkRecords records = BulkRecords.load(context, context.config.sites().getFirst().id());
     context.addFinalCheck(
         () ->
@@ -44,7 +45,7 @@ final class SiteSetScenarios {
     return site;
   }
 
-  private static void removeSite(FaultContext context, SiteConfig site)
+  private static void removeSite(CheckContext context, SiteConfig site)
       throws IOException, InterruptedException {
     context.endpoints.removeSite(site.id());
     context.log.recordFault(
@@ -56,7 +57,7 @@ final class SiteSetScenarios {
     context.waitUntilReady();
   }
 
-  private static SiteMembershipAdmin createAdmin(FaultContext context) {
+  private static SiteMembershipAdmin createAdmin(CheckContext context) {
     return new SiteMembershipAdmin(
         context.cluster.getConfig(),
         context.endpoints::connectSite,

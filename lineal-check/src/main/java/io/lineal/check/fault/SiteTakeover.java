@@ -1,12 +1,13 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.LostRange;
 import io.lineal.check.load.Recorder;
 import io.lineal.cluster.SiteAdmin;
 import io.lineal.cluster.SiteReport;
 import io.lineal.cluster.TakeoverAdmin;
 import io.lineal.cluster.TakeoverReport;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.time.Instant;
 import java.util.List;
 
 /** The operator's steps around the takeover of {@code site}. */
-record SiteTakeover(FaultContext context, SiteConfig site) {
+record SiteTakeover(CheckContext context, SiteConfig site) {
   /** A reported range that starts much earlier than the loss would exempt too many calls. */
   private static final Duration MAX_RANGE_LEAD = Duration.ofSeconds(5);
 
@@ -108,7 +109,7 @@ record SiteTakeover(FaultContext context, SiteConfig site) {
   }
 
   private void recordLostRange(TakeoverReport report, Instant lossTime) throws IOException {
-    Recorder recorder = context.log.recorder();
+    Recorder recorder = context.recorder;
     Instant afterTime = Instant.ofEpochMilli(report.lastCommitMillis());
     long afterNanos =
         recorder.getElapsedNanos() - Duration.between(afterTime, Instant.now()).toNanos();

@@ -1,9 +1,9 @@
 package io.lineal.check.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.lineal.check.history.Fault;
 import io.lineal.check.load.Endpoints;
 import io.lineal.cluster.Json;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;

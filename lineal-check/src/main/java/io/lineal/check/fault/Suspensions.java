@@ -1,10 +1,11 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault.Kind;
 import io.lineal.check.load.ClientProcess;
-import io.lineal.check.load.Concurrently;
-import io.lineal.check.load.Concurrently.Step;
 import io.lineal.check.sandbox.Sandbox;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.Fault.Kind;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 
 /** Pauses of a node or a client during which its monotonic clocks stop. */
-record Suspensions(Sandbox sandbox, FaultContext context) {
+record Suspensions(Sandbox sandbox, CheckContext context) {
   /** Longer than the time for which a master remembers a write (T1). */
   private static final Duration CLIENT_DURATION = Duration.ofSeconds(20);
 
@@ -23,7 +24,7 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
   private static final String CLIENT_NAME = "client";
 
   /** R2: the leader resumes with a lease that its monotonic clock says is still valid. */
-  static void suspendLeader(FaultContext context) throws IOException, InterruptedException {
+  static void suspendLeader(CheckContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     context.expectIncrement(
         "failovers",
@@ -34,7 +35,7 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
                 .suspendNode(context.drawLeader(site), context.getFailoverDuration()));
   }
 
-  static void suspendClient(FaultContext context) throws IOException, InterruptedException {
+  static void suspendClient(CheckContext context) throws IOException, InterruptedException {
     context.getSuspensions().suspendClientAt(context.drawSite());
   }
 
@@ -62,7 +63,7 @@ record Suspensions(Sandbox sandbox, FaultContext context) {
     try (ClientProcess client =
         new ClientProcess(
             sandbox.createCommandPrefix(CLIENT_NAME), context.cluster.getConfigFile(), site)) {
-      Step write = () -> client.writeHotKeys(context.log.recorder(), context.runId);
+      Step write = () -> client.writeHotKeys(context.recorder, context.runId);
       write.run(); // Opens the connections.
       CountDownLatch repliesDropped = new CountDownLatch(1);
       Step writeWithoutReplies =

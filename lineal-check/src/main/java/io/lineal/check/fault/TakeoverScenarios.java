@@ -1,9 +1,9 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
-import io.lineal.check.load.Concurrently;
 import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
@@ -21,7 +21,7 @@ final class TakeoverScenarios {
   private static final int SAMPLE_RECORD_COUNT = 2000;
   private static final int LAG_SAMPLE_COUNT = 100;
 
-  private final FaultContext context;
+  private final CheckContext context;
   private final SiteConfig site;
   private final SiteTakeover takeover;
   private final List<Integer> survivors;
@@ -29,7 +29,7 @@ final class TakeoverScenarios {
   private final Instant lossTime;
 
   /** Draws a site that orders the inserts of a partition. */
-  private TakeoverScenarios(FaultContext context) throws IOException {
+  private TakeoverScenarios(CheckContext context) throws IOException {
     this.context = context;
     List<SiteConfig> sites = context.config.sites();
     site = sites.get(context.random.nextInt(context.config.partitionCount()) % sites.size());
@@ -40,28 +40,28 @@ final class TakeoverScenarios {
     lossTime = Instant.now();
   }
 
-  static void takeOverDeadSite(FaultContext context) throws IOException, InterruptedException {
+  static void takeOverDeadSite(CheckContext context) throws IOException, InterruptedException {
     TakeoverScenarios scenario = new TakeoverScenarios(context);
     scenario.killSite();
     scenario.takeOverWithoutRejoin();
   }
 
-  static void takeOverCutOffSite(FaultContext context) throws IOException, InterruptedException {
+  static void takeOverCutOffSite(CheckContext context) throws IOException, InterruptedException {
     new TakeoverScenarios(context).cutOffAndReturn();
   }
 
-  static void interruptTakeover(FaultContext context) throws IOException, InterruptedException {
+  static void interruptTakeover(CheckContext context) throws IOException, InterruptedException {
     TakeoverScenarios scenario = new TakeoverScenarios(context);
     scenario.killSite();
     scenario.takeOverDuringKills();
     scenario.restartAndRejoin();
   }
 
-  static void takeOverDuringMoves(FaultContext context) throws IOException, InterruptedException {
+  static void takeOverDuringMoves(CheckContext context) throws IOException, InterruptedException {
     new TakeoverScenarios(context).loseSiteDuringDrain();
   }
 
-  static void takeOverWithLaggingSite(FaultContext context)
+  static void takeOverWithLaggingSite(CheckContext context)
       throws IOException, InterruptedException {
     new TakeoverScenarios(context).loseSiteDuringCut();
   }

@@ -1,10 +1,10 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.history.Fault;
-import io.lineal.check.load.Concurrently;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Fault;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,11 +25,11 @@ final class WanScenarios {
 
   private WanScenarios() {}
 
-  static void cutSiteBriefly(FaultContext context) throws IOException, InterruptedException {
+  static void cutSiteBriefly(CheckContext context) throws IOException, InterruptedException {
     context.wan.cutSite(context.drawSite(), () -> Thread.sleep(context.drawDuration(5000, 8000)));
   }
 
-  static void cutSiteUntilTrimmed(FaultContext context) throws IOException, InterruptedException {
+  static void cutSiteUntilTrimmed(CheckContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     context.expectIncrement(
         "completed_copies",
@@ -38,7 +38,7 @@ final class WanScenarios {
   }
 
   /** X4: a write at one end of the link must become readable at the other end during the cut. */
-  static void cutLink(FaultContext context) throws IOException, InterruptedException {
+  static void cutLink(CheckContext context) throws IOException, InterruptedException {
     int site = context.drawSite();
     int otherSite = context.drawElement(context.wan.listOtherSites(site));
     String key = "relay:" + context.random.nextLong();
@@ -58,7 +58,7 @@ final class WanScenarios {
         });
   }
 
-  static void interruptCopies(FaultContext context) throws IOException, InterruptedException {
+  static void interruptCopies(CheckContext context) throws IOException, InterruptedException {
     Duration downtime = context.getFailoverDuration();
     interruptCopy(
         context,
@@ -73,11 +73,11 @@ final class WanScenarios {
                 copy.receiver().site(), () -> Thread.sleep(downtime.plusSeconds(3))));
   }
 
-  static void destroySite(FaultContext context) throws IOException, InterruptedException {
+  static void destroySite(CheckContext context) throws IOException, InterruptedException {
     destroySite(context, context.drawSite());
   }
 
-  static void destroySite(FaultContext context, int site) throws IOException, InterruptedException {
+  static void destroySite(CheckContext context, int site) throws IOException, InterruptedException {
     cutSiteInStages(
         context,
         site,
@@ -86,7 +86,7 @@ final class WanScenarios {
   }
 
   /** T5: the last writes before {@code killSite} reach only one other site, and then none. */
-  static void cutSiteInStages(FaultContext context, int site, Concurrently.Step killSite)
+  static void cutSiteInStages(CheckContext context, int site, Concurrently.Step killSite)
       throws IOException, InterruptedException {
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));
     unreachedSites.remove(/* element */ context.drawElement(unreachedSites));
@@ -106,7 +106,7 @@ final class WanScenarios {
         });
   }
 
-  private static void interruptCopy(FaultContext context, Interruption interruption)
+  private static void interruptCopy(CheckContext context, Interruption interruption)
       throws IOException, InterruptedException {
     int site = context.drawSite();
     context.waitUntilReady();

@@ -1,6 +1,7 @@
 package io.lineal.check.history;
 
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.Locale;
 
 /**
@@ -75,6 +76,10 @@ public record Call(
   /** C6: a failed condition and a write that changes nothing are {@code LATEST} reads too. */
   public boolean isLatestRead() {
     return hasVersion() && request.isLinearizable() && !isAcknowledgedWrite();
+  }
+
+  public boolean isDuring(Fault fault) {
+    return startNanos >= fault.startNanos() && endNanos <= fault.endNanos();
   }
 
   public Call withResult(Request newRequest, Response newResponse) {

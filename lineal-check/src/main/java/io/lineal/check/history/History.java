@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.verify.PartitionReport;
 import java.io.IOException;
 import java.io.InputStream;

@@ -4,6 +4,7 @@ import io.lineal.check.history.Call;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.client.Admin;
+import io.lineal.cluster.fault.Concurrently;
 import io.lineal.verify.NodeReplica;
 import io.lineal.verify.PartitionReport;
 import io.lineal.verify.Throttle;

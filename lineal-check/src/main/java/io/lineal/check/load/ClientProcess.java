@@ -12,6 +12,7 @@ import io.lineal.cluster.JavaCommand;
 import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.Machine;
 import io.lineal.cluster.ThreadScheduling;
+import io.lineal.cluster.fault.Concurrently;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import java.io.BufferedReader;

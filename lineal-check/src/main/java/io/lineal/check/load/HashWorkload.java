@@ -5,6 +5,7 @@ import io.lineal.check.history.HashCall;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Concurrently;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;

@@ -2,7 +2,8 @@ package io.lineal.check.load;
 
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
-import io.lineal.check.load.Concurrently.Step;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,16 +1,15 @@
 package io.lineal.check.load;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.LostRange;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.client.SessionToken;
+import io.lineal.cluster.fault.FaultLog;
 import io.lineal.protocol.Key;
 import io.lineal.verify.PartitionReport;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -19,30 +18,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Collects the calls and faults of a run on one clock. It is thread-safe. */
+/** Collects the calls of a run, on the clock of its faults. It is thread-safe. */
 public final class Recorder {
-  private final long originNanos = System.nanoTime();
+  private final FaultLog log;
   private final AtomicLong lastId = new AtomicLong();
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
   private final Queue<HashCall> hashCalls = new ConcurrentLinkedQueue<>();
-  private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
   private final Queue<LostRange> lostRanges = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> newestVersions = new ConcurrentHashMap<>();
 
-  public long getElapsedNanos() {
-    return System.nanoTime() - originNanos;
+  public Recorder(FaultLog log) {
+    this.log = log;
   }
 
-  public void addFault(Fault fault) {
-    faults.add(fault);
+  public long getElapsedNanos() {
+    return log.getElapsedNanos();
   }
 
   public void addLostRange(LostRange range) {
     lostRanges.add(range);
-  }
-
-  public List<Fault> getFaults() {
-    return faults.stream().sorted(Comparator.comparingLong(Fault::startNanos)).toList();
   }
 
   public List<Call> getCalls() {
@@ -52,7 +46,7 @@ public final class Recorder {
   public History createHistory(Set<Integer> copiedSites, List<PartitionReport> audits) {
     return new History(
         History.FORMAT_VERSION,
-        getFaults(),
+        log.getFaults(),
         copiedSites,
         audits,
         List.copyOf(calls),

@@ -3,6 +3,7 @@ package io.lineal.check.load;
 import io.lineal.check.history.Call;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
+import io.lineal.cluster.fault.Concurrently;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

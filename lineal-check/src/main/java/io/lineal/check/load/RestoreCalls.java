@@ -4,6 +4,7 @@ import io.lineal.check.history.Call;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.client.VersionedRecord;
+import io.lineal.cluster.fault.Concurrently;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

@@ -2,7 +2,7 @@ package io.lineal.check.sandbox;
 
 import static io.lineal.check.sandbox.Programs.runProgram;
 
-import io.lineal.check.load.Concurrently.Step;
+import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.config.NodeConfig;
 import io.lineal.files.PrivateFiles;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.lineal.check.sandbox;
 
 import static io.lineal.check.sandbox.Programs.runProgram;
 
-import io.lineal.check.load.Concurrently.Step;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;

@@ -1,9 +1,9 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.Request.Level;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.verify.PartitionReport;
 import java.util.List;
 import java.util.function.Consumer;

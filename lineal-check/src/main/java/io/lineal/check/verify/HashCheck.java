@@ -1,10 +1,10 @@
 package io.lineal.check.verify;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

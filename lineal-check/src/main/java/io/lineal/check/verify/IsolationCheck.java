@@ -1,10 +1,10 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
+import io.lineal.cluster.fault.Fault;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +27,7 @@ final class IsolationCheck {
 
   void checkCuts() {
     for (Fault cut : history.findFaults(Fault.Kind.CUT_SITE)) {
-      List<Call> calls = history.calls().stream().filter(cut::containsCall).toList();
+      List<Call> calls = history.calls().stream().filter(call -> call.isDuring(cut)).toList();
       checkSingleMaster(cut, calls);
       calls.stream()
           .filter(

@@ -1,8 +1,8 @@
 package io.lineal.check.verify;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import io.lineal.cluster.fault.Fault;
 import java.util.function.Consumer;
 
 /** P1: a site commits nothing while a majority of its queue nodes is dead. */
@@ -18,7 +18,7 @@ final class MajorityCheck {
   void checkWrites() {
     for (Fault outage : history.findFaults(Fault.Kind.NO_QUEUE_MAJORITY)) {
       history.calls().stream()
-          .filter(call -> call.isAcknowledgedWrite() && outage.containsCall(call))
+          .filter(call -> call.isAcknowledgedWrite() && call.isDuring(outage))
           .filter(write -> write.site() == outage.site() && KeyClass.isProbeKey(write.getKey()))
           .findFirst()
           .map(

@@ -1,7 +1,7 @@
 package io.lineal.check.verify;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
+import io.lineal.cluster.fault.Fault;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.cluster.fault.Fault;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
+import io.lineal.cluster.fault.Fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
-import io.lineal.check.history.Fault.Kind;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
+import io.lineal.cluster.fault.Fault;
+import io.lineal.cluster.fault.Fault.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ final class SiteChangeCheck {
     }
     for (Fault retirement : history.findFaults(Kind.RETIRED_SITE)) {
       history.calls().stream()
-          .filter(call -> call.site() == retirement.site() && retirement.containsCall(call))
+          .filter(call -> call.site() == retirement.site() && call.isDuring(retirement))
           .filter(Call::hasVersion)
           .map(call -> Violation.of("P26", "a retired site answered a call", call))
           .forEach(violations);

@@ -1,10 +1,10 @@
 package io.lineal.check.verify;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.LostRange;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,9 +1,9 @@
 package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
+import io.lineal.cluster.fault.Fault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

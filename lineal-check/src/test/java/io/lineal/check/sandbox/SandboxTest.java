@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.lineal.check.load.Concurrently;
-import io.lineal.check.load.Concurrently.Step;
 import io.lineal.check.sandbox.Sandbox.Feature;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.JavaCommand;
@@ -14,6 +12,8 @@ import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.Polling;
 import io.lineal.cluster.ThreadScheduling;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.config.NodeConfig;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -9,12 +9,12 @@ import static io.lineal.check.verify.HistoryBuilder.KEY;
 import static io.lineal.check.verify.HistoryBuilder.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.lineal.check.verify;
 
 import io.lineal.check.history.Call;
 import io.lineal.check.history.Call.Protocol;
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.HashCall;
 import io.lineal.check.history.History;
 import io.lineal.check.history.KeyClass;
@@ -11,6 +10,7 @@ import io.lineal.check.history.Request;
 import io.lineal.check.history.Request.Level;
 import io.lineal.check.history.Response;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import io.lineal.verify.PartitionReport;
 import java.util.ArrayList;
 import java.util.HashSet;

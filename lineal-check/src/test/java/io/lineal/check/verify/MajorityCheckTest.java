@@ -2,9 +2,9 @@ package io.lineal.check.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
+import io.lineal.cluster.fault.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

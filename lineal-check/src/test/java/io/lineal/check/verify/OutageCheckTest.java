@@ -2,10 +2,10 @@ package io.lineal.check.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

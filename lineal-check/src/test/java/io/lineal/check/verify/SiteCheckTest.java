@@ -8,10 +8,10 @@ import static io.lineal.check.verify.HistoryBuilder.createUpdate;
 import static io.lineal.check.verify.RebuiltTimeline.VERSION_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.KeyClass;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

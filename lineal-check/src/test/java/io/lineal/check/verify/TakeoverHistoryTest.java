@@ -8,9 +8,9 @@ import static io.lineal.check.verify.HistoryBuilder.createUpdate;
 import static io.lineal.check.verify.RebuiltTimeline.VERSION_STEP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -8,9 +8,9 @@ import static io.lineal.check.verify.HistoryBuilder.KEY;
 import static io.lineal.check.verify.HistoryBuilder.createUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.check.history.Fault;
 import io.lineal.check.history.Request;
 import io.lineal.check.history.Response.Outcome;
+import io.lineal.cluster.fault.Fault;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

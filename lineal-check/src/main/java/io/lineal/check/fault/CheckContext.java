@@ -1,14 +1,16 @@
 package io.lineal.check.fault;
 
-import io.lineal.check.load.Concurrently;
 import io.lineal.check.load.Endpoints;
+import io.lineal.check.load.Recorder;
 import io.lineal.check.load.Workload;
 import io.lineal.check.sandbox.Sandbox;
 import io.lineal.check.verify.Violation;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Polling;
-import io.lineal.config.ClusterConfig;
+import io.lineal.cluster.fault.Concurrently;
+import io.lineal.cluster.fault.FaultContext;
+import io.lineal.cluster.fault.FaultLog;
+import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import java.io.IOException;
@@ -17,27 +19,20 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster of a run, and what a scenario needs to inject faults into it. */
-public final class FaultContext {
-  final LocalCluster cluster;
-  final ClusterConfig config;
+/** Adds to the faults what a scenario needs: clients, seeded choices and its own findings. */
+public final class CheckContext extends FaultContext {
   final Endpoints endpoints;
   final StatusMonitor monitor;
-  final FaultLog log;
+  final Recorder recorder;
   final Workload workload;
   final String runId;
   final int recordCount;
-  final NodeFaults nodes;
-  final WanFaults wan;
   final RandomGenerator random;
   private final ClusterOptions clusterOptions;
   private final @Nullable Sandbox sandbox;
@@ -45,30 +40,27 @@ public final class FaultContext {
   private final List<Violation> violations = new ArrayList<>();
   private final Map<String, Long> counts = new LinkedHashMap<>();
 
-  public FaultContext(
+  public CheckContext(
       LocalCluster cluster,
       ClusterOptions clusterOptions,
       @Nullable Sandbox sandbox,
       Endpoints endpoints,
       StatusMonitor monitor,
       FaultLog log,
+      Recorder recorder,
       Workload workload,
       String runId,
       int recordCount,
-      long seed)
-      throws IOException {
-    this.cluster = cluster;
+      long seed) {
+    super(cluster, log, NodeFaults.RECOVERY_TIMEOUT);
     this.clusterOptions = clusterOptions;
     this.sandbox = sandbox;
     this.endpoints = endpoints;
     this.monitor = monitor;
-    this.log = log;
+    this.recorder = recorder;
     this.workload = workload;
     this.runId = runId;
     this.recordCount = recordCount;
-    config = cluster.getConfig();
-    nodes = new NodeFaults(cluster, log);
-    wan = new WanFaults(config, cluster.getWan(), log);
     random = new SplittableRandom(seed);
   }
 
@@ -126,23 +118,6 @@ public final class FaultContext {
     return new PartialFaults(getSandbox(), cluster, nodes, log);
   }
 
-  void waitUntilReady() throws IOException {
-    cluster.waitUntilReady(NodeFaults.RECOVERY_TIMEOUT);
-  }
-
-  /** Fails the run if {@code event} does not happen. */
-  void waitForEvent(String event, Polling.Condition condition) throws IOException {
-    waitForEvent(event, NodeFaults.RECOVERY_TIMEOUT, condition);
-  }
-
-  void waitForEvent(String event, Duration timeout, Polling.Condition condition)
-      throws IOException {
-    if (!Polling.waitUntil(timeout, condition)) {
-      throw new IOException(
-          String.format(Locale.ROOT, "expected %s within %d s", event, timeout.toSeconds()));
-    }
-  }
-
   /**
    * Runs {@code step}, and fails the run unless the status counter {@code name} grows at {@code
    * site}.
@@ -154,18 +129,6 @@ public final class FaultContext {
     waitForEvent(
         "an increase of %s at %s".formatted(name, config.getSite(site).name()),
         () -> monitor.sumCounter(name, site) > initialValue);
-  }
-
-  <T> T waitForValue(String event, Supplier<Optional<T>> supplier) throws IOException {
-    List<T> values = new ArrayList<>();
-    waitForEvent(event, () -> supplier.get().map(values::add).isPresent());
-    return values.getFirst();
-  }
-
-  NodeConfig findLeader(int site, int partition) throws IOException {
-    return config.getNode(
-        waitForValue(
-            "a leader of partition " + partition, () -> cluster.findLeader(site, partition)));
   }
 
   NodeConfig drawLeader(int site) throws IOException {

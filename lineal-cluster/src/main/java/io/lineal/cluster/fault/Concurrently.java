@@ -1,4 +1,4 @@
-package io.lineal.check.load;
+package io.lineal.cluster.fault;
 
 import java.io.IOException;
 import java.util.List;

@@ -1,8 +1,8 @@
-package io.lineal.check.fault;
+package io.lineal.cluster.fault;
 
-import io.lineal.check.history.Fault.Kind;
-import io.lineal.check.load.Concurrently.Step;
-import io.lineal.cluster.wan.WanControl;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
@@ -14,23 +14,24 @@ import java.util.Locale;
  * Faults of links between sites. Each lasts while the given step runs. The end of one cut ends all
  * cuts.
  */
-record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
-  void cutSite(int site, Step step) throws IOException, InterruptedException {
-    wan.cutSite(site);
+public record WanFaults(ClusterConfig config, LocalCluster cluster, FaultLog log) {
+  public void cutSite(int site, Step step) throws IOException, InterruptedException {
+    cluster.getWan().cutSite(site);
     runAndHeal(Kind.CUT_SITE, getSiteName(site), site, step);
   }
 
-  void cutLink(int firstSite, int secondSite, Step step) throws IOException, InterruptedException {
-    wan.cutLink(firstSite, secondSite);
+  public void cutLink(int firstSite, int secondSite, Step step)
+      throws IOException, InterruptedException {
+    cluster.getWan().cutLink(firstSite, secondSite);
     runAndHeal(
         Kind.CUT_LINK, getSiteName(firstSite) + " <-> " + getSiteName(secondSite), firstSite, step);
   }
 
   /** Cuts the direction from {@code site} to each of {@code destinations}. */
-  void cutOneWay(int site, List<Integer> destinations, Step step)
+  public void cutOneWay(int site, List<Integer> destinations, Step step)
       throws IOException, InterruptedException {
     for (int destination : destinations) {
-      wan.cutOneWay(site, destination);
+      cluster.getWan().cutOneWay(site, destination);
     }
     runAndHeal(
         Kind.CUT_ONE_WAY,
@@ -39,9 +40,9 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
         step);
   }
 
-  void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step)
+  public void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step)
       throws IOException, InterruptedException {
-    wan.setRoundTrip(firstSite, secondSite, roundTrip);
+    cluster.getWan().setRoundTrip(firstSite, secondSite, roundTrip);
     log.recordFault(
         Kind.SLOW_LINK,
         String.format(
@@ -52,11 +53,13 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
             roundTrip.toMillis()),
         firstSite,
         step);
-    wan.setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
+    cluster
+        .getWan()
+        .setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
   }
 
   /** Caps each link to {@code site}. */
-  void limitBandwidth(int site, long bytesPerSecond, Step step)
+  public void limitBandwidth(int site, long bytesPerSecond, Step step)
       throws IOException, InterruptedException {
     setInboundBandwidth(site, bytesPerSecond);
     log.recordFault(
@@ -67,13 +70,13 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
     setInboundBandwidth(site, 0);
   }
 
-  List<Integer> listOtherSites(int site) {
+  public List<Integer> listOtherSites(int site) {
     return config.sites().stream().map(SiteConfig::id).filter(other -> other != site).toList();
   }
 
   private void setInboundBandwidth(int site, long bytesPerSecond) throws IOException {
     for (int source : listOtherSites(site)) {
-      wan.setBandwidth(source, site, bytesPerSecond);
+      cluster.getWan().setBandwidth(source, site, bytesPerSecond);
     }
   }
 
@@ -81,7 +84,7 @@ record WanFaults(ClusterConfig config, WanControl wan, FaultLog log) {
   private void runAndHeal(Kind kind, String target, int site, Step step)
       throws IOException, InterruptedException {
     log.recordFault(kind, target, site, step);
-    wan.heal();
+    cluster.getWan().heal();
   }
 
   private String getSiteName(int site) {

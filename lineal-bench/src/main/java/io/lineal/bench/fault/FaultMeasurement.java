@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** Injects one kind of fault while traffic runs, and ends it again before the audit. */
-interface Scenario {
+interface FaultMeasurement {
   /** Starts probes as the warm-up begins, so that their code is warm too. */
   default void startProbes() {}
 

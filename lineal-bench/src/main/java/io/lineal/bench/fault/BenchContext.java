@@ -3,39 +3,37 @@ package io.lineal.bench.fault;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.ClusterStatus;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.fault.FaultContext;
+import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What every scenario works with. {@code site} is the site that fails. */
-record FaultContext(
-    LocalCluster cluster,
-    Workload workload,
-    SiteConfig site,
-    Duration duration,
-    Probes probes,
-    PrintWriter progress) {
+/** Adds to the faults what a measurement needs. {@code site} fails for {@code duration}. */
+final class BenchContext extends FaultContext {
+  /** Fixed, because frequent status requests would disturb the measured nodes. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  final Workload workload;
+  final SiteConfig site;
+  final Duration duration;
+  final Probes probes;
+
+  BenchContext(
+      LocalCluster cluster, FaultLog log, FaultPlan plan, Workload workload, Probes probes) {
+    super(cluster, log, Duration.ofSeconds(workload.durationSeconds()));
+    this.workload = workload;
+    this.probes = probes;
+    site = plan.siteName() == null ? config.sites().getLast() : config.getSite(plan.siteName());
+    duration = plan.duration();
+  }
 
   /** Returns the site that follows {@code site} in the configuration. */
   SiteConfig getNextSite() {
-    List<SiteConfig> sites = cluster.getConfig().sites();
+    List<SiteConfig> sites = config.sites();
     return sites.get((site.id() + 1) % sites.size());
-  }
-
-  /** Returns the name of the queue node that leads the ZooKeeper of {@code site}. */
-  String findZooKeeperLeader() throws IOException {
-    return cluster
-        .findZooKeeperLeader(site.id())
-        .orElseThrow(() -> new IOException("ZooKeeper has no leader at " + site.name()));
-  }
-
-  void printProgress(String line) {
-    progress.println(line);
-    progress.flush();
   }
 
   /** Polls the status until it meets {@code condition}, and fails if {@code load} ends first. */

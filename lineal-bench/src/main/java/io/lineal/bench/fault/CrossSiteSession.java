@@ -11,11 +11,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A user who writes at another site, then at once reads and writes at the site that failed. */
-final class Traveller {
+/** A session that writes at another site, then at once reads and writes at the site that failed. */
+final class CrossSiteSession {
   private static final Duration LATENCY_MARGIN = Duration.ofMillis(50);
 
-  private final LinealClient home;
+  private final LinealClient origin;
   private final LinealClient destination;
   private final Write write;
   private final Duration roundTrip;
@@ -24,37 +24,37 @@ final class Traveller {
   private final AtomicLong staleReadCount = new AtomicLong();
   private final List<Probe> probes;
 
-  Traveller(FaultContext context) {
-    int homeSite = context.getNextSite().id();
-    home = context.probes().getClient(homeSite);
-    destination = context.probes().getClient(context.site().id());
-    write = Probes.createWrite(homeSite);
-    roundTrip = context.cluster().getConfig().getRoundTrip(homeSite, context.site().id());
+  CrossSiteSession(BenchContext context) {
+    int originSite = context.getNextSite().id();
+    origin = context.probes.getClient(originSite);
+    destination = context.probes.getClient(context.site.id());
+    write = Probes.createWrite(originSite);
+    roundTrip = context.config.getRoundTrip(originSite, context.site.id());
     probes =
-        context.probes().createRecords("traveller", homeSite).stream()
-            .map(key -> context.probes().startProbe(() -> visitDestination(key)))
+        context.probes.createRecords("session", originSite).stream()
+            .map(key -> context.probes.startProbe(() -> switchSite(key)))
             .toList();
   }
 
-  List<Figure> summarizeVisits(Interval period) {
+  List<Figure> summarizeRequests(Interval period) {
     double limitMillis = roundTrip.multipliedBy(2).plus(LATENCY_MARGIN).toMillis();
-    List<Probe.Sample> visits =
+    List<Probe.Sample> switches =
         probes.stream().flatMap(probe -> probe.streamSamples(period)).toList();
     return List.of(
-        Figure.create("arrivals with a token", visits.size()),
+        Figure.create("arrivals with a token", switches.size()),
         Figure.createWithMax(
             "  that failed",
-            (double) visits.stream().filter(visit -> !visit.succeeded()).count(),
+            (double) switches.stream().filter(sample -> !sample.succeeded()).count(),
             0),
         Figure.createWithMax("  that read an older version", staleReadCount.doubleValue(), 0),
         Figure.createWithMax("  slowest read, ms", computeMaxMillis(reads, period), limitMillis),
         Figure.createWithMax("  slowest write, ms", computeMaxMillis(writes, period), limitMillis));
   }
 
-  private void visitDestination(Key key) {
-    Session homeSession = home.createSession();
-    long version = homeSession.write(key, write).version();
-    Session session = destination.restoreSession(homeSession.getToken());
+  private void switchSite(Key key) {
+    Session originSession = origin.createSession();
+    long version = originSession.write(key, write).version();
+    Session session = destination.restoreSession(originSession.getToken());
     long readNanos = System.nanoTime();
     if (session.get(key, ReadOptions.MONOTONIC).getVersion() < version) {
       staleReadCount.incrementAndGet();

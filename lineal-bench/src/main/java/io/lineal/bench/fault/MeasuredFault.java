@@ -4,7 +4,7 @@ import java.util.EnumSet;
 import java.util.Locale;
 
 /** The faults that the benchmark can inject. docs/failures.md describes each. */
-public enum Fault {
+public enum MeasuredFault {
   KILL_STORAGE,
   FREEZE_STORAGE,
   WIPE_STORAGE,

@@ -1,7 +1,7 @@
-package io.lineal.check.history;
+package io.lineal.cluster.fault;
 
 /**
- * One injected fault. That of a node lasts until the node is ready again.
+ * One injected fault. The fault of a node lasts until the node is ready again.
  *
  * @param site the affected site, or {@link #ALL_SITES}
  * @param recordCount for {@code FAILOVER_SAMPLE}, the records that the node mastered
@@ -77,7 +77,7 @@ public record Fault(
       this.outage = outage;
     }
 
-    /** Returns true if P22 limits the time without writes. */
+    /** Returns true if the fault may interrupt writes for at most 2 s (P22). */
     public boolean hasBoundedOutage() {
       return outage == Outage.BOUNDED;
     }
@@ -89,10 +89,6 @@ public record Fault(
 
   public boolean affectsSite(int otherSite) {
     return site == ALL_SITES || site == otherSite;
-  }
-
-  public boolean containsCall(Call call) {
-    return call.startNanos() >= startNanos && call.endNanos() <= endNanos;
   }
 
   public boolean overlapsInterval(long fromNanos, long toNanos) {
