@@ -173,7 +173,7 @@ public final class PartitionReplica implements Replica {
     if (role instanceof Leader leader) {
       leader.getSiteLifecycle().handleCommand(command);
     } else if (role instanceof Standby standby && command instanceof SiteCommand.Rebuild) {
-      standby.handleRebuildOrder();
+      standby.handleRebuildCommand();
     }
   }
 

@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param configuredSites the sites that the node knew when the replica started
  * @param node this node's cluster-wide ID
- * @param incarnation a random number, drawn anew each time the replica starts
+ * @param startId a random number, drawn anew each time the replica starts
  * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1)
  * @param suspicionTimeout the silence after which a standby fences its leader
  * @param leaseDuration R2; a leader logs it, so the nodes of a site may differ
@@ -28,7 +28,7 @@ public record ReplicaSettings(
     int node,
     int partition,
     int partitionCount,
-    long incarnation,
+    long startId,
     boolean importsByValue,
     Duration suspicionTimeout,
     Duration leaseDuration,

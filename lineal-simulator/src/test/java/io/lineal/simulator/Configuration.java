@@ -84,19 +84,14 @@ record Configuration(
 
   /** The only partition is 0, so the lowest site is the default insert site. */
   ReplicaSettings createSettings(
-      int site,
-      SiteSet configuredSites,
-      int node,
-      long incarnation,
-      Duration nodeLease,
-      long queueId) {
+      int site, SiteSet configuredSites, int node, long startId, Duration nodeLease, long queueId) {
     return new ReplicaSettings(
         site,
         configuredSites,
         node,
         /* partition= */ 0,
         /* partitionCount= */ 1,
-        incarnation,
+        startId,
         importsByValue,
         suspicionTimeout,
         nodeLease,

@@ -194,9 +194,7 @@ public final class CopyReceiver {
             .filter(candidate -> candidate.awaitingPage && candidate.pageId == page.pageId())
             .findAny()
             .orElse(null);
-    if (current == null
-        || range == null
-        || page.receiverIncarnation() != host.settings().incarnation()) {
+    if (current == null || range == null || page.receiverStartId() != host.settings().startId()) {
       return;
     }
     range.awaitingPage = false;
@@ -300,7 +298,7 @@ public final class CopyReceiver {
     host.send(
         node,
         new CopyRequest(
-            host.settings().incarnation(),
+            host.settings().startId(),
             range.pageId,
             current.getBase(),
             current.getTarget(),

@@ -254,11 +254,7 @@ public final class CopySource {
       host.send(
           node,
           new CopyPage(
-              request.receiverIncarnation(),
-              request.pageId(),
-              filePosition,
-              next,
-              copies.finish()));
+              request.receiverStartId(), request.pageId(), filePosition, next, copies.finish()));
     }
   }
 }

@@ -49,7 +49,7 @@ final class EndFinder {
     this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
-    this.nextRequestId = host.settings().incarnation() + (epoch << Integer.SIZE);
+    this.nextRequestId = host.settings().startId() + (epoch << Integer.SIZE);
   }
 
   void findEnd(FeedSource.Pull pull) {

@@ -28,7 +28,7 @@ public final class Lease {
   }
 
   /** Returns how long after fencing a new leader waits for a lease of {@code leaseNanos} to end. */
-  public static long getTakeoverWaitNanos(long leaseNanos) {
+  public static long getFailoverWaitNanos(long leaseNanos) {
     return (long) (leaseNanos * DRIFT_FACTOR);
   }
 

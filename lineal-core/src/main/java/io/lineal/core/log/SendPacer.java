@@ -7,11 +7,11 @@ import io.lineal.core.spi.Scheduler;
  * the thread from its requests and heartbeats (journal/failover.md).
  */
 public final class SendPacer {
-  private static final int TURN_BYTES = 256 << 10;
+  private static final int QUANTUM_BYTES = 256 << 10;
 
   private final Scheduler scheduler;
   private final Runnable resume;
-  private long turnBytes;
+  private long quantumBytes;
 
   /** Creates a pacer that runs {@code resume} in a later task whenever it has ended a turn. */
   public SendPacer(Scheduler scheduler, Runnable resume) {
@@ -20,19 +20,19 @@ public final class SendPacer {
   }
 
   public boolean isOpen() {
-    return turnBytes < TURN_BYTES;
+    return quantumBytes < QUANTUM_BYTES;
   }
 
   /** Counts a message, which the caller may send only if {@link #isOpen}. */
   public void add(int byteCount) {
-    turnBytes += byteCount;
+    quantumBytes += byteCount;
     if (!isOpen()) {
-      scheduler.execute(this::startTurn);
+      scheduler.execute(this::startQuantum);
     }
   }
 
-  private void startTurn() {
-    turnBytes = 0;
+  private void startQuantum() {
+    quantumBytes = 0;
     resume.run();
   }
 }

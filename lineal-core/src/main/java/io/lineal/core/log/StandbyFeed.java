@@ -21,7 +21,7 @@ public final class StandbyFeed {
   private static final long THROTTLE_SILENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long THROTTLE_PROGRESS_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_SYNCHRONIZED_LAG_ENTRIES = 64;
-  private static final long MAX_PROMPT_LAG_ENTRIES = 8;
+  private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 8;
   private static final long UNKNOWN = -1;
 
   private final Host host;
@@ -39,7 +39,7 @@ public final class StandbyFeed {
   private long pushedPosition;
   private long readyPosition = UNKNOWN;
   private boolean confirming;
-  private boolean prompt;
+  private boolean caughtUp;
 
   StandbyFeed(ReplicaView replica, Appender appender, PartitionLog.Writer log, int node) {
     this.host = replica.host();
@@ -103,8 +103,8 @@ public final class StandbyFeed {
    * Returns true if the standby was warm and had no backlog at its last status. Otherwise requests
    * would wait long after a handover.
    */
-  public boolean isPrompt() {
-    return prompt;
+  public boolean isCaughtUp() {
+    return caughtUp;
   }
 
   /** B5: returns how many imports the standby lacks, if it has applied {@code minPosition}. */
@@ -123,7 +123,7 @@ public final class StandbyFeed {
     return status != null
         && !isStalled()
         && window.getUnacknowledgedBytes() > maxBytes
-        && state.getPosition() - status.appliedPosition() > MAX_PROMPT_LAG_ENTRIES
+        && state.getPosition() - status.appliedPosition() > MAX_CAUGHT_UP_LAG_ENTRIES
         && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
@@ -162,11 +162,11 @@ public final class StandbyFeed {
 
   void handleStatus(StandbyStatus latest) {
     StandbyStatus previous = status;
-    boolean restarted = previous == null || previous.incarnation() != latest.incarnation();
+    boolean restarted = previous == null || previous.startId() != latest.startId();
     if (restarted) {
       readyPosition = UNKNOWN;
     }
-    if (previous == null || restarted || previous.generation() != latest.generation()) {
+    if (previous == null || restarted || previous.pushRestartCount() != latest.pushRestartCount()) {
       pushedPosition = latest.receivedPosition();
       window.clear();
     }
@@ -176,8 +176,9 @@ public final class StandbyFeed {
       progressNanos = host.getNanos();
     }
     status = latest;
-    prompt =
-        latest.warm() && state.getPosition() - latest.appliedPosition() <= MAX_PROMPT_LAG_ENTRIES;
+    caughtUp =
+        latest.warm()
+            && state.getPosition() - latest.appliedPosition() <= MAX_CAUGHT_UP_LAG_ENTRIES;
     statusNanos = host.getNanos();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
@@ -191,12 +192,12 @@ public final class StandbyFeed {
     if (status == null || readyPosition != UNKNOWN || confirming) {
       return;
     }
-    long incarnation = status.incarnation();
+    long startId = status.startId();
     confirming = true;
     appender.addBarrier(
         () -> {
           confirming = false;
-          if (status != null && status.incarnation() == incarnation) {
+          if (status != null && status.startId() == startId) {
             readyPosition = state.getPosition();
             sendHeartbeat();
           }
@@ -241,9 +242,9 @@ public final class StandbyFeed {
             state.getProgress(),
             Math.min(firstRetainedPosition, backlog.getFirstPosition()),
             state.getWriteExpiry().getExpiredPosition(),
-            status == null ? UNKNOWN : status.generation(),
+            status == null ? UNKNOWN : status.pushRestartCount(),
             pushedPosition,
-            status == null ? 0 : status.incarnation(),
+            status == null ? 0 : status.startId(),
             readyPosition,
             state.getFenceTimer().getRemainingNanos()));
   }

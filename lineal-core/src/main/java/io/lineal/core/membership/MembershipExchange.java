@@ -23,7 +23,7 @@ import java.util.function.Predicate;
  * COPYING    --it has caught up; A2-->                        SERVING    (SiteAddition)
  * SERVING    --drained and checkpointed elsewhere; A4-->      REMOVED    (SiteRemoval)
  * JOINING    --one has another ID; the operator's order-->    REBUILDING
- * SERVING    --no replica can replay; the operator's order--> EXPORTING  (LogSalvage)
+ * SERVING    --no replica can replay; the operator's order--> EXPORTING  (TrimmedLogRecovery)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
  * REBUILDING --the records are merged and reissued-->         SERVING    (Rebuilder)
  * SERVING    --one has a later incarnation; F10-->            RETIRED
@@ -78,7 +78,7 @@ final class MembershipExchange {
   void tick() {
     Member own = membership.getOwnMember();
     if (!own.isKnown()) {
-      membership.setOwnMember(own.withLogId(host.settings().incarnation() | 1));
+      membership.setOwnMember(own.withLogId(host.settings().startId() | 1));
       own = membership.getOwnMember();
     }
     switch (own.phase()) {

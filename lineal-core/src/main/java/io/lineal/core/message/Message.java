@@ -25,9 +25,10 @@ public sealed interface Message {
    *
    * @param firstRetainedPosition the oldest entry that the leader can push
    * @param expiredPosition T1: the write IDs of the entries up to it have expired
-   * @param generation the last {@link StandbyStatus#generation} that the leader has acted on
-   * @param pushedPosition the last entry pushed in that generation
-   * @param standbyIncarnation the start of the standby to which {@code readyPosition} applies
+   * @param pushRestartCount the last {@link StandbyStatus#pushRestartCount} that the leader has
+   *     acted on
+   * @param pushedPosition the last entry pushed since that restart
+   * @param standbyStartId the start of the standby to which {@code readyPosition} applies
    * @param readyPosition F4: the committed end of the log after that start, or -1 if not known yet
    * @param fenceWaitNanos T1: the time until no write from before the latest fence in {@code
    *     applied} can be retried
@@ -37,9 +38,9 @@ public sealed interface Message {
       Progress applied,
       long firstRetainedPosition,
       long expiredPosition,
-      long generation,
+      long pushRestartCount,
       long pushedPosition,
-      long standbyIncarnation,
+      long standbyStartId,
       long readyPosition,
       long fenceWaitNanos)
       implements Message {}
@@ -47,7 +48,7 @@ public sealed interface Message {
   /**
    * Standby to leader.
    *
-   * @param generation raised to make the leader push again from {@code receivedPosition + 1}
+   * @param pushRestartCount raised to make the leader push again from {@code receivedPosition + 1}
    * @param checkpointed the cursor at {@code checkpointPosition}
    * @param copying true while it takes a copy; the positions are then those of the copy
    * @param promotable true if it is readable and has not recently failed to lead
@@ -60,8 +61,8 @@ public sealed interface Message {
    */
   record StandbyStatus(
       long epoch,
-      long incarnation,
-      long generation,
+      long startId,
+      long pushRestartCount,
       long receivedPosition,
       long appliedPosition,
       long checkpointPosition,
@@ -135,7 +136,8 @@ public sealed interface Message {
    * @param received O4: the sequences that have arrived at the sender, imported or not
    * @param durableSequence A4: the receiver's sequence in the lowest checkpoint of the sender's
    *     site
-   * @param generations per origin: 0, or a subscription from {@code appended}; raised to restart it
+   * @param subscriptionIds per origin: 0, or a subscription from {@code appended}; raised to
+   *     restart it
    * @param catchingUp true while the sender takes a checkpoint copy or is incomplete
    * @param needsCheckpoint B9: true if the sender cannot trim until another site checkpoints
    * @param needsWatermark W4: true while a feed is read at the sender
@@ -153,7 +155,7 @@ public sealed interface Message {
       SequenceVector received,
       SequenceVector checkpointed,
       long durableSequence,
-      SequenceVector generations,
+      SequenceVector subscriptionIds,
       boolean catchingUp,
       boolean needsCheckpoint,
       boolean needsWatermark,
@@ -192,7 +194,7 @@ public sealed interface Message {
    * X1: consecutive mutations of {@code origin}. Empty if the source no longer has the next (S1).
    */
   record StreamBatch(
-      int origin, long subscriberEpoch, long generation, long lastSequence, byte[] mutations)
+      int origin, long subscriberEpoch, long subscriptionId, long lastSequence, byte[] mutations)
       implements Message {}
 
   /**
@@ -242,7 +244,7 @@ public sealed interface Message {
    * @param pageBytes the size at which the page ends
    */
   record CopyRequest(
-      long receiverIncarnation,
+      long receiverStartId,
       long pageId,
       SequenceVector base,
       SequenceVector target,
@@ -299,7 +301,7 @@ public sealed interface Message {
 
   /** The reply to a {@link CopyRequest}; {@code next} is null at the end of its range. */
   record CopyPage(
-      long receiverIncarnation,
+      long receiverStartId,
       long pageId,
       FilePosition filePosition,
       @Nullable ScanPosition next,

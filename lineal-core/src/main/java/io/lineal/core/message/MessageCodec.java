@@ -116,7 +116,7 @@ public final class MessageCodec {
       case StreamBatch batch -> {
         output.putByte(STREAM_BATCH).putByte(batch.origin()).putLong(batch.subscriberEpoch());
         output
-            .putLong(batch.generation())
+            .putLong(batch.subscriptionId())
             .putLong(batch.lastSequence())
             .putSized(batch.mutations());
       }
@@ -155,7 +155,7 @@ public final class MessageCodec {
       case RepairReply reply ->
           output.putByte(REPAIR_REPLY).putSized(reply.key().getBytes()).putSized(reply.record());
       case CopyPage page -> {
-        output.putByte(COPY_PAGE).putLong(page.receiverIncarnation()).putLong(page.pageId());
+        output.putByte(COPY_PAGE).putLong(page.receiverStartId()).putLong(page.pageId());
         writeFilePosition(output, page.filePosition());
         writeOptionalPosition(output, page.next());
         output.putSized(page.copies());
@@ -223,8 +223,8 @@ public final class MessageCodec {
   private static void writeHeartbeat(ByteSink output, Heartbeat heartbeat) {
     heartbeat.applied().write(output.putLong(heartbeat.epoch()));
     output.putLong(heartbeat.firstRetainedPosition()).putLong(heartbeat.expiredPosition());
-    output.putLong(heartbeat.generation());
-    output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyIncarnation());
+    output.putLong(heartbeat.pushRestartCount());
+    output.putLong(heartbeat.pushedPosition()).putLong(heartbeat.standbyStartId());
     output.putLong(heartbeat.readyPosition()).putLong(heartbeat.fenceWaitNanos());
   }
 
@@ -242,7 +242,7 @@ public final class MessageCodec {
   }
 
   private static void writeStandbyStatus(ByteSink output, StandbyStatus status) {
-    output.putLong(status.epoch()).putLong(status.incarnation()).putLong(status.generation());
+    output.putLong(status.epoch()).putLong(status.startId()).putLong(status.pushRestartCount());
     output.putLong(status.receivedPosition()).putLong(status.appliedPosition());
     status.checkpointed().write(output.putLong(status.checkpointPosition()));
     output.putBoolean(status.copying()).putBoolean(status.promotable()).putBoolean(status.warm());
@@ -278,7 +278,7 @@ public final class MessageCodec {
     status.appended().write(output);
     status.received().write(output);
     status.checkpointed().write(output);
-    status.generations().write(output.putLong(status.durableSequence()));
+    status.subscriptionIds().write(output.putLong(status.durableSequence()));
     output.putBoolean(status.catchingUp()).putBoolean(status.needsCheckpoint());
     output.putBoolean(status.needsWatermark());
     status.membership().write(output);
@@ -385,7 +385,7 @@ public final class MessageCodec {
   }
 
   private static void writeCopyRequest(ByteSink output, CopyRequest request) {
-    output.putLong(request.receiverIncarnation()).putLong(request.pageId());
+    output.putLong(request.receiverStartId()).putLong(request.pageId());
     request.base().write(output);
     request.target().write(output);
     output.putLong(request.minPosition()).putLong(request.sourceEpoch());

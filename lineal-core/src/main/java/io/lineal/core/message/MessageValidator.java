@@ -57,7 +57,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.SiteStatus status -> {
         checkRemoteSite(status.site());
         checkVectors(status.cursor(), status.predecessors(), status.appended());
-        checkVectors(status.received(), status.checkpointed(), status.generations());
+        checkVectors(status.received(), status.checkpointed(), status.subscriptionIds());
         checkVectors(status.recovery().required(), status.recovery().copied());
         checkMembership(status.membership());
       }

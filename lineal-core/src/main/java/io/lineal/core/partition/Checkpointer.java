@@ -72,7 +72,7 @@ public final class Checkpointer {
     this.store = store;
     this.state = state;
     this.flushIntervals =
-        new SplittableRandom(host.settings().incarnation())
+        new SplittableRandom(host.settings().startId())
             .nextDouble(MIN_FLUSH_INTERVALS, MAX_FLUSH_INTERVALS);
     this.completed = new Checkpoint();
   }

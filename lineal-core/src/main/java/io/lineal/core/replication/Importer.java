@@ -74,15 +74,15 @@ final class Importer {
     }
   }
 
-  /** Returns the generation of each origin's subscription at {@code source}, or 0 for none. */
-  SequenceVector getGenerations(RemoteSite source) {
-    SequenceVector generations = new SequenceVector();
+  /** Returns the ID of each origin's subscription at {@code source}, or 0 for none. */
+  SequenceVector getSubscriptionIds(RemoteSite source) {
+    SequenceVector subscriptionIds = new SequenceVector();
     for (InboundStream stream : streams) {
       if (stream.getSource().equals(source)) {
-        generations.set(stream.getOrigin().getSite(), stream.getGeneration());
+        subscriptionIds.set(stream.getOrigin().getSite(), stream.getSubscriptionId());
       }
     }
-    return generations;
+    return subscriptionIds;
   }
 
   /** Returns the last sequence of each origin that has arrived in its current subscription. */

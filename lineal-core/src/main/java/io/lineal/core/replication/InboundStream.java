@@ -23,9 +23,9 @@ final class InboundStream {
   private final MembershipView membership;
   private final RemoteSite origin;
   private final ArrayDeque<ChangeReader> batches = new ArrayDeque<>();
-  private final LiveShare liveShare;
+  private final LiveTrafficQuota liveQuota;
   private RemoteSite source;
-  private long generation = 1;
+  private long subscriptionId = 1;
   private long receivedSequence;
   private long activityNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
@@ -38,7 +38,7 @@ final class InboundStream {
     this.commitLog = commitLog;
     this.membership = membership;
     this.origin = origin;
-    this.liveShare = new LiveShare(host);
+    this.liveQuota = new LiveTrafficQuota(host);
     this.source = origin;
     this.receivedSequence = getAppendedSequence();
     this.activityNanos = host.getNanos();
@@ -52,8 +52,8 @@ final class InboundStream {
     return source;
   }
 
-  long getGeneration() {
-    return generation;
+  long getSubscriptionId() {
+    return subscriptionId;
   }
 
   long getAppendedSequence() {
@@ -76,11 +76,11 @@ final class InboundStream {
 
   /** Runs once per tick. */
   void sampleBacklog() {
-    behind = getAppendedSequence() < liveShare.getOriginSequence();
+    behind = getAppendedSequence() < liveQuota.getOriginSequence();
     if (behind) {
-      liveShare.update(getAppendedSequence(), origin.getLastSequence());
+      liveQuota.update(getAppendedSequence(), origin.getLastSequence());
     } else {
-      liveShare.reset(getAppendedSequence(), origin.getLastSequence());
+      liveQuota.reset(getAppendedSequence(), origin.getLastSequence());
     }
   }
 
@@ -101,7 +101,7 @@ final class InboundStream {
   /** Subscribes anew, from the appended sequence. */
   void restart(RemoteSite newSource) {
     source = newSource;
-    generation++;
+    subscriptionId++;
     batches.clear();
     receivedSequence = getAppendedSequence();
     activityNanos = host.getNanos();
@@ -136,7 +136,7 @@ final class InboundStream {
   void handleBatch(StreamBatch batch) {
     long waitNanos = host.getNanos() - activityNanos;
     activityNanos = host.getNanos();
-    if (batch.generation() != generation) {
+    if (batch.subscriptionId() != subscriptionId) {
       return;
     }
     ChangeReader mutations = new ChangeReader(batch.mutations(), 0);
@@ -157,7 +157,7 @@ final class InboundStream {
 
   /** X7: like {@link #importMutations}, but a stream that is behind takes only its live share. */
   boolean importLiveMutations(int maxBytes) {
-    return importMutations(maxBytes, behind ? liveShare.getLastLiveSequence() : Long.MAX_VALUE);
+    return importMutations(maxBytes, behind ? liveQuota.getLastLiveSequence() : Long.MAX_VALUE);
   }
 
   /**

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One generation of another site's subscription to one origin. Mutations come from memory or, for
- * this site's own, from the queue. A relay (X4) has only its memory.
+ * Another site's subscription to one origin. Mutations come from memory or, for this site's own,
+ * from the queue. A relay (X4) has only its memory.
  */
 final class OutboundStream {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboundStream.class);
@@ -37,7 +37,7 @@ final class OutboundStream {
   private final RemoteSite subscriber;
   private final int origin;
   private final long subscriberEpoch;
-  private final long generation;
+  private final long subscriptionId;
 
   /** O1: the batches that the subscriber has not appended, and so may hold in memory. */
   private final SendWindow window;
@@ -46,7 +46,7 @@ final class OutboundStream {
   private final SendWindow inFlight = new SendWindow(Long.MAX_VALUE);
 
   private final SendPacer pacer;
-  private final LiveShare liveShare;
+  private final LiveTrafficQuota liveQuota;
 
   /** The rest of a run that was too large for one batch. */
   private ChangeReader remainder = new ChangeReader(Bytes.EMPTY, 0);
@@ -76,19 +76,19 @@ final class OutboundStream {
                 .memoryLimits()
                 .getStreamBytes(host.getOtherSites(state.getMembership()).size() + 1));
     this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
-    this.liveShare = new LiveShare(host);
+    this.liveQuota = new LiveTrafficQuota(host);
     this.subscriberEpoch = subscriber.getEpoch();
-    this.generation = subscriber.getStatus().generations().get(origin);
+    this.subscriptionId = subscriber.getStatus().subscriptionIds().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
     this.nextSequence = acknowledgedSequence + 1;
     this.progressNanos = host.getNanos();
-    liveShare.reset(acknowledgedSequence, getLastSequence());
+    liveQuota.reset(acknowledgedSequence, getLastSequence());
   }
 
-  /** Returns true if the subscriber's last status still asks for this generation. */
+  /** Returns true if the subscriber's last status still asks for this subscription. */
   boolean isCurrent() {
     return subscriberEpoch == subscriber.getEpoch()
-        && generation == subscriber.getStatus().generations().get(origin);
+        && subscriptionId == subscriber.getStatus().subscriptionIds().get(origin);
   }
 
   /** Returns true if a new mutation would not reach the subscriber's log promptly. */
@@ -107,7 +107,7 @@ final class OutboundStream {
     }
     acknowledgedSequence = sequence;
     window.acknowledge(sequence);
-    liveShare.update(nextSequence - 1, getLastSequence());
+    liveQuota.update(nextSequence - 1, getLastSequence());
   }
 
   void sendMutations() {
@@ -173,7 +173,8 @@ final class OutboundStream {
 
   private void sendBatch(long endSequence, ByteSink mutations) {
     subscriber.send(
-        new StreamBatch(origin, subscriberEpoch, generation, endSequence - 1, mutations.finish()));
+        new StreamBatch(
+            origin, subscriberEpoch, subscriptionId, endSequence - 1, mutations.finish()));
     window.add(endSequence - 1, mutations.size());
     subscriber.getStreamFlow().recordMessage(mutations.size(), inFlight.getUnacknowledgedBytes());
     inFlight.add(endSequence - 1, mutations.size());
@@ -183,14 +184,14 @@ final class OutboundStream {
   /** S1: makes the subscriber take a copy. */
   private void reportUnavailable() {
     subscriber.send(
-        new StreamBatch(origin, subscriberEpoch, generation, nextSequence - 1, Bytes.EMPTY));
+        new StreamBatch(origin, subscriberEpoch, subscriptionId, nextSequence - 1, Bytes.EMPTY));
     closed = true;
   }
 
   /** X7: a replay from the queue is catch-up work, except for its live share. */
   private void startLogRead() {
     readingLog = true;
-    if (nextSequence <= liveShare.getLastLiveSequence()) {
+    if (nextSequence <= liveQuota.getLastLiveSequence()) {
       readLog();
     } else {
       host.scheduler().executeInBackground(this::readLog);

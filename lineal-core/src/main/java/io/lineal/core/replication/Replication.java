@@ -35,7 +35,7 @@ public final class Replication {
   private final CopyReceiver copyReceiver;
   private final RemoteSites remoteSites;
   private final List<RemoteSite> sites;
-  private final List<Exporter> exportersBySite;
+  private final List<OutboundStreams> streamsBySite;
   private final List<LagMeter> lagMetersBySite;
   private final Importer importer;
   private final LogTrimmer trimmer;
@@ -60,9 +60,9 @@ public final class Replication {
     this.remoteSites = new RemoteSites(host, membership.getPending());
     this.sites = remoteSites.getActiveSites();
     Runnable onReadFailure = () -> probeLog(commitLog, lease);
-    this.exportersBySite =
+    this.streamsBySite =
         remoteSites.getSitesById().stream()
-            .map(site -> new Exporter(replica, log, onReadFailure, site))
+            .map(site -> new OutboundStreams(replica, log, onReadFailure, site))
             .toList();
     this.lagMetersBySite =
         remoteSites.getSitesById().stream()
@@ -117,7 +117,7 @@ public final class Replication {
 
   /** M5, S6: returns true if a mutation committed now would not reach {@code site} promptly. */
   public boolean isLagging(int site) {
-    return !getSite(site).isReachable() || exportersBySite.get(site).isLagging();
+    return !getSite(site).isReachable() || streamsBySite.get(site).isLagging();
   }
 
   /** S6: returns true if this site's import of the mutations of {@code site} is backlogged. */
@@ -199,7 +199,7 @@ public final class Replication {
       Member member = membership.getPending().getMember(site.getSite());
       // A1: a status would admit a site that only this one's configuration has listed.
       if (member.phase() == Member.Phase.REMOVED || !(member.isKnown() || sites.contains(site))) {
-        exportersBySite.get(site.getSite()).close();
+        streamsBySite.get(site.getSite()).close();
       } else {
         sendStatus(site);
       }
@@ -212,7 +212,7 @@ public final class Replication {
     boolean newLeader = status.epoch() > site.getEpoch();
     if (site.update(node, status)) {
       site.getRoundTripMeter().handleProbe(status.probe(), status.epoch(), getEpoch());
-      exportersBySite.get(status.site()).updateStreams();
+      streamsBySite.get(status.site()).updateStreams();
       if (isCheckpointAwaited(site)) {
         replica.requestCheckpoint();
       }
@@ -247,7 +247,7 @@ public final class Replication {
 
   /** Exports what has been applied, and confirms multi-site writes without waiting for a tick. */
   public void handleEntryApplied() {
-    sites.forEach(site -> exportersBySite.get(site.getSite()).sendMutations());
+    sites.forEach(site -> streamsBySite.get(site.getSite()).sendMutations());
     if (confirmedMultiSiteCount != replica.state().getMultiSiteCount()) {
       confirmedMultiSiteCount = replica.state().getMultiSiteCount();
       sites.forEach(this::sendStatus);
@@ -256,7 +256,7 @@ public final class Replication {
   }
 
   public void close() {
-    exportersBySite.forEach(Exporter::close);
+    streamsBySite.forEach(OutboundStreams::close);
     trimmer.close();
     copyReceiver.cancel();
   }
@@ -275,7 +275,7 @@ public final class Replication {
             importer.getReceived(),
             replica.getCheckpoint().cursor(),
             findDurableSequence(site.getSite()),
-            importer.getGenerations(site),
+            importer.getSubscriptionIds(site),
             copyReceiver.isActive() || !replica.state().isServingAllKeys(),
             trimmer.needsRemoteCheckpoint() && isFirstCurrentSite(site),
             watermarkClock.isRequestedLocally(),

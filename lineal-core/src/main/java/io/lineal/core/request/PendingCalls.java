@@ -42,7 +42,7 @@ final class PendingCalls {
     this.schedule = new CallSchedule(replica.host());
     this.budget = new CallBudget(replica.host().settings().memoryLimits());
     // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
-    this.nextForwardId = replica.host().settings().incarnation();
+    this.nextForwardId = replica.host().settings().startId();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */

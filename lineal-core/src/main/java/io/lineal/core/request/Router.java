@@ -69,7 +69,7 @@ public final class Router {
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
     this.sequencer = new Sequencer(replica, commitLog, replication, calls, expirer);
-    this.nextWriteId = host.settings().incarnation() + (epoch << Integer.SIZE);
+    this.nextWriteId = host.settings().startId() + (epoch << Integer.SIZE);
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
 

@@ -41,7 +41,7 @@ final class Follower {
   private final ArrayDeque<LogEntry> uncommitted = new ArrayDeque<>();
   private final LagTimer lagTimer;
   private @Nullable LeaderCopy copy;
-  private long generation;
+  private long pushRestartCount;
   private long unacknowledgedBytes;
   private boolean lacksImports;
   private boolean closed;
@@ -98,9 +98,9 @@ final class Follower {
         .followLeader(heartbeat.applied().membership(), heartbeat.fenceWaitNanos());
     submitCommitted(heartbeat.applied().position());
     lagTimer.update(heartbeat.applied().position(), partition.state().getPosition());
-    if (heartbeat.generation() == generation
+    if (heartbeat.pushRestartCount() == pushRestartCount
         && heartbeat.pushedPosition() != getReceivedPosition()) {
-      generation++;
+      pushRestartCount++;
     }
     boolean isBeyondHistory = getReceivedPosition() + 1 < heartbeat.firstRetainedPosition();
     // After a pause, the heartbeat that starts a copy can be so old that no push follows its
@@ -126,7 +126,7 @@ final class Follower {
     if (!own.cursor().covers(heartbeat.applied().cursor())) {
       lacksImports = true;
     } else if (partition.state().isServingAllKeys()
-        && heartbeat.standbyIncarnation() == host.settings().incarnation()
+        && heartbeat.standbyStartId() == host.settings().startId()
         && heartbeat.readyPosition() >= 0) {
       if (!context.eligibility().isReadable()
           && partition.checkpointer().getCheckpoint().position() == 0) {
@@ -144,8 +144,8 @@ final class Follower {
         leaderNode,
         new StandbyStatus(
             epoch,
-            host.settings().incarnation(),
-            generation,
+            host.settings().startId(),
+            pushRestartCount,
             getReceivedPosition(),
             copy == null ? partition.state().getPosition() : copy.target.position(),
             partition.checkpointer().getCheckpoint().position(),
@@ -197,7 +197,7 @@ final class Follower {
         target.position());
     uncommitted.clear();
     lacksImports = false;
-    generation++;
+    pushRestartCount++;
     copy = new LeaderCopy(partition.state().getProgress().cursor(), target);
     context.copyReceiver().start(copy, /* maxRangeCount= */ 1);
     sendStatus();

@@ -35,12 +35,12 @@ final class HandoverPolicy {
   @Nullable Integer selectSuccessor() {
     long missingCount = replica.state().getProgress().countMissingImports();
     // B5: that standby can serve records for which this replica would have to wait.
-    Integer moreComplete = standbys.findSuccessor(feed -> isFit(feed, missingCount - 1));
+    Integer moreComplete = standbys.findSuccessor(feed -> isEligible(feed, missingCount - 1));
     if (moreComplete != null) {
       return moreComplete;
     }
     Integer candidate =
-        standbys.findSuccessor(feed -> isFit(feed, missingCount) && !feed.isOnProbation());
+        standbys.findSuccessor(feed -> isEligible(feed, missingCount) && !feed.isOnProbation());
     if (candidate == null
         || health.isImpaired()
         || !host.isPreferred(candidate, host.settings().node())) {
@@ -48,12 +48,12 @@ final class HandoverPolicy {
     }
     return host.hasReached(balancedNanos + DELAY_NANOS)
         ? standbys.findSuccessor(
-            feed -> Objects.equals(feed.getNode(), candidate) && feed.isPrompt())
+            feed -> Objects.equals(feed.getNode(), candidate) && feed.isCaughtUp())
         : null;
   }
 
   /** H3. A standby below the recovered position has not seen all that this replica lacks. */
-  private boolean isFit(StandbyFeed feed, long maxMissingImportCount) {
+  private boolean isEligible(StandbyFeed feed, long maxMissingImportCount) {
     return feed.isHealthy()
         && feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)
             <= maxMissingImportCount;

@@ -36,7 +36,7 @@ public final class Leader implements Role, Appender.Listener {
   private final SiteLifecycle siteLifecycle;
   private final HandoverPolicy handoverPolicy;
   private final EvacuationPolicy evacuationPolicy;
-  private final TailKeeper tailKeeper;
+  private final TailHeartbeat tailHeartbeat;
   private final FeedSource feedSource;
   private LeaderPhase phase = LeaderPhase.AWAITING_LEASE;
 
@@ -68,7 +68,7 @@ public final class Leader implements Role, Appender.Listener {
     this.handoverPolicy =
         new HandoverPolicy(partition, context.health(), standbys, writer.getRecoveredPosition());
     this.evacuationPolicy = new EvacuationPolicy(context.health(), standbys, acceptedHandover);
-    this.tailKeeper = new TailKeeper(partition, context.health(), appender, standbys);
+    this.tailHeartbeat = new TailHeartbeat(partition, context.health(), appender, standbys);
     this.feedSource = new FeedSource(partition, writer, appender, lease, replication);
   }
 
@@ -131,7 +131,7 @@ public final class Leader implements Role, Appender.Listener {
     }
     updateReadability();
     if (lease.isActive()) {
-      tailKeeper.tick();
+      tailHeartbeat.tick();
     }
     standbys.tick();
     siteLifecycle.tick();

@@ -130,7 +130,7 @@ public final class Recovery implements Role {
       // F3: the fenced leader may have another failover.lease than this node.
       long leaseNanos =
           skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
-      long activationNanos = fenceNanos + Lease.getTakeoverWaitNanos(leaseNanos);
+      long activationNanos = fenceNanos + Lease.getFailoverWaitNanos(leaseNanos);
       context.transition().accept(new Leader(context, writer, activationNanos, acceptedHandover));
     }
   }

@@ -4,7 +4,7 @@ import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
 
 /** The behaviour and the state of a replica while it has one role. */
-public sealed interface Role permits Standby, Recovery, LogSalvage, Leader {
+public sealed interface Role permits Standby, Recovery, TrimmedLogRecovery, Leader {
   void start();
 
   void tick();

@@ -38,7 +38,7 @@ public final class Standby implements Role {
   private boolean opening;
   private boolean failedToOpen;
   private boolean logTrimmed;
-  private boolean rebuildOrdered;
+  private boolean rebuildRequested;
   private boolean closed;
 
   /**
@@ -154,8 +154,8 @@ public final class Standby implements Role {
   }
 
   /** F8: gives up waiting for a replica that can replay the log. */
-  public void handleRebuildOrder() {
-    rebuildOrdered =
+  public void handleRebuildCommand() {
+    rebuildRequested =
         logTrimmed && !host.getPossibleSites(context.partition().state().getMembership()).isEmpty();
   }
 
@@ -176,7 +176,7 @@ public final class Standby implements Role {
     detector.handleLeader(node);
     failedToOpen = false;
     logTrimmed = false;
-    rebuildOrdered = false;
+    rebuildRequested = false;
     if (follower == null || follower.getEpoch() != epoch) {
       if (follower != null) {
         follower.close();
@@ -224,8 +224,8 @@ public final class Standby implements Role {
     opening = true;
     openingNanos = host.getNanos();
     announceCandidacy();
-    if (rebuildOrdered) {
-      context.log().open(Long.MAX_VALUE, this::startSalvage, this::handleOpenFailure);
+    if (rebuildRequested) {
+      context.log().open(Long.MAX_VALUE, this::startTrimmedLogRecovery, this::handleOpenFailure);
     } else {
       context.log().open(getPosition() + 1, this::handleOpened, this::handleOpenFailure);
     }
@@ -284,12 +284,12 @@ public final class Standby implements Role {
                 handover));
   }
 
-  private void startSalvage(PartitionLog.Writer writer) {
+  private void startTrimmedLogRecovery(PartitionLog.Writer writer) {
     opening = false;
-    if (closed || !rebuildOrdered) {
+    if (closed || !rebuildRequested) {
       writer.close();
     } else {
-      context.transition().accept(new LogSalvage(context, writer));
+      context.transition().accept(new TrimmedLogRecovery(context, writer));
     }
   }
 

@@ -7,7 +7,7 @@ import java.time.Duration;
  * X7: the part of a lagging stream that counts as live traffic: as many mutations as its origin
  * commits. Pacing the rest therefore never makes the lag grow.
  */
-final class LiveShare {
+final class LiveTrafficQuota {
   // What the stream has not taken by the end of an interval joins the backlog.
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -16,7 +16,7 @@ final class LiveShare {
   private long backlogCount;
   private long intervalEndNanos;
 
-  LiveShare(Host host) {
+  LiveTrafficQuota(Host host) {
     this.host = host;
     reset(0, 0);
   }

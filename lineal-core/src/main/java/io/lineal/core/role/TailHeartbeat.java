@@ -11,7 +11,7 @@ import java.time.Duration;
  * H4: keeps the log of an idle leader growing while a standby is silent. If only the link between
  * them is cut, that standby then sees in the queue that its leader is alive.
  */
-final class TailKeeper {
+final class TailHeartbeat {
   private static final long MIN_SILENCE_NANOS = 2 * RunClock.TICK_NANOS;
 
   // Empty entries do not count towards the log's limit, so a dead standby must not cause them long.
@@ -26,7 +26,7 @@ final class TailKeeper {
   private long requestCount;
   private long requestNanos;
 
-  TailKeeper(ReplicaView replica, ReplicaHealth health, CommitLog commitLog, Standbys standbys) {
+  TailHeartbeat(ReplicaView replica, ReplicaHealth health, CommitLog commitLog, Standbys standbys) {
     this.replica = replica;
     this.health = health;
     this.commitLog = commitLog;

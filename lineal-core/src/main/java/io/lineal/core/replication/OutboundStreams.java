@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Serves one site's subscriptions: to this site's mutations, and to any that it wants relayed. */
-final class Exporter {
+final class OutboundStreams {
   private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final Runnable onReadFailure;
   private final RemoteSite subscriber;
   private final Map<Integer, OutboundStream> streamsByOrigin = new TreeMap<>();
 
-  Exporter(
+  OutboundStreams(
       ReplicaView replica, PartitionLog.Writer log, Runnable onReadFailure, RemoteSite subscriber) {
     this.replica = replica;
     this.log = log;
@@ -42,7 +42,7 @@ final class Exporter {
         stream.close();
         streamsByOrigin.remove(origin);
       }
-      if (status.generations().get(origin) != 0) {
+      if (status.subscriptionIds().get(origin) != 0) {
         streamsByOrigin.put(
             origin, new OutboundStream(replica, log, onReadFailure, subscriber, origin));
       }

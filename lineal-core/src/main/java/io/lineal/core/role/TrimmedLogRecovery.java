@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>It first commits an entry that stops the site from serving. Every later leader then knows that
  * a replica lacks the records of the skipped entries.
  */
-final class LogSalvage implements Role, PartitionLog.Listener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogSalvage.class);
+final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TrimmedLogRecovery.class);
 
   private final RoleContext context;
   private final Partition partition;
@@ -29,7 +29,7 @@ final class LogSalvage implements Role, PartitionLog.Listener {
   private Runnable onCommitted = () -> {};
   private boolean closed;
 
-  LogSalvage(RoleContext context, PartitionLog.Writer writer) {
+  TrimmedLogRecovery(RoleContext context, PartitionLog.Writer writer) {
     this.context = context;
     this.partition = context.partition();
     this.host = partition.host();
