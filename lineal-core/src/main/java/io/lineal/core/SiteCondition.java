@@ -80,7 +80,9 @@ public record SiteCondition(
         membership.insertTable().getDefaultRecord().masterSite(),
         0,
         List.of(),
-        membership.lostRanges().stream().filter(range -> range.site() == site).toList(),
+        membership.lostRanges().stream()
+            .filter(range -> range.site() == site && range.kind() != LostRange.Kind.EMPTY_REJOIN)
+            .toList(),
         membership.getRestorePhase(),
         membership.getActiveSites(SiteSet.EMPTY).toList(),
         membership.getInactiveSites().toList(),

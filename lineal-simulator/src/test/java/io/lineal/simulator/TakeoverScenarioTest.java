@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.TakeoverCondition.Reason;
 import io.lineal.core.TakeoverCondition.Refusal;
+import io.lineal.core.format.LostRange;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -267,6 +268,38 @@ class TakeoverScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void rejoinCausesNoCopyAtTheSurvivorsAndNoSnapshotInAFeed() {
+    FeedConsumer feed = rejoinSiteZero();
+    Write write =
+        createWrite(
+            KEY, Operation.UPDATE, encodeField("email"), /* siteCount= */ 2, /* masterSite= */ 0);
+
+    awaitVersion(client.write(0, write));
+    awaitVersion(update(0, KEY, "password"));
+    liveness.checkConvergence();
+    feed.checkContents();
+
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node.site > 0)
+        .allMatch(node -> node.getStatus().counters().completedCopies() == 0);
+    assertThat(environment.getCoverage())
+        .doesNotContainKeys(Coverage.FEED_SKIP, Coverage.FEED_RESTART);
+  }
+
+  @Test
+  void rebuildAfterARejoinReportsItsLostRange() {
+    var _ = rejoinSiteZero();
+    liveness.checkConvergence();
+
+    destroySiteZero();
+    rebuildSiteZero();
+
+    assertThat(cluster.selectLeader(0).getStatus().siteCondition().lostRanges())
+        .extracting(LostRange::kind)
+        .containsExactly(LostRange.Kind.EMPTY_TAKEOVER, LostRange.Kind.REBUILD);
+  }
+
+  @Test
   void rebuildOfTheSuccessorReissuesTheRecordsThatItInherits() {
     cutOff(0);
     IntStream.range(2, 5).forEach(site -> cluster.network.stallStreams(1, site, 30 * SECOND));
@@ -314,6 +347,19 @@ class TakeoverScenarioTest extends ScriptedScenario {
       node.start();
     }
     environment.loop.runFor(5 * SECOND);
+  }
+
+  /** Returns a feed that was current between the takeover and the rejoin. */
+  private FeedConsumer rejoinSiteZero() {
+    FeedConsumer feed = new FeedConsumer(cluster);
+    feed.checkContents();
+    destroySiteZero();
+    takeOver(0);
+    assertThat(environment.loop.runUntil(cluster.takeoverOperator::isIdle, 60 * SECOND)).isTrue();
+    feed.checkContents();
+    cluster.takeoverOperator.rejoinSite(0);
+    liveness.checkSitesServing();
+    return feed;
   }
 
   /** The successor's scan takes several seconds for these. */

@@ -167,9 +167,13 @@ final class Timelines {
     } else if (member.isServing()
         && previous.phase() == Member.Phase.REBUILDING
         && !takeoverChecker.isTakenOver(site)) {
-      LostRange range = entry.membership().findLostRange(site, member.incarnation());
+      LostRange range =
+          requireNonNull(entry.membership().findLostRange(site, member.incarnation()));
       // A site that rejoins reports no range, and so must lose nothing.
-      finishRebuild(range == null ? new LostRange(site, 0, 0, 0, LostRange.Kind.REBUILD) : range);
+      finishRebuild(
+          range.kind() == LostRange.Kind.EMPTY_REJOIN
+              ? new LostRange(site, 0, 0, 0, range.kind())
+              : range);
     }
   }
 

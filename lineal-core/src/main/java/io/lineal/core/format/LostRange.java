@@ -24,7 +24,9 @@ public record LostRange(
     REBUILD,
     TAKEOVER,
     /** K5: a takeover at which no survivor held a record of the range, so none was reissued. */
-    EMPTY_TAKEOVER
+    EMPTY_TAKEOVER,
+    /** K9: spans only a fenced incarnation, which wrote nothing. No record was reissued. */
+    EMPTY_REJOIN
   }
 
   static LostRange read(ByteBuffer input) {
@@ -45,6 +47,10 @@ public record LostRange(
 
   public boolean contains(int origin, long sequence) {
     return origin == site && sequence > lastSequence && sequence < endSequence;
+  }
+
+  public boolean isTakeover() {
+    return kind == Kind.TAKEOVER || kind == Kind.EMPTY_TAKEOVER;
   }
 
   public LostRange withKind(Kind newKind) {

@@ -66,10 +66,16 @@ public record Succession(Membership membership) {
   public SequenceVector skipEmptyRanges(SequenceVector cursor) {
     SequenceVector advanced = cursor.copy();
     for (LostRange range : membership.lostRanges()) {
-      if (range.kind() == LostRange.Kind.EMPTY_TAKEOVER
-          && cursor.get(range.site()) == range.lastSequence()
-          && !membership.isRetired(range.site(), range.endSequence())) {
-        advanced.set(range.site(), membership.getMember(range.site()).getFinalSequence());
+      int site = range.site();
+      if (cursor.get(site) == range.lastSequence()
+          && !membership.isRetired(site, range.endSequence())) {
+        advanced.set(
+            site,
+            switch (range.kind()) {
+              case EMPTY_TAKEOVER -> membership.getMember(site).getFinalSequence();
+              case EMPTY_REJOIN -> range.endSequence();
+              case REBUILD, TAKEOVER -> range.lastSequence();
+            });
       }
     }
     return advanced;

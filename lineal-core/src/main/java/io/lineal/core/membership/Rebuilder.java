@@ -54,6 +54,9 @@ final class Rebuilder {
 
   private boolean awaitingCommit;
 
+  /** True if this attempt or an earlier one has reissued a record, which other sites must copy. */
+  private boolean hasReissuedRecords;
+
   private enum Phase {
     /** Waits until every other site has logged the new incarnation, and so ignores the old one. */
     SEALING,
@@ -215,7 +218,9 @@ final class Rebuilder {
                   .getSuccession()
                   .resolveMaster(RecordFormat.getMasterSite(record, 0))
               == site;
-      if (!isReissued && (isMastered || range.contains(origin, sequence))) {
+      boolean needsReissue = isMastered || range.contains(origin, sequence);
+      hasReissuedRecords |= isReissued || needsReissue;
+      if (needsReissue && !isReissued) {
         commitLog.addCopy(
             Change.createCopy(entry.key(), reissueRecord(record, isMastered), List.of()));
       }
@@ -247,7 +252,7 @@ final class Rebuilder {
     LostRange previous =
         membership.getPending().findLostRange(host.getSite(), member.incarnation() - 1);
     return previous != null
-        && previous.kind() != LostRange.Kind.REBUILD
+        && previous.isTakeover()
         && range.lastSequence() >= previous.endSequence();
   }
 
@@ -269,7 +274,10 @@ final class Rebuilder {
     target.set(host.getSite(), range.endSequence());
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
-    if (!followsTakeover(range)) {
+    if (followsTakeover(range) && !hasReissuedRecords) {
+      membership.update(
+          pending -> pending.withLostRange(range.withKind(LostRange.Kind.EMPTY_REJOIN)));
+    } else {
       LOGGER.warn(
           "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",
           host.settings().partition(),

@@ -56,12 +56,12 @@ final class SiteTakeover {
     if (finalizer != null && !finalizer.isCurrent()) {
       finalizer = null;
     }
-    if (pending.getSuccession().getLostSites().isEmpty()
-        || !lease.isActive()
-        || !membership.getOwnMember().isServing()) {
+    if (!lease.isActive() || !membership.getOwnMember().isServing()) {
       return;
     }
-    skipEmptyRanges();
+    if (!pending.hasPassedLostRanges(commitLog.getAppended())) {
+      skipEmptyRanges();
+    }
     if (pending.getSuccession().getFencedSites().isEmpty()) {
       tickAdopter();
     } else if (StreamFinalizer.selectSite(pending, host.settings().partition()) == host.getSite()) {
@@ -89,7 +89,7 @@ final class SiteTakeover {
   private void skipEmptyRanges() {
     SequenceVector advanced =
         membership.getPending().getSuccession().skipEmptyRanges(commitLog.getAppended());
-    for (int site : membership.getPending().getSuccession().getLostSites().toList()) {
+    for (int site = 0; site < advanced.getSiteCount(); site++) {
       if (!commitLog.getAppended().covers(site, advanced.get(site))) {
         SequenceVector base = new SequenceVector();
         SequenceVector target = new SequenceVector();

@@ -58,7 +58,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(188523969L);
+        .isEqualTo(1725845716L);
   }
 
   private List<Message> createMessages() {
