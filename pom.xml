@@ -26,6 +26,7 @@
     <module>lineal-config</module>
     <module>lineal-security</module>
     <module>lineal-core</module>
+    <module>lineal-status</module>
     <module>lineal-queue</module>
     <module>lineal-store</module>
     <module>lineal-frontend</module>
@@ -126,6 +127,11 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-status</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
+      <artifactId>lineal-status</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.lineal</groupId>
       <artifactId>lineal-security</artifactId>
     </dependency>
     <dependency>

@@ -11,11 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-client</artifactId>
+      <artifactId>lineal-status</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-client</artifactId>
     </dependency>
   </dependencies>
 </project>

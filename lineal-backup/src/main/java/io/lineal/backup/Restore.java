@@ -4,6 +4,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -62,12 +63,12 @@ public final class Restore {
     }
     RestoreAdmin admin = new RestoreAdmin(client.getAdmin());
     int generation = admin.fetchGeneration();
-    RestoreAdmin.Phase phase = admin.fetchPhase();
+    RestorePhase phase = admin.fetchPhase();
     RestoreNote note =
         new RestoreNote(
             point.getDirectory().getRestoreFile(generation), generation, client.awaitClusterId());
     RestorePoint remainder = resume ? resumeRestore(note, phase) : startRestore(note, phase);
-    if (remainder != null && phase == RestoreAdmin.Phase.FINISHED) {
+    if (remainder != null && phase == RestorePhase.FINISHED) {
       // It was interrupted after its last write, and clients may have changed records since.
       remainder.readChanges(temporaryDirectory, this::countRecord, (_, _) -> recordCount++);
     } else if (remainder != null) {
@@ -76,7 +77,7 @@ public final class Restore {
       deleteTombstones();
       window.awaitAll();
     }
-    if (keepClosed && phase != RestoreAdmin.Phase.FINISHED) {
+    if (keepClosed && phase != RestorePhase.FINISHED) {
       note.recordApplied(point.getIncrementNumber());
     } else {
       admin.finishRestore();
@@ -85,7 +86,7 @@ public final class Restore {
     return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
   }
 
-  private RestorePoint startRestore(RestoreNote note, RestoreAdmin.Phase phase) throws IOException {
+  private RestorePoint startRestore(RestoreNote note, RestorePhase phase) throws IOException {
     checkUnused(phase);
     checkGeneration(note.generation());
     point.verifyChecksums();
@@ -94,7 +95,7 @@ public final class Restore {
   }
 
   /** Returns the part of the point that the cluster may lack, or null if it has all of it. */
-  private @Nullable RestorePoint resumeRestore(RestoreNote note, RestoreAdmin.Phase phase)
+  private @Nullable RestorePoint resumeRestore(RestoreNote note, RestorePhase phase)
       throws IOException, InterruptedException {
     note.checkResumable(point);
     int appliedNumber = note.readAppliedNumber();
@@ -110,7 +111,7 @@ public final class Restore {
     if (note.isPassInterrupted()) {
       // A write of the interrupted pass could otherwise commit after a later pass or a client's.
       Thread.sleep(Limits.MAX_TIMEOUT);
-    } else if (phase == RestoreAdmin.Phase.FINISHED) {
+    } else if (phase == RestorePhase.FINISHED) {
       throw new IOException("cannot resume: the cluster was opened at increment " + appliedNumber);
     } else {
       note.recordNextPass(point);
@@ -118,13 +119,13 @@ public final class Restore {
     return remainder;
   }
 
-  private void checkUnused(RestoreAdmin.Phase phase) throws IOException {
-    if (phase == RestoreAdmin.Phase.STARTED) {
+  private void checkUnused(RestorePhase phase) throws IOException {
+    if (phase == RestorePhase.STARTED) {
       throw new IOException(
           "a restore into the cluster has not finished; continue it with --resume, or restore into a new cluster");
     }
     checkEmpty();
-    if (phase == RestoreAdmin.Phase.FINISHED) {
+    if (phase == RestorePhase.FINISHED) {
       throw new IOException("a backup has been restored into the cluster; restore into a new one");
     }
   }

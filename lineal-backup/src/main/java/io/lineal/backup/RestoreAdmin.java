@@ -1,11 +1,13 @@
 package io.lineal.backup;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.Admin;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCondition;
+import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.Status;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,27 +23,22 @@ import java.util.function.IntFunction;
 record RestoreAdmin(Admin admin) {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final ObjectMapper MAPPER = new ObjectMapper();
-
-  /** The values of {@code restore_phase} in a node's status. */
-  enum Phase {
-    NONE,
-    STARTED,
-    FINISHED
-  }
 
   /** All nodes agree on the generation. */
   int fetchGeneration() throws IOException {
-    return fetchStatuses().getFirst().required("generation").asInt();
+    return fetchStatuses().getFirst().generation();
   }
 
   /** Returns the latest phase of any partition. */
-  Phase fetchPhase() throws IOException, InterruptedException {
+  RestorePhase fetchPhase() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
-      List<JsonNode> conditions = fetchConditions();
+      List<SiteCondition> conditions = fetchConditions();
       if (conditions.size() == admin.getPartitionCount()) {
-        return conditions.stream().map(RestoreAdmin::getPhase).max(Phase::compareTo).orElseThrow();
+        return conditions.stream()
+            .map(SiteCondition::restorePhase)
+            .max(RestorePhase::compareTo)
+            .orElseThrow();
       }
       sleepUnlessExpired(startNanos, "a partition has no leader");
     }
@@ -49,15 +46,15 @@ record RestoreAdmin(Admin admin) {
 
   /** Returns once every site refuses all requests except the writes of a restore. */
   void startRestore() throws IOException, InterruptedException {
-    advancePhase("start-restore", Phase.STARTED);
+    advancePhase("start-restore", RestorePhase.STARTED);
   }
 
   /** Returns once every site serves. */
   void finishRestore() throws IOException, InterruptedException {
-    advancePhase("finish-restore", Phase.FINISHED);
+    advancePhase("finish-restore", RestorePhase.FINISHED);
   }
 
-  private void advancePhase(String command, Phase expected)
+  private void advancePhase(String command, RestorePhase expected)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
@@ -66,8 +63,7 @@ record RestoreAdmin(Admin admin) {
           fetchConditions().stream()
               .filter(
                   condition ->
-                      getPhase(condition) == expected
-                          && condition.required("awaited_sites").isEmpty())
+                      condition.restorePhase() == expected && condition.awaitedSites().isEmpty())
               .count();
       if (confirmedCount == admin.getPartitionCount()) {
         return;
@@ -90,26 +86,22 @@ record RestoreAdmin(Admin admin) {
   }
 
   /** Returns the {@code site_condition} of each partition that has a leader. */
-  private List<JsonNode> fetchConditions() throws IOException {
-    Map<Integer, JsonNode> conditions = new HashMap<>();
-    for (JsonNode status : fetchStatuses()) {
-      for (JsonNode replica : status.required("replicas")) {
-        if (replica.required("leader").asBoolean()) {
-          conditions.put(replica.required("partition").asInt(), replica.required("site_condition"));
+  private List<SiteCondition> fetchConditions() throws IOException {
+    Map<Integer, SiteCondition> conditions = new HashMap<>();
+    for (NodeStatus status : fetchStatuses()) {
+      for (ReplicaStatus replica : status.streamReplicas().toList()) {
+        if (replica.leader()) {
+          conditions.put(replica.partition(), replica.siteCondition());
         }
       }
     }
     return List.copyOf(conditions.values());
   }
 
-  private static Phase getPhase(JsonNode condition) {
-    return Phase.valueOf(condition.required("restore_phase").asText());
-  }
-
-  private List<JsonNode> fetchStatuses() throws IOException {
-    List<JsonNode> statuses = new ArrayList<>();
+  private List<NodeStatus> fetchStatuses() throws IOException {
+    List<NodeStatus> statuses = new ArrayList<>();
     for (String json : callAllNodes(admin::getNodeStatusAsync)) {
-      statuses.add(MAPPER.readTree(json));
+      statuses.add(NodeStatus.parseJson(json));
     }
     return statuses;
   }

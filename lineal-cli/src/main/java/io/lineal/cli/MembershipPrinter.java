@@ -3,7 +3,7 @@ package io.lineal.cli;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.NodeAdmin;
 import io.lineal.config.QueueNodeConfig;
-import io.lineal.server.placement.MembershipReport;
+import io.lineal.status.MembershipReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
-import io.lineal.server.placement.MembershipReport;
+import io.lineal.status.MembershipReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

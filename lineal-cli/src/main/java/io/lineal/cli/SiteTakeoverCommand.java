@@ -4,6 +4,7 @@ import io.lineal.cluster.Json;
 import io.lineal.cluster.SiteReport.Loss;
 import io.lineal.cluster.TakeoverAdmin;
 import io.lineal.cluster.TakeoverReport;
+import io.lineal.core.TakeoverCondition;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -75,7 +76,7 @@ final class SiteTakeoverCommand implements Callable<Integer> {
 
   /** Describes {@code report} without its partition. */
   static String formatReport(TakeoverReport report) {
-    if (report.step() == TakeoverReport.Step.FENCED) {
+    if (report.step() == TakeoverCondition.Step.FENCED) {
       return report.site() + " fenced; its records are not writable yet";
     }
     return String.format(

@@ -1,6 +1,7 @@
 package io.lineal.cluster;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -21,6 +22,10 @@ public final class Json {
 
   public static String format(Object value) throws IOException {
     return MAPPER.writeValueAsString(value);
+  }
+
+  public static JsonNode toTree(Object value) {
+    return MAPPER.valueToTree(value);
   }
 
   public static void print(PrintWriter output, Object value) throws IOException {

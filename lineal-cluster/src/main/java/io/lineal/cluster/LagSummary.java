@@ -1,7 +1,7 @@
 package io.lineal.cluster;
 
-import io.lineal.cluster.NodeProbe.Origin;
-import io.lineal.cluster.NodeProbe.Replica;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.ReplicaStatus.SiteLag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -12,11 +12,14 @@ final class LagSummary {
   private LagSummary() {}
 
   static ClusterStatus.Lag summarizeLag(
-      int origin, String originName, List<Replica> leaders, List<Replica> originLeaders) {
-    List<Origin> lags = new ArrayList<>();
+      int origin,
+      String originName,
+      List<ReplicaStatus> leaders,
+      List<ReplicaStatus> originLeaders) {
+    List<SiteLag> lags = new ArrayList<>();
     long messageCount = 0;
-    for (Replica leader : leaders) {
-      for (Origin lag : leader.sites()) {
+    for (ReplicaStatus leader : leaders) {
+      for (SiteLag lag : leader.sites()) {
         if (lag.site() == origin) {
           lags.add(lag);
           messageCount += countMessages(leader, lag, originLeaders);
@@ -24,19 +27,20 @@ final class LagSummary {
       }
     }
     LongSummaryStatistics remaining =
-        lags.stream().mapToLong(Origin::remainingMillis).summaryStatistics();
-    boolean reachable = !lags.isEmpty() && lags.stream().allMatch(Origin::reachable);
+        lags.stream().mapToLong(SiteLag::remainingMillis).summaryStatistics();
+    boolean reachable = !lags.isEmpty() && lags.stream().allMatch(SiteLag::reachable);
     return new ClusterStatus.Lag(
         originName,
         reachable,
         messageCount,
-        lags.stream().mapToLong(Origin::lagMillis).max().orElse(0),
+        lags.stream().mapToLong(SiteLag::lagMillis).max().orElse(0),
         computeCopyProgress(lags),
         reachable && remaining.getMin() >= 0 ? remaining.getMax() : null);
   }
 
   /** A leader that is cut off does not know the origin's sequence, but the origin's leader does. */
-  private static long countMessages(Replica leader, Origin lag, List<Replica> originLeaders) {
+  private static long countMessages(
+      ReplicaStatus leader, SiteLag lag, List<ReplicaStatus> originLeaders) {
     return originLeaders.stream()
         .filter(other -> !lag.reachable() && other.partition() == leader.partition())
         .filter(other -> lag.site() < Math.min(other.cursor().size(), leader.cursor().size()))
@@ -45,7 +49,7 @@ final class LagSummary {
   }
 
   /** A partition that is not copying counts as complete. */
-  private static @Nullable Double computeCopyProgress(List<Origin> lags) {
+  private static @Nullable Double computeCopyProgress(List<SiteLag> lags) {
     if (lags.stream().allMatch(lag -> lag.copyProgress() < 0)) {
       return null;
     }

@@ -11,7 +11,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Status;
 import io.lineal.server.QueueAddresses;
-import io.lineal.server.placement.MembershipReport;
+import io.lineal.status.MembershipReport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

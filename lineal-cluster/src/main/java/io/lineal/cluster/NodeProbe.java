@@ -1,9 +1,8 @@
 package io.lineal.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
@@ -14,14 +13,13 @@ import io.lineal.queue.QueueNode;
 import io.lineal.security.NodeTls;
 import io.lineal.security.SecurityDirectory;
 import io.lineal.server.QueueAddresses;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.net.URLConnection;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
@@ -31,50 +29,14 @@ final class NodeProbe {
   private static final int TIMEOUT_MILLIS = 2000;
   private static final int MAX_REPLY_BYTES = 16 << 20;
 
-  /** The parts of {@code GET /v1/status} that a cluster's status needs. */
-  record StorageReport(
-      String node,
-      boolean ready,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> formats,
-      List<Integer> preferredPartitions,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<QueueLink> queueNodes,
-      List<Replica> replicas) {}
-
-  /** A queue node as the reporting storage node sees it. */
-  record QueueLink(String node, boolean connected) {}
-
-  record Replica(
-      int partition,
-      boolean leader,
-      long epoch,
-      int synchronizedStandbyCount,
-      long logBytes,
-      List<Long> cursor,
-      List<Origin> sites,
-      Counters counters,
-      String problem,
-      @Nullable Condition siteCondition) {}
-
-  record Condition(@JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> inactiveSites) {}
-
-  record Origin(
-      int site,
-      boolean reachable,
-      long lagMessages,
-      long lagMillis,
-      double copyProgress,
-      long remainingMillis) {}
-
-  record Counters(long copiedRecords) {}
-
   private NodeProbe() {}
 
-  static Optional<StorageReport> fetchReport(ClusterConfig config, StorageNodeConfig node) {
-    return fetchReport(config, node, node);
+  static Optional<NodeStatus> fetchStatus(ClusterConfig config, StorageNodeConfig node) {
+    return fetchStatus(config, node, node);
   }
 
   /** Presents the certificate of {@code identity}. */
-  static Optional<StorageReport> fetchReport(
+  static Optional<NodeStatus> fetchStatus(
       ClusterConfig config, StorageNodeConfig node, NodeConfig identity) {
     try {
       NodeTls tls = loadTls(config, identity);
@@ -89,7 +51,8 @@ final class NodeProbe {
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       try (InputStream body = connection.getInputStream()) {
-        return Optional.of(Json.parse(body.readNBytes(MAX_REPLY_BYTES), StorageReport.class));
+        return Optional.of(
+            NodeStatus.parseJson(new String(body.readNBytes(MAX_REPLY_BYTES), UTF_8)));
       }
     } catch (IOException unavailable) {
       return Optional.empty();

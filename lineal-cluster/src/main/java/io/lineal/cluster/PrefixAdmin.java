@@ -3,8 +3,11 @@ package io.lineal.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.LinealClient;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -36,17 +39,6 @@ public final class PrefixAdmin {
   public record PrefixReport(
       String prefix, List<String> homeSites, List<String> insertSites, boolean ready) {}
 
-  private record NodeStatus(List<ReplicaStatus> replicas) {}
-
-  private record ReplicaStatus(
-      int partition, boolean leader, boolean readable, long epoch, List<PrefixStatus> prefixes) {
-    Optional<PrefixStatus> findPrefix(String prefix) {
-      return prefixes.stream().filter(status -> status.prefix.equals(prefix)).findAny();
-    }
-  }
-
-  private record PrefixStatus(String prefix, int homeSite, int masterSite, boolean moving) {}
-
   public PrefixAdmin(LinealClient client, Duration timeout) {
     this.client = client;
     this.nodes = new SiteNodes(client.getAdmin());
@@ -67,16 +59,15 @@ public final class PrefixAdmin {
     repeatCommand(
         List.of("set-prefix", prefix, siteName),
         leader ->
-            leader
-                .findPrefix(prefix)
-                .filter(status -> status.homeSite == site && !status.moving)
+            findPrefix(leader, prefix)
+                .filter(status -> status.homeSite() == site && !status.moving())
                 .isPresent());
   }
 
   /** Returns once no partition has {@code prefix}. The result is false if none had it. */
   public boolean removePrefix(String prefix) throws IOException {
     boolean existed = listPrefixes().stream().anyMatch(report -> report.prefix.equals(prefix));
-    repeatCommand(List.of("remove-prefix", prefix), leader -> leader.findPrefix(prefix).isEmpty());
+    repeatCommand(List.of("remove-prefix", prefix), leader -> findPrefix(leader, prefix).isEmpty());
     return existed;
   }
 
@@ -87,16 +78,20 @@ public final class PrefixAdmin {
     }
     Map<String, List<PrefixStatus>> groups =
         leaders.stream()
-            .flatMap(leader -> leader.prefixes.stream())
+            .flatMap(leader -> leader.prefixes().stream())
             .collect(
                 Collectors.groupingBy(PrefixStatus::prefix, TreeMap::new, Collectors.toList()));
     return groups.values().stream().map(this::describePrefix).toList();
   }
 
+  private static Optional<PrefixStatus> findPrefix(ReplicaStatus leader, String prefix) {
+    return leader.prefixes().stream().filter(status -> status.prefix().equals(prefix)).findAny();
+  }
+
   private PrefixReport describePrefix(List<PrefixStatus> statuses) {
     List<String> homeSites = listSiteNames(statuses, PrefixStatus::homeSite);
     return new PrefixReport(
-        statuses.getFirst().prefix,
+        statuses.getFirst().prefix(),
         homeSites,
         listSiteNames(statuses, PrefixStatus::masterSite),
         homeSites.size() == 1
@@ -136,9 +131,9 @@ public final class PrefixAdmin {
   /** Updates {@link #leaders}, and returns true if every partition has one. */
   private boolean tryFetchLeaders() throws IOException {
     leaders =
-        nodes.fetchStatuses(NodeStatus.class).stream()
-            .flatMap(node -> node.replicas.stream())
-            .filter(replica -> replica.leader && replica.readable)
+        nodes.fetchStatuses().stream()
+            .flatMap(NodeStatus::streamReplicas)
+            .filter(replica -> replica.leader() && replica.readable())
             .collect(
                 Collectors.toMap(
                     ReplicaStatus::partition,

@@ -1,13 +1,13 @@
 package io.lineal.cluster;
 
-import io.lineal.cluster.NodeProbe.Replica;
-import io.lineal.cluster.NodeProbe.StorageReport;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.ReplicaStatus;
 import io.lineal.server.FormatVersions;
+import io.lineal.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,21 +27,21 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
   public List<String> findProblems() {
     SiteConfig site = config.getSite(node.site());
     List<String> problems = new ArrayList<>();
-    List<StorageReport> reports = new ArrayList<>();
+    List<NodeStatus> reports = new ArrayList<>();
     for (QueueNodeConfig queueNode : site.queueNodes()) {
       if (!NodeProbe.isReady(config, queueNode, node)) {
         problems.add(queueNode.name() + " is not ready");
       }
     }
     for (StorageNodeConfig storageNode : site.storageNodes()) {
-      Optional<StorageReport> report = NodeProbe.fetchReport(config, storageNode, node);
+      Optional<NodeStatus> report = NodeProbe.fetchStatus(config, storageNode, node);
       report.ifPresent(reports::add);
-      if (!report.map(StorageReport::ready).orElse(false)) {
+      if (!report.map(NodeStatus::ready).orElse(false)) {
         problems.add(storageNode.name() + " is not ready");
       }
     }
     reports.forEach(report -> FormatVersions.checkCompatible(report.node(), report.formats()));
-    for (StorageReport report : reports) {
+    for (NodeStatus report : reports) {
       report.queueNodes().stream()
           .filter(link -> !link.connected())
           .forEach(link -> problems.add(report.node() + " is not connected to " + link.node()));
@@ -52,11 +52,11 @@ public record Preflight(ClusterConfig config, NodeConfig node) {
   }
 
   /** A pending handover would need the queue, and the node that it goes to, during the restart. */
-  private Optional<String> findProblem(int partition, List<StorageReport> reports) {
-    Optional<Replica> leader =
+  private Optional<String> findProblem(int partition, List<NodeStatus> reports) {
+    Optional<ReplicaStatus> leader =
         reports.stream()
             .filter(report -> report.preferredPartitions().contains(partition))
-            .flatMap(report -> report.replicas().stream())
+            .flatMap(NodeStatus::streamReplicas)
             .filter(replica -> replica.partition() == partition && replica.leader())
             .findFirst();
     if (leader.isEmpty()) {

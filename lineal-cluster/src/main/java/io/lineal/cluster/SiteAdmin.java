@@ -4,7 +4,10 @@ import io.lineal.client.LinealClient;
 import io.lineal.cluster.SiteReport.Loss;
 import io.lineal.cluster.SiteReport.PartitionReport;
 import io.lineal.cluster.SiteReport.State;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCondition;
 import io.lineal.protocol.SiteNames;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -26,23 +29,6 @@ public final class SiteAdmin {
   private final Duration timeout;
   private final Consumer<String> onProgress;
   private @Nullable SiteReport lastReport;
-
-  private record NodeStatus(List<ReplicaStatus> replicas) {}
-
-  private record ReplicaStatus(
-      int partition, boolean leader, long epoch, Condition siteCondition) {}
-
-  private record Condition(
-      State state,
-      int insertSite,
-      double progress,
-      List<Integer> awaitedSites,
-      List<Integer> activeSites,
-      List<Integer> inactiveSites,
-      List<LostRange> lostRanges,
-      TakeoverStatus takeover) {}
-
-  private record LostRange(long lastSequence, long lastCommitMillis) {}
 
   /** Creates an instance that is only for {@link #fetchReport}. */
   public SiteAdmin(LinealClient client) {
@@ -78,14 +64,14 @@ public final class SiteAdmin {
 
   public SiteReport fetchReport() throws IOException {
     List<ReplicaStatus> replicas =
-        nodes.fetchStatuses(NodeStatus.class, this::hasAllLeaders).stream()
-            .flatMap(node -> node.replicas.stream())
+        nodes.fetchStatuses(this::hasAllLeaders).stream()
+            .flatMap(NodeStatus::streamReplicas)
             .toList();
-    List<Condition> conditions =
+    List<SiteCondition> conditions =
         replicas.stream().filter(ReplicaStatus::leader).map(ReplicaStatus::siteCondition).toList();
     List<Integer> activeSites =
         conditions.stream()
-            .flatMap(condition -> condition.activeSites.stream())
+            .flatMap(condition -> condition.activeSites().stream())
             .distinct()
             .sorted()
             .toList();
@@ -96,7 +82,7 @@ public final class SiteAdmin {
             .toList(),
         activeSites,
         conditions.stream()
-            .flatMap(condition -> condition.inactiveSites.stream())
+            .flatMap(condition -> condition.inactiveSites().stream())
             .filter(site -> !activeSites.contains(site))
             .distinct()
             .sorted()
@@ -105,7 +91,7 @@ public final class SiteAdmin {
 
   private boolean hasAllLeaders(List<NodeStatus> statuses) {
     return statuses.stream()
-            .flatMap(node -> node.replicas.stream())
+            .flatMap(NodeStatus::streamReplicas)
             .filter(ReplicaStatus::leader)
             .map(ReplicaStatus::partition)
             .distinct()
@@ -161,25 +147,28 @@ public final class SiteAdmin {
   /** A replica that cannot replay the log reports the loss, which matters if nobody leads. */
   private PartitionReport describePartition(int partition, List<ReplicaStatus> replicas) {
     return replicas.stream()
-        .filter(replica -> replica.partition == partition)
-        .filter(replica -> replica.leader || replica.siteCondition.state == State.LOST)
+        .filter(replica -> replica.partition() == partition)
+        .filter(
+            replica ->
+                replica.leader() || replica.siteCondition().state() == SiteCondition.State.LOST)
         .max(Comparator.comparing(ReplicaStatus::leader).thenComparingLong(ReplicaStatus::epoch))
-        .map(replica -> describeCondition(partition, replica.siteCondition))
+        .map(replica -> describeCondition(partition, replica.siteCondition()))
         .orElse(PartitionReport.createLeaderless(partition));
   }
 
-  private PartitionReport describeCondition(int partition, Condition condition) {
+  private PartitionReport describeCondition(int partition, SiteCondition condition) {
+    State state = State.valueOf(condition.state().name());
     return new PartitionReport(
         partition,
-        condition.state,
-        condition.state.isServing() ? client.getSiteName(condition.insertSite) : null,
-        condition.progress,
-        condition.awaitedSites.stream().map(client::getSiteName).toList(),
-        condition.lostRanges.stream()
-            .map(range -> Loss.create(range.lastSequence, range.lastCommitMillis))
+        state,
+        state.isServing() ? client.getSiteName(condition.insertSite()) : null,
+        condition.progress(),
+        condition.awaitedSites().stream().map(client::getSiteName).toList(),
+        condition.lostRanges().stream()
+            .map(range -> Loss.create(range.lastSequence(), range.lastCommitMillis()))
             .toList(),
-        condition.takeover.heardSites().stream().map(client::getSiteName).toList(),
-        condition.takeover.createReports(partition, client::getSiteName),
-        condition.takeover.describeRefusal(client::getSiteName));
+        condition.takeover().heardSites().stream().map(client::getSiteName).toList(),
+        TakeoverReport.createReports(condition.takeover(), partition, client::getSiteName),
+        TakeoverRefusals.describeRefusal(condition.takeover().refusal(), client::getSiteName));
   }
 }

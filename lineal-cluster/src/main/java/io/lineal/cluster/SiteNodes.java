@@ -1,11 +1,10 @@
 package io.lineal.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.client.Admin;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.protocol.Status;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,22 +28,22 @@ final class SiteNodes {
     var _ = awaitAnswers(callAllNodes(node -> admin.runCommandAsync(node, words)));
   }
 
-  /** Returns the part of each node's status that {@code type} declares. */
-  <T> List<T> fetchStatuses(Class<T> type) throws IOException {
-    return fetchStatuses(type, _ -> false);
+  List<NodeStatus> fetchStatuses() throws IOException {
+    return fetchStatuses(_ -> false);
   }
 
   /**
    * Does not wait for the timeout of a dead node if the prompt answers satisfy {@code isComplete}.
    */
-  <T> List<T> fetchStatuses(Class<T> type, Predicate<List<T>> isComplete) throws IOException {
+  List<NodeStatus> fetchStatuses(Predicate<List<NodeStatus>> isComplete) throws IOException {
     List<CompletableFuture<String>> calls = callAllNodes(admin::getNodeStatusAsync);
     CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .orTimeout(PROMPT_ANSWER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> null)
         .join();
-    List<T> prompt = awaitStatuses(calls.stream().filter(CompletableFuture::isDone).toList(), type);
-    return isComplete.test(prompt) ? prompt : awaitStatuses(calls, type);
+    List<NodeStatus> prompt =
+        awaitStatuses(calls.stream().filter(CompletableFuture::isDone).toList());
+    return isComplete.test(prompt) ? prompt : awaitStatuses(calls);
   }
 
   private List<CompletableFuture<String>> callAllNodes(
@@ -52,11 +51,11 @@ final class SiteNodes {
     return admin.getNodeIds().stream().map(call::apply).toList();
   }
 
-  private static <T> List<T> awaitStatuses(List<CompletableFuture<String>> calls, Class<T> type)
+  private static List<NodeStatus> awaitStatuses(List<CompletableFuture<String>> calls)
       throws IOException {
-    List<T> statuses = new ArrayList<>();
+    List<NodeStatus> statuses = new ArrayList<>();
     for (String json : awaitAnswers(calls)) {
-      statuses.add(Json.parse(json.getBytes(UTF_8), type));
+      statuses.add(NodeStatus.parseJson(json));
     }
     return statuses;
   }

@@ -2,9 +2,6 @@ package io.lineal.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.cluster.NodeProbe.Origin;
-import io.lineal.cluster.NodeProbe.Replica;
-import io.lineal.cluster.NodeProbe.StorageReport;
 import io.lineal.cluster.wan.LinkStatus;
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.ClusterConfig;
@@ -12,6 +9,9 @@ import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes the running nodes once, in parallel, and derives a {@link ClusterStatus}. */
 final class StatusCollector {
-  private record Leader(String node, Replica replica) {}
+  private record Leader(String node, ReplicaStatus replica) {}
 
   private final ClusterConfig config;
   private final ClusterDirectory directory;
   private final Map<String, ProcessHandle> processes;
-  private final Map<String, StorageReport> reports = new ConcurrentHashMap<>();
+  private final Map<String, NodeStatus> reports = new ConcurrentHashMap<>();
   private final Set<String> readyNodes = ConcurrentHashMap.newKeySet();
   private final List<String> problems = new ArrayList<>();
   private List<LinkStatus> links = List.of();
@@ -115,9 +115,9 @@ final class StatusCollector {
         switch (node) {
           case QueueNodeConfig queueNode -> NodeProbe.isReady(config, queueNode);
           case StorageNodeConfig storageNode -> {
-            Optional<StorageReport> report = NodeProbe.fetchReport(config, storageNode);
+            Optional<NodeStatus> report = NodeProbe.fetchStatus(config, storageNode);
             report.ifPresent(value -> reports.put(node.name(), value));
-            yield report.map(StorageReport::ready).orElse(false);
+            yield report.map(NodeStatus::ready).orElse(false);
           }
         };
     if (ready) {
@@ -144,7 +144,7 @@ final class StatusCollector {
     } else if (!readyNodes.contains(node.name())) {
       List<String> causes =
           streamReplicas(node.name())
-              .map(Replica::problem)
+              .map(ReplicaStatus::problem)
               .filter(problem -> !problem.isEmpty())
               .distinct()
               .toList();
@@ -173,7 +173,7 @@ final class StatusCollector {
             .toList());
   }
 
-  private List<Replica> listLeaders(SiteConfig site) {
+  private List<ReplicaStatus> listLeaders(SiteConfig site) {
     return IntStream.range(0, config.partitionCount())
         .mapToObj(partition -> findLeader(site.id(), partition))
         .flatMap(Optional::stream)
@@ -202,7 +202,7 @@ final class StatusCollector {
       addProblem(site, subject + " has no leader");
       return new ClusterStatus.Partition(partition, null, false, 0, 0, 0, 0, 0, 0);
     }
-    Replica replica = leader.replica();
+    ReplicaStatus replica = leader.replica();
     if (replica.synchronizedStandbyCount() < config.replicaCount() - 1) {
       addProblem(site, subject + " has a standby that is not current");
     }
@@ -222,8 +222,8 @@ final class StatusCollector {
         requireNonNull(reports.get(leader.node())).preferredPartitions().contains(partition),
         replica.epoch(),
         replica.synchronizedStandbyCount(),
-        replica.sites().stream().mapToLong(Origin::lagMessages).max().orElse(0),
-        replica.sites().stream().mapToLong(Origin::lagMillis).max().orElse(0),
+        replica.sites().stream().mapToLong(SiteLag::lagMessages).max().orElse(0),
+        replica.sites().stream().mapToLong(SiteLag::lagMillis).max().orElse(0),
         replica.logBytes(),
         replica.counters().copiedRecords());
   }
@@ -237,9 +237,9 @@ final class StatusCollector {
   /** The cluster is ready without a site that was removed or taken over. */
   private boolean isFormerSite(int site) {
     return reports.values().stream()
-        .flatMap(report -> report.replicas().stream())
-        .filter(Replica::leader)
-        .map(Replica::siteCondition)
+        .flatMap(NodeStatus::streamReplicas)
+        .filter(ReplicaStatus::leader)
+        .map(ReplicaStatus::siteCondition)
         .anyMatch(condition -> condition != null && condition.inactiveSites().contains(site));
   }
 
@@ -251,9 +251,9 @@ final class StatusCollector {
         .max(Comparator.comparingLong(leader -> leader.replica().epoch()));
   }
 
-  private Stream<Replica> streamReplicas(String nodeName) {
-    StorageReport report = reports.get(nodeName);
-    return report == null ? Stream.empty() : report.replicas().stream();
+  private Stream<ReplicaStatus> streamReplicas(String nodeName) {
+    NodeStatus report = reports.get(nodeName);
+    return report == null ? Stream.empty() : report.streamReplicas();
   }
 
   private boolean isCut(int firstSite, int secondSite) {

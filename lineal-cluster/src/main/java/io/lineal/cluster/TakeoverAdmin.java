@@ -4,9 +4,10 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.cluster.SiteReport.PartitionReport;
 import io.lineal.cluster.SiteReport.State;
-import io.lineal.cluster.TakeoverStatus.Reason;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.core.TakeoverCondition;
+import io.lineal.core.TakeoverCondition.Reason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ public final class TakeoverAdmin {
         }
       } catch (RefusedException e) {
         throw new IOException(
-            TakeoverStatus.describeRefusal(Reason.SURVIVOR_UNAVAILABLE, List.of(site.name()))
+            TakeoverRefusals.describeRefusal(Reason.SURVIVOR_UNAVAILABLE, List.of(site.name()))
                 + " ("
                 + e.getMessage()
                 + ")",
@@ -145,7 +146,7 @@ public final class TakeoverAdmin {
               .map(SiteReport::site)
               .toList();
       if (!missingSites.isEmpty()) {
-        return TakeoverStatus.describeRefusal(Reason.SURVIVOR_UNAVAILABLE, missingSites);
+        return TakeoverRefusals.describeRefusal(Reason.SURVIVOR_UNAVAILABLE, missingSites);
       }
       List<String> heardSites =
           lostSites.stream()
@@ -156,7 +157,7 @@ public final class TakeoverAdmin {
               .toList();
       return heardSites.isEmpty()
           ? null
-          : TakeoverStatus.describeRefusal(Reason.STILL_HEARD, heardSites);
+          : TakeoverRefusals.describeRefusal(Reason.STILL_HEARD, heardSites);
     }
 
     /** Returns why the previous order was refused, or null. */
@@ -212,7 +213,7 @@ public final class TakeoverAdmin {
     private boolean isWritable(PartitionReport partition) {
       return isFenced(partition)
           && streamTakeovers(partition)
-              .noneMatch(report -> report.step() == TakeoverReport.Step.FENCED);
+              .noneMatch(report -> report.step() == TakeoverCondition.Step.FENCED);
     }
 
     private Stream<TakeoverReport> streamTakeovers(PartitionReport partition) {

@@ -1,5 +1,10 @@
 package io.lineal.cluster;
 
+import io.lineal.core.TakeoverCondition;
+import io.lineal.core.TakeoverCondition.Step;
+import java.util.List;
+import java.util.function.IntFunction;
+
 /**
  * The takeover of one partition of the lost {@code site}. The writes that it committed after both
  * {@code lastSequence} and {@code lastCommitMillis} may be lost. Those two and {@code successor}
@@ -14,13 +19,18 @@ public record TakeoverReport(
     long lastSequence,
     long lastCommitMillis,
     Step step) {
-  /** The steps of a takeover, as one surviving site sees them. */
-  public enum Step {
-    /** The survivors take nothing more from the lost site, and agree on the end of its stream. */
-    FENCED,
-    /** The records are writable. The successor rewrites those that still name the lost site. */
-    ADOPTING,
-    /** The lost site may rejoin. */
-    FINISHED
+  static List<TakeoverReport> createReports(
+      TakeoverCondition condition, int partition, IntFunction<String> siteNames) {
+    return condition.lostSites().stream()
+        .map(
+            lost ->
+                new TakeoverReport(
+                    partition,
+                    siteNames.apply(lost.site()),
+                    siteNames.apply(lost.successorSite()),
+                    lost.lastSequence(),
+                    lost.lastCommitMillis(),
+                    lost.step()))
+        .toList();
   }
 }

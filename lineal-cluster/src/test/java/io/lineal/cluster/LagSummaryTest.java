@@ -2,16 +2,17 @@ package io.lineal.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.cluster.NodeProbe.Counters;
-import io.lineal.cluster.NodeProbe.Origin;
-import io.lineal.cluster.NodeProbe.Replica;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.ReplicaStatus.SiteLag;
+import io.lineal.core.SiteCondition;
+import io.lineal.status.ReplicaReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LagSummaryTest {
   @Test
   void countsTheBacklogOfACutFromTheCursorsOfBothSites() {
-    Replica leader = createLeader(0, 100, new Origin(0, false, 0, 60_000, -1, 0));
+    ReplicaStatus leader = createLeader(0, 100, new SiteLag(0, false, 0, 60_000, -1, 0));
 
     ClusterStatus.Lag lag =
         summarizeLag(List.of(leader), List.of(createLeader(0, 5100), createLeader(1, 9999)));
@@ -22,8 +23,8 @@ class LagSummaryTest {
 
   @Test
   void averagesTheProgressAndTakesTheLongestRemainingTime() {
-    Replica copying = createLeader(0, 0, new Origin(0, true, 700, 9000, 0.5, 4200));
-    Replica replaying = createLeader(1, 0, new Origin(0, true, 300, 2000, -1, 1000));
+    ReplicaStatus copying = createLeader(0, 0, new SiteLag(0, true, 700, 9000, 0.5, 4200));
+    ReplicaStatus replaying = createLeader(1, 0, new SiteLag(0, true, 300, 2000, -1, 1000));
 
     assertThat(summarizeLag(List.of(copying, replaying), List.of()).formatSummary())
         .isEqualTo("from us-west: 1,000 messages, 9.0 s, copy at 75%, 5 s remaining");
@@ -31,28 +32,33 @@ class LagSummaryTest {
 
   @Test
   void hasNoRemainingTimeWhileOnePartitionFallsFurtherBehind() {
-    Replica gaining = createLeader(0, 0, new Origin(0, true, 10, 2000, -1, 1000));
-    Replica losing = createLeader(1, 0, new Origin(0, true, 10, 2000, -1, -1));
+    ReplicaStatus gaining = createLeader(0, 0, new SiteLag(0, true, 10, 2000, -1, 1000));
+    ReplicaStatus losing = createLeader(1, 0, new SiteLag(0, true, 10, 2000, -1, -1));
 
     assertThat(summarizeLag(List.of(gaining, losing), List.of()).remainingMillis()).isNull();
   }
 
   private static ClusterStatus.Lag summarizeLag(
-      List<Replica> leaders, List<Replica> originLeaders) {
+      List<ReplicaStatus> leaders, List<ReplicaStatus> originLeaders) {
     return LagSummary.summarizeLag(0, "us-west", leaders, originLeaders);
   }
 
-  private static Replica createLeader(int partition, long sequence, Origin... origins) {
-    return new Replica(
+  private static ReplicaStatus createLeader(int partition, long sequence, SiteLag... origins) {
+    return new ReplicaStatus(
         partition,
         true,
         1,
-        1,
+        true,
+        true,
+        0,
         0,
         List.of(sequence, 0L),
+        0,
+        1,
         List.of(origins),
-        new Counters(0),
+        ReplicaReport.createStopped(partition, "").status().counters(),
         "",
-        /* siteCondition= */ null);
+        SiteCondition.UNKNOWN,
+        List.of());
   }
 }

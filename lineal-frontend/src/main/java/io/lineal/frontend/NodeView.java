@@ -2,7 +2,9 @@ package io.lineal.frontend;
 
 import io.lineal.config.Placement;
 import io.lineal.core.spi.Responder;
+import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.ReadRequest;
+import io.lineal.status.NodeStatus;
 import java.util.concurrent.CompletableFuture;
 
 /** What the front ends need from the storage node that hosts them. Thread-safe and non-blocking. */
@@ -23,6 +25,8 @@ public interface NodeView {
 
   /** Collects the state of this node's replicas from their threads. */
   CompletableFuture<NodeStatus> collectStatus();
+
+  ReplicaLatencies getLatencies();
 
   /**
    * Passes a read to this node's replica, on its thread. If the node has no replica of the key's

@@ -11,6 +11,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
+import io.lineal.core.StoreStatistics;
 import io.lineal.core.TakeoverCondition;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.spi.Responder;
@@ -21,6 +22,8 @@ import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
+import io.lineal.status.NodeStatus;
+import io.lineal.status.ReplicaReport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -201,11 +204,27 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of());
     return CompletableFuture.completedFuture(
         new NodeStatus(
-            List.of(replica),
-            2048,
-            List.of(new StoreStatus(0, 10, 350, 64, 900, 70, 80, 3000, 2000)),
-            new ReplicaLatencies("eu", "eu-a"),
+            "eu-a",
+            "eu",
+            0,
+            true,
+            Map.of(),
+            1,
+            0,
+            0,
+            0,
+            List.of(),
+            List.of(
+                new ReplicaReport(
+                    replica,
+                    new StoreStatistics(10, 2048, 350, 0, 64, 900, 70, 80, 3000, 2000, false))),
+            List.of(),
             List.of()));
+  }
+
+  @Override
+  public ReplicaLatencies getLatencies() {
+    return new ReplicaLatencies("eu", "eu-a");
   }
 
   @Override

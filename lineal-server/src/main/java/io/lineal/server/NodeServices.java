@@ -9,7 +9,6 @@ import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Responder;
-import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.NodeView;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
@@ -20,11 +19,12 @@ import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
 import io.lineal.server.placement.NodeCommands;
 import io.lineal.server.placement.PlacementService;
-import io.lineal.server.placement.ReplicaReport;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.ReplicaEnvironment;
 import io.lineal.server.replica.ReplicaManager;
 import io.lineal.server.replica.ReplicaRunner;
+import io.lineal.status.NodeStatus;
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -89,28 +89,9 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     placement.handleMessage(node, message);
   }
 
-  /**
-   * Builds the document off the event loops, because it reads procfs and its first use loads
-   * Jackson.
-   */
   @Override
   public CompletableFuture<String> collectStatusJson() {
-    String siteName = config.getSite(self.site()).name();
-    return replicas
-        .collectReports()
-        .thenApplyAsync(
-            reports ->
-                NodeReport.create(
-                        self.name(),
-                        siteName,
-                        config.settings().generation(),
-                        isReady(),
-                        router.getCrossSiteBytesSent(),
-                        monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),
-                        reports,
-                        latencies.getHistograms(),
-                        queueMonitor.getStatuses())
-                    .toJson());
+    return collectStatus().thenApplyAsync(NodeStatus::toJson);
   }
 
   @Override
@@ -124,7 +105,7 @@ final class NodeServices implements NodeRouter.Control, NodeView {
       replicas.rebuildReplica(Units.parseInteger(words.getLast()));
       return "{}";
     }
-    return NodeReport.formatJson(commands.runCommand(words));
+    return commands.runCommand(words).toJson();
   }
 
   private @Nullable SiteCommand parseSiteCommand(List<String> words) {
@@ -176,17 +157,31 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     }
   }
 
+  /** Builds the status off the event loops, because it reads procfs. */
   @Override
   public CompletableFuture<NodeStatus> collectStatus() {
-    return replicas
-        .collectReports()
-        .thenApply(
-            reports ->
-                new NodeStatus(
-                    reports.stream().map(ReplicaReport::status).toList(),
-                    reports.stream().mapToLong(ReplicaReport::getCacheBytes).sum(),
-                    reports.stream().flatMap(report -> report.toStoreStatus().stream()).toList(),
-                    latencies,
-                    queueMonitor.getStatuses()));
+    return replicas.collectReports().thenApplyAsync(this::createStatus);
+  }
+
+  @Override
+  public ReplicaLatencies getLatencies() {
+    return latencies;
+  }
+
+  private NodeStatus createStatus(List<ReplicaReport> reports) {
+    return new NodeStatus(
+        self.name(),
+        config.getSite(self.site()).name(),
+        config.settings().generation(),
+        isReady(),
+        FormatVersions.getVersions(),
+        ProcessHandle.current().pid(),
+        ProcessUsage.readCpuSeconds(),
+        ProcessUsage.readResidentBytes(),
+        router.getCrossSiteBytesSent(),
+        monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),
+        reports,
+        latencies.getHistograms(),
+        queueMonitor.getStatuses());
   }
 }

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
-import io.lineal.frontend.QueueNodeStatus;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.QueueNodeHealth;
 import io.lineal.queue.QueueNodePoller;
 import io.lineal.queue.journal.JournalStatistics;
 import io.lineal.security.NodeTls;
+import io.lineal.status.QueueNodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

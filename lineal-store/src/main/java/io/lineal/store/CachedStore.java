@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.core.StoreStatistics;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;

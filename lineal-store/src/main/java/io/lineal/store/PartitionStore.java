@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.core.StoreStatistics;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
 

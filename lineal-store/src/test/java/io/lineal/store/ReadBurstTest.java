@@ -2,6 +2,7 @@ package io.lineal.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.StoreStatistics;
 import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.lineal.store;
 
+import io.lineal.core.StoreStatistics;
 import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Slots;
 import io.lineal.store.disk.AioReader;

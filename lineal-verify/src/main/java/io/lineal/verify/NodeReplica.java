@@ -2,9 +2,6 @@ package io.lineal.verify;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.client.Admin;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
@@ -14,6 +11,8 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.status.NodeStatus;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +23,6 @@ import java.util.function.Supplier;
 public record NodeReplica(Admin admin, int node, int partition) implements Replica {
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final long RETRY_DELAY_MILLIS = 500;
-  private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** Returns the replicas of {@code partition} at {@code sites}, readable or not. */
   public static List<NodeReplica> listReplicas(List<Admin> sites, int partition) {
@@ -106,18 +104,17 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
     return sendWithRetries(() -> admin.scanNodeAsync(node, position, Integer.MAX_VALUE));
   }
 
-  private List<Long> parseCursor(String status) {
+  private List<Long> parseCursor(String json) {
     try {
-      for (JsonNode replica : MAPPER.readTree(status).path("replicas")) {
-        if (replica.path("partition").asInt() == partition
-            && replica.path("readable").asBoolean()) {
-          return replica.path("cursor").valueStream().map(JsonNode::asLong).toList();
-        }
-      }
-    } catch (JsonProcessingException e) {
+      return NodeStatus.parseJson(json)
+          .streamReplicas()
+          .filter(replica -> replica.partition() == partition && replica.readable())
+          .findAny()
+          .orElseThrow(() -> new IllegalStateException("the replica is not readable"))
+          .cursor();
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    throw new IllegalStateException("the replica is not readable");
   }
 
   private <T> CompletableFuture<T> sendWithRetries(Supplier<CompletableFuture<T>> request) {

@@ -1,7 +1,5 @@
 package io.lineal.bench.driver;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.bench.workload.Share;
 import io.lineal.client.Admin;
 import io.lineal.client.ClientBuilder;
@@ -9,15 +7,18 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.CpuPlan;
-import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.SiteAdmin;
 import io.lineal.cluster.SiteReport;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.StoreStatistics;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Slots;
+import io.lineal.status.NodeStatus;
+import io.lineal.status.ReplicaReport;
 import io.lineal.verify.NodeReplica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,14 +48,6 @@ public final class LinealDriver implements Driver {
 
   /** M4: by partition, at the start of the run. Only a drain changes them. */
   private final int[] insertSites;
-
-  private record NodeReport(List<ReplicaReport> replicas) {}
-
-  private record ReplicaReport(
-      int partition,
-      List<Long> cursor,
-      Map<String, Long> counters,
-      @Nullable StoreCounters store) {}
 
   private LinealDriver(ClusterConfig config, Share share, @Nullable LocalResources resources)
       throws IOException {
@@ -174,7 +167,7 @@ public final class LinealDriver implements Driver {
   /** The replicas of a partition have applied the same mutations if their cursors are equal. */
   @Override
   public boolean isConverged() {
-    Map<Integer, NodeReport> reports = fetchReports();
+    Map<Integer, NodeStatus> reports = fetchReports();
     for (int partition : listOwnPartitions()) {
       Set<Optional<List<Long>>> cursors = new HashSet<>();
       Set<Admin> sites = new HashSet<>();
@@ -194,9 +187,9 @@ public final class LinealDriver implements Driver {
   @Override
   public long getFailoverCount() {
     return fetchReports().values().stream()
-        .flatMap(report -> report.replicas().stream())
+        .flatMap(NodeStatus::streamReplicas)
         .filter(replica -> share.containsPartition(replica.partition(), getPartitionCount()))
-        .mapToLong(replica -> replica.counters().getOrDefault("failovers", 0L))
+        .mapToLong(replica -> replica.counters().failovers())
         .sum();
   }
 
@@ -209,11 +202,11 @@ public final class LinealDriver implements Driver {
   public Optional<StorageSample> sampleStorage() throws IOException {
     OptionalLong deviceReadCount =
         resources == null ? OptionalLong.empty() : OptionalLong.of(resources.readDeviceReadCount());
-    Map<String, StoreCounters> stores = new HashMap<>();
-    for (Map.Entry<Integer, NodeReport> node : fetchReports().entrySet()) {
+    Map<String, StoreStatistics> stores = new HashMap<>();
+    for (Map.Entry<Integer, NodeStatus> node : fetchReports().entrySet()) {
       for (ReplicaReport replica : node.getValue().replicas()) {
         if (replica.store() != null) {
-          stores.put(node.getKey() + "/" + replica.partition(), replica.store());
+          stores.put(node.getKey() + "/" + replica.status().partition(), replica.store());
         }
       }
     }
@@ -252,7 +245,7 @@ public final class LinealDriver implements Driver {
   }
 
   /** Returns the status of each node that has a readable replica and answers, by node ID. */
-  private Map<Integer, NodeReport> fetchReports() {
+  private Map<Integer, NodeStatus> fetchReports() {
     Map<Integer, CompletableFuture<String>> requests = new HashMap<>();
     listOwnPartitions().stream()
         .map(this::listReplicas)
@@ -262,7 +255,7 @@ public final class LinealDriver implements Driver {
                 requests.computeIfAbsent(
                     replica.node(),
                     node -> replica.admin().getNodeStatusAsync(node).exceptionally(failure -> "")));
-    Map<Integer, NodeReport> reports = new HashMap<>();
+    Map<Integer, NodeStatus> reports = new HashMap<>();
     requests.forEach(
         (node, request) -> {
           String json = request.join();
@@ -273,19 +266,20 @@ public final class LinealDriver implements Driver {
     return reports;
   }
 
-  private static Optional<List<Long>> findCursor(@Nullable NodeReport report, int partition) {
+  private static Optional<List<Long>> findCursor(@Nullable NodeStatus report, int partition) {
     if (report == null) {
       return Optional.empty();
     }
-    return report.replicas().stream()
+    return report
+        .streamReplicas()
         .filter(replica -> replica.partition() == partition)
-        .map(ReplicaReport::cursor)
+        .map(ReplicaStatus::cursor)
         .findFirst();
   }
 
-  private static NodeReport parseReport(String json) {
+  private static NodeStatus parseReport(String json) {
     try {
-      return Json.parse(json.getBytes(UTF_8), NodeReport.class);
+      return NodeStatus.parseJson(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.lineal.bench.driver;
 
+import io.lineal.core.StoreStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 
@@ -9,4 +10,4 @@ import java.util.OptionalLong;
  * @param stores by a name that identifies the replica
  * @param deviceReadCount the reads of the block device by all processes, if it is on this machine
  */
-public record StorageSample(Map<String, StoreCounters> stores, OptionalLong deviceReadCount) {}
+public record StorageSample(Map<String, StoreStatistics> stores, OptionalLong deviceReadCount) {}

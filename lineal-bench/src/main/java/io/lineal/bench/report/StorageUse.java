@@ -1,7 +1,7 @@
 package io.lineal.bench.report;
 
 import io.lineal.bench.driver.StorageSample;
-import io.lineal.bench.driver.StoreCounters;
+import io.lineal.core.StoreStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,20 +29,22 @@ public record StorageUse(
                 operationCount);
     return new StorageUse(
         deviceReads,
-        computeRatio(sumIncreases(start, end, StoreCounters::diskReadCount), operationCount),
-        computeRatio(sumIncreases(start, end, StoreCounters::missCount), operationCount),
+        computeRatio(sumIncreases(start, end, StoreStatistics::diskReadCount), operationCount),
+        computeRatio(sumIncreases(start, end, StoreStatistics::missCount), operationCount),
         computeRatio(
-            sumValues(end, StoreCounters::indexBytes), sumValues(end, StoreCounters::recordCount)),
+            sumValues(end, StoreStatistics::indexBytes),
+            sumValues(end, StoreStatistics::recordCount)),
         computeRatio(
-            sumValues(end, StoreCounters::diskBytes), sumValues(end, StoreCounters::liveBytes)));
+            sumValues(end, StoreStatistics::diskBytes),
+            sumValues(end, StoreStatistics::liveBytes)));
   }
 
   /** The counter of a replica that is new or has restarted began at 0. */
   private static long sumIncreases(
-      StorageSample start, StorageSample end, ToLongFunction<StoreCounters> counter) {
+      StorageSample start, StorageSample end, ToLongFunction<StoreStatistics> counter) {
     long sum = 0;
-    for (Map.Entry<String, StoreCounters> store : end.stores().entrySet()) {
-      StoreCounters earlier = start.stores().get(store.getKey());
+    for (Map.Entry<String, StoreStatistics> store : end.stores().entrySet()) {
+      StoreStatistics earlier = start.stores().get(store.getKey());
       long startValue = earlier == null ? 0 : counter.applyAsLong(earlier);
       long endValue = counter.applyAsLong(store.getValue());
       sum += endValue < startValue ? endValue : endValue - startValue;
@@ -50,7 +52,7 @@ public record StorageUse(
     return sum;
   }
 
-  private static long sumValues(StorageSample sample, ToLongFunction<StoreCounters> value) {
+  private static long sumValues(StorageSample sample, ToLongFunction<StoreStatistics> value) {
     return sample.stores().values().stream().mapToLong(value).sum();
   }
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.bench.driver.NodeMemory;
 import io.lineal.bench.driver.StorageSample;
-import io.lineal.bench.driver.StoreCounters;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.verify.Audit;
 import io.lineal.bench.workload.WorkloadFile;
 import io.lineal.cluster.Json;
+import io.lineal.core.StoreStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -82,8 +82,8 @@ class RunConditionsTest {
         OptionalLong.of(readCount));
   }
 
-  private static StoreCounters createCounters(long missCount) {
-    return new StoreCounters(10, 350, missCount, 2 * missCount, 3000, 2000);
+  private static StoreStatistics createCounters(long missCount) {
+    return new StoreStatistics(10, 0, 350, 0, 0, 0, missCount, 2 * missCount, 3000, 2000, false);
   }
 
   /** Returns one measured second, which has 1,000 CPU ticks. */

@@ -7,7 +7,7 @@ import io.lineal.cluster.fault.MembershipFaults.Interruption;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
-import io.lineal.server.placement.MembershipReport;
+import io.lineal.status.MembershipReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -10,6 +10,7 @@ import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.core.TakeoverCondition;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -78,7 +79,7 @@ record SiteTakeover(CheckContext context, SiteConfig site) {
         () ->
             admin.fetchReport().partitions().stream()
                     .flatMap(partition -> partition.takeovers().stream())
-                    .filter(report -> report.step() == TakeoverReport.Step.FINISHED)
+                    .filter(report -> report.step() == TakeoverCondition.Step.FINISHED)
                     .count()
                 == context.config.partitionCount());
   }

@@ -1,12 +1,13 @@
 package io.lineal.check.fault;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.lineal.check.load.Endpoints;
 import io.lineal.cluster.Json;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -31,7 +32,7 @@ public final class StatusMonitor implements AutoCloseable {
   private final Endpoints endpoints;
   private final ScheduledExecutorService executor;
   private final Map<Counter, Long> counters = new ConcurrentHashMap<>();
-  private final Map<StorageNodeConfig, JsonNode> currentStatuses = new ConcurrentHashMap<>();
+  private final Map<StorageNodeConfig, NodeStatus> currentStatuses = new ConcurrentHashMap<>();
 
   public StatusMonitor(ClusterConfig config, Endpoints endpoints) {
     this.endpoints = endpoints;
@@ -60,16 +61,12 @@ public final class StatusMonitor implements AutoCloseable {
 
   /** Returns a copy to {@code site} that has begun and is less than half complete. */
   Optional<Copy> findCopy(int site) {
-    for (Map.Entry<StorageNodeConfig, JsonNode> status : currentStatuses.entrySet()) {
-      for (JsonNode replica : status.getValue().path("replicas")) {
-        for (JsonNode origin : replica.path("sites")) {
-          double progress = origin.required("copy_progress").asDouble();
+    for (Map.Entry<StorageNodeConfig, NodeStatus> status : currentStatuses.entrySet()) {
+      for (ReplicaStatus replica : status.getValue().streamReplicas().toList()) {
+        for (ReplicaStatus.SiteLag origin : replica.sites()) {
+          double progress = origin.copyProgress();
           if (status.getKey().site() == site && progress > 0 && progress < 0.5) {
-            return Optional.of(
-                new Copy(
-                    status.getKey(),
-                    replica.required("partition").asInt(),
-                    origin.required("site").asInt()));
+            return Optional.of(new Copy(status.getKey(), replica.partition(), origin.site()));
           }
         }
       }
@@ -85,10 +82,9 @@ public final class StatusMonitor implements AutoCloseable {
   private void pollNode(StorageNodeConfig node) {
     HttpRequest request = endpoints.createHttpRequest(node, "/v1/status").timeout(TIMEOUT).build();
     try {
-      JsonNode status =
-          Json.parse(
-              endpoints.getHttpClient().send(request, BodyHandlers.ofByteArray()).body(),
-              JsonNode.class);
+      NodeStatus status =
+          NodeStatus.parseJson(
+              endpoints.getHttpClient().send(request, BodyHandlers.ofString()).body());
       recordCounters(node, status);
       currentStatuses.put(node, status);
     } catch (IOException unavailable) {
@@ -99,16 +95,15 @@ public final class StatusMonitor implements AutoCloseable {
   }
 
   /** Keeps the highest values, because a replica that has stopped reports zeros. */
-  private void recordCounters(StorageNodeConfig node, JsonNode status) {
-    long pid = status.path("pid").asLong();
-    for (JsonNode replica : status.path("replicas")) {
-      int partition = replica.required("partition").asInt();
-      replica
-          .required("counters")
+  private void recordCounters(StorageNodeConfig node, NodeStatus status) {
+    for (ReplicaStatus replica : status.streamReplicas().toList()) {
+      Json.toTree(replica.counters())
           .forEachEntry(
               (name, value) ->
                   counters.merge(
-                      new Counter(node, pid, partition, name), value.asLong(), Math::max));
+                      new Counter(node, status.pid(), replica.partition(), name),
+                      value.asLong(),
+                      Math::max));
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.lineal.frontend.monitor;
 
 import io.lineal.frontend.NodeContext;
-import io.lineal.frontend.NodeStatus;
 import io.lineal.frontend.net.Listener;
 import io.lineal.security.NodeSecurity;
+import io.lineal.status.NodeStatus;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -61,7 +61,7 @@ public final class NodeMetrics {
   private String formatMetrics(NodeStatus status) {
     PrometheusMeterRegistry snapshot = createRegistry();
     new StatusMeters(node, snapshot).addNode(status);
-    String text = snapshot.scrape() + registry.scrape() + status.latencies().scrape();
+    String text = snapshot.scrape() + registry.scrape() + node.view().getLatencies().scrape();
     snapshot.close();
     return text;
   }

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Request;
+import io.lineal.status.LatencyHistogram;
+import io.lineal.status.LatencyHistogram.Bucket;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -35,12 +37,6 @@ public final class ReplicaLatencies {
     }
   }
 
-  /** The number of samples that took at most {@code maxMillis}. */
-  public record Bucket(double maxMillis, long count) {}
-
-  /** The samples of one operation since the node started. */
-  public record Histogram(String operation, long count, List<Bucket> buckets) {}
-
   private final PrometheusMeterRegistry registry;
   private final Map<Operation, Timer> timers = new EnumMap<>(Operation.class);
 
@@ -61,7 +57,7 @@ public final class ReplicaLatencies {
     requireNonNull(timers.get(Operation.classify(request))).record(elapsedNanos, NANOSECONDS);
   }
 
-  public List<Histogram> getHistograms() {
+  public List<LatencyHistogram> getHistograms() {
     return timers.entrySet().stream()
         .map(timer -> createHistogram(timer.getKey(), timer.getValue().takeSnapshot()))
         .toList();
@@ -71,11 +67,11 @@ public final class ReplicaLatencies {
     return registry.scrape();
   }
 
-  private static Histogram createHistogram(Operation operation, HistogramSnapshot snapshot) {
+  private static LatencyHistogram createHistogram(Operation operation, HistogramSnapshot snapshot) {
     List<Bucket> buckets =
         Stream.of(snapshot.histogramCounts())
             .map(bucket -> new Bucket(bucket.bucket(MILLISECONDS), (long) bucket.count()))
             .toList();
-    return new Histogram(operation.getLabel(), snapshot.count(), buckets);
+    return new LatencyHistogram(operation.getLabel(), snapshot.count(), buckets);
   }
 }

@@ -1,10 +1,11 @@
 package io.lineal.frontend.monitor;
 
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.StoreStatistics;
 import io.lineal.frontend.NodeContext;
-import io.lineal.frontend.NodeStatus;
-import io.lineal.frontend.QueueNodeStatus;
-import io.lineal.frontend.StoreStatus;
+import io.lineal.status.NodeStatus;
+import io.lineal.status.QueueNodeStatus;
+import io.lineal.status.ReplicaReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -17,12 +18,13 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
   void addNode(NodeStatus status) {
     Tags tags = Tags.empty();
     addFlag("ready", "1 if the node should receive traffic", tags, node.view().isReady());
-    addGauge("cache.bytes", "Memory of the record cache", tags, status.cacheBytes());
+    long cacheBytes = status.replicas().stream().mapToLong(ReplicaReport::getCacheBytes).sum();
+    addGauge("cache.bytes", "Memory of the record cache", tags, cacheBytes);
     addGauge("partitions", "Partitions of each site", tags, node.config().partitionCount());
     int standbyCount = node.config().replicaCount() - 1;
     addGauge("configured.standbys", "Standbys that each leader should have", tags, standbyCount);
-    status.replicas().forEach(this::addReplica);
-    status.stores().forEach(this::addStore);
+    status.streamReplicas().forEach(this::addReplica);
+    status.replicas().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
   }
 
@@ -57,8 +59,12 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     }
   }
 
-  private void addStore(StoreStatus store) {
-    Tags tags = Tags.of("partition", Integer.toString(store.partition()));
+  private void addStore(ReplicaReport replica) {
+    StoreStatistics store = replica.store();
+    if (store == null) {
+      return;
+    }
+    Tags tags = Tags.of("partition", Integer.toString(replica.status().partition()));
     addGauge("store.records", "Records, tombstones included", tags, store.recordCount());
     addGauge("store.index.bytes", "Memory of the key index", tags, store.indexBytes());
     addGauge("store.dirty.bytes", "Cached changes not yet written", tags, store.dirtyBytes());

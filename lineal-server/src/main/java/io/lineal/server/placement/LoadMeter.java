@@ -2,7 +2,8 @@ package io.lineal.server.placement;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.lineal.store.StoreStatistics;
+import io.lineal.core.StoreStatistics;
+import io.lineal.status.ReplicaReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

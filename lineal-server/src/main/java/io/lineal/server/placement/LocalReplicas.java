@@ -1,5 +1,6 @@
 package io.lineal.server.placement;
 
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -17,6 +17,8 @@ import io.lineal.queue.QueueNode;
 import io.lineal.queue.QueueNodeAddress;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
+import io.lineal.status.MembershipReport;
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -13,6 +13,7 @@ import io.lineal.queue.QueueClient;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
 import io.lineal.server.net.Shard;
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.lineal.server.replica;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.server.placement.LocalReplicas;
-import io.lineal.server.placement.ReplicaReport;
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

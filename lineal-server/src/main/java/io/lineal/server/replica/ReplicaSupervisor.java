@@ -2,9 +2,9 @@ package io.lineal.server.replica;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.lineal.server.placement.ReplicaReport;
 import io.lineal.server.placement.ReplicaState;
 import io.lineal.server.placement.SiteView;
+import io.lineal.status.ReplicaReport;
 import io.lineal.store.disk.CorruptStoreException;
 import java.io.IOException;
 import java.time.Duration;

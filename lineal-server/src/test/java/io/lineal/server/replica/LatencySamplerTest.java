@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.lineal.client.Write;
 import io.lineal.frontend.monitor.ReplicaLatencies;
-import io.lineal.frontend.monitor.ReplicaLatencies.Histogram;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
+import io.lineal.status.LatencyHistogram;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,7 @@ final class LatencySamplerTest {
     }
     assertThat(answeredIds).hasSize(cycle.size() * LatencySampler.REQUESTS_PER_SAMPLE);
     assertThat(latencies.getHistograms())
-        .extracting(Histogram::operation, Histogram::count)
+        .extracting(LatencyHistogram::operation, LatencyHistogram::count)
         .containsExactly(tuple("read", 2L), tuple("read_latest", 1L), tuple("write", 1L));
   }
 }

@@ -1,7 +1,7 @@
-package io.lineal.store;
+package io.lineal.core;
 
 /**
- * The counters of one {@link PartitionStore}.
+ * The counters of one replica's store.
  *
  * @param recordCount includes tombstones
  * @param cacheBytes the memory in use, the key index and the deltas included

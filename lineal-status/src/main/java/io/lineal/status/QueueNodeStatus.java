@@ -1,4 +1,4 @@
-package io.lineal.frontend;
+package io.lineal.status;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
-package io.lineal.server.placement;
+package io.lineal.status;
 
 import java.util.List;
 import java.util.Locale;
 
 /**
- * The members of one site: the answer to every {@link NodeCommands} command.
+ * The members of one site: the answer to every admin command about nodes.
  *
  * @param storageStable true if the replicas are where the last change requires; likewise the logs
  */
@@ -46,6 +46,10 @@ public record MembershipReport(
         && queueNodes.stream()
             .filter(node -> node.address.equals(name))
             .allMatch(node -> queueStable && (node.draining || node.ready));
+  }
+
+  public String toJson() {
+    return StatusJson.format(this);
   }
 
   public String formatSummary() {

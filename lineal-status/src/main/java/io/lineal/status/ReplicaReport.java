@@ -1,12 +1,10 @@
-package io.lineal.server.placement;
+package io.lineal.status;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
-import io.lineal.frontend.StoreStatus;
-import io.lineal.store.StoreStatistics;
+import io.lineal.core.StoreStatistics;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The status of one replica and, if it is running, of its store. */
@@ -32,22 +30,6 @@ public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable Store
             SiteCondition.UNKNOWN,
             List.of()),
         null);
-  }
-
-  public Optional<StoreStatus> toStoreStatus() {
-    return store == null
-        ? Optional.empty()
-        : Optional.of(
-            new StoreStatus(
-                status.partition(),
-                store.recordCount(),
-                store.indexBytes(),
-                store.dirtyBytes(),
-                store.hitCount(),
-                store.missCount(),
-                store.diskReadCount(),
-                store.diskBytes(),
-                store.liveBytes()));
   }
 
   public long getCacheBytes() {

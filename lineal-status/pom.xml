@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.lineal</groupId>
+    <artifactId>lineal-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>lineal-status</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.lineal</groupId>
+      <artifactId>lineal-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>
