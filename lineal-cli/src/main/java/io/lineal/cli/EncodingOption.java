@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.lineal.client.LinealClient;
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
-import io.lineal.transfer.Encoding;
 import io.lineal.transfer.Row;
+import io.lineal.transfer.RowEncoding;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -21,21 +21,21 @@ final class EncodingOption {
   }
 
   byte[] decodeArgument(String text, String label) {
-    return (base64 ? Encoding.BASE64 : Encoding.TEXT).decode(text, label);
+    return (base64 ? RowEncoding.BASE64 : RowEncoding.TEXT).decode(text, label);
   }
 
   /** Binary records are shown in base64 even without the option. */
   Row toRow(VersionedRecord record, LinealClient client) {
-    Encoding required = Encoding.selectFor(record);
+    RowEncoding required = RowEncoding.selectFor(record);
     return Row.fromRecord(
         record,
         client.getSiteNames(),
-        base64 && required == Encoding.TEXT ? Encoding.BASE64 : required);
+        base64 && required == RowEncoding.TEXT ? RowEncoding.BASE64 : required);
   }
 
   static List<String> formatRow(Row row, long version) {
     List<String> lines = new ArrayList<>();
-    String suffix = row.encoding() == Encoding.TEXT ? "" : "  " + row.encoding().getLabel();
+    String suffix = row.encoding() == RowEncoding.TEXT ? "" : "  " + row.encoding().getLabel();
     String expiry = row.expiryTime() == null ? "" : "  expires " + row.expiryTime();
     lines.add(
         formatHeading(row.key(), version, requireNonNull(row.masterSite())) + expiry + suffix);

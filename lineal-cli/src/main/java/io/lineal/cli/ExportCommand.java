@@ -1,8 +1,8 @@
 package io.lineal.cli;
 
 import io.lineal.client.LinealClient;
+import io.lineal.transfer.BulkExporter;
 import io.lineal.transfer.CsvFormatter;
-import io.lineal.transfer.Exporter;
 import io.lineal.transfer.JsonLinesFormatter;
 import io.lineal.transfer.RowFormatter;
 import java.io.FileDescriptor;
@@ -42,7 +42,8 @@ final class ExportCommand extends TransferCommand {
 
   @Override
   int runWith(LinealClient client) throws IOException {
-    Exporter exporter = new Exporter(client, createFormatter(), partial, this::reportProgress);
+    BulkExporter exporter =
+        new BulkExporter(client, createFormatter(), partial, this::reportProgress);
     if (isStandardStream()) {
       if (resume || json) {
         throw new IllegalArgumentException("--resume and --json need a FILE other than -");
@@ -69,7 +70,7 @@ final class ExportCommand extends TransferCommand {
     return jsonLines ? new JsonLinesFormatter() : new CsvFormatter(fieldNames, getDelimiter());
   }
 
-  private void reportProgress(Exporter.Progress progress) {
+  private void reportProgress(BulkExporter.Progress progress) {
     printProgress(
         () ->
             String.format(

@@ -4,9 +4,9 @@ import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
+import io.lineal.transfer.BulkImporter;
 import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
-import io.lineal.transfer.Importer;
 import io.lineal.transfer.JsonLinesReader;
 import io.lineal.transfer.Row;
 import io.lineal.transfer.RowReader;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
     defaultValueProvider = ImportCommand.Defaults.class,
     description =
         "Insert records from JSON, JSON Lines, CSV or TSV. Keys that exist or were deleted are skipped.")
-final class ImportCommand extends TransferCommand implements Importer.Listener {
+final class ImportCommand extends TransferCommand implements BulkImporter.Listener {
   /** A full window can wait for seconds at a cold cluster, and a retry would add to its load. */
   static final class Defaults implements IDefaultValueProvider {
     @Override
@@ -87,17 +87,17 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
         masterSite == null
             ? client.getSite()
             : SiteNames.findSite(client.getSiteNames(), masterSite);
-    Importer importer =
-        new Importer(
+    BulkImporter importer =
+        new BulkImporter(
             client,
-            new Importer.Settings(defaultSite, startLine, maxRejectedCount, overwrite),
+            new BulkImporter.Settings(defaultSite, startLine, maxRejectedCount, overwrite),
             this);
     boolean complete;
     try (InputStream input =
         isStandardStream() ? System.in : Files.newInputStream(Path.of(fileName))) {
       complete = importInput(importer, input);
     }
-    Importer.Progress progress = importer.getProgress();
+    BulkImporter.Progress progress = importer.getProgress();
     printResult(progress, List.of(complete ? formatCounts(progress) : formatProgress(progress)));
     return complete && progress.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
@@ -108,11 +108,11 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
   }
 
   @Override
-  public void onProgress(Importer.Progress progress) {
+  public void onProgress(BulkImporter.Progress progress) {
     printProgress(() -> formatProgress(progress));
   }
 
-  private boolean importInput(Importer importer, InputStream input) {
+  private boolean importInput(BulkImporter importer, InputStream input) {
     try {
       importer.importRows(createReader(input));
       return true;
@@ -133,11 +133,11 @@ final class ImportCommand extends TransferCommand implements Importer.Listener {
         quotes);
   }
 
-  private static String formatProgress(Importer.Progress progress) {
+  private static String formatProgress(BulkImporter.Progress progress) {
     return formatCounts(progress) + "; resumable with --start-line " + progress.resumeLine();
   }
 
-  private static String formatCounts(Importer.Progress progress) {
+  private static String formatCounts(BulkImporter.Progress progress) {
     return String.format(
         Locale.ROOT,
         "%,d imported, %,d skipped as existing, %,d invalid",

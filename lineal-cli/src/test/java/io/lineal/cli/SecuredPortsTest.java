@@ -20,8 +20,8 @@ import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
-import io.lineal.queue.ledger.Message;
-import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.queue.net.Channels;
 import io.lineal.queue.net.SocketNetwork;
@@ -130,7 +130,7 @@ final class SecuredPortsTest {
         new Network.Listener() {
           @Override
           public void handleOpened() {
-            connection.join().send(new Message.Hello("", "", new UUID(0, 0), ""));
+            connection.join().send(new LedgerMessage.Hello("", "", new UUID(0, 0), ""));
           }
 
           @Override
@@ -142,7 +142,7 @@ final class SecuredPortsTest {
           public void handleInput() {}
 
           @Override
-          public void handleMessage(Message message) {
+          public void handleMessage(LedgerMessage message) {
             received.complete(true);
           }
         };
@@ -321,8 +321,8 @@ final class SecuredPortsTest {
   /** A queue node names itself in its answer to any hello, and then closes the connection. */
   private boolean isHelloAnswered(Socket socket) throws IOException {
     ByteBuf hello =
-        MessageCodec.encode(
-            new Message.Hello("", "", new UUID(0, 0), ""), ByteBufAllocator.DEFAULT);
+        LedgerMessageCodec.encode(
+            new LedgerMessage.Hello("", "", new UUID(0, 0), ""), ByteBufAllocator.DEFAULT);
     socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
     hello.release();
     return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII)

@@ -20,7 +20,7 @@ final class CallTable {
   private static final long ATTEMPT_MASK = (1L << SERIAL_SHIFT) - MAX_CAPACITY;
   private static final int INITIAL_CAPACITY = 64;
 
-  private @Nullable Call<?>[] calls = new Call<?>[INITIAL_CAPACITY];
+  private @Nullable ClientCall<?>[] calls = new ClientCall<?>[INITIAL_CAPACITY];
   private long[] dueNanos = new long[INITIAL_CAPACITY];
   private int[] freeIndexes = new int[INITIAL_CAPACITY];
   private int freeCount;
@@ -31,28 +31,28 @@ final class CallTable {
   private long earliestDueNanos = System.nanoTime();
 
   /** Adds {@code call}, due at its deadline. */
-  void add(Call<?> call) {
+  void add(ClientCall<?> call) {
     int index = freeCount > 0 ? freeIndexes[--freeCount] : allocateIndex();
     call.requestId = (++serial << SERIAL_SHIFT) | index;
     calls[index] = call;
     storeDueTime(index, call.deadlineNanos);
   }
 
-  void remove(Call<?> call) {
+  void remove(ClientCall<?> call) {
     int index = getIndex(call.requestId);
     calls[index] = null;
     freeIndexes[freeCount++] = index;
   }
 
   /** Gives {@code call} the request ID of its next attempt, and makes it due at its deadline. */
-  void advanceAttempt(Call<?> call) {
+  void advanceAttempt(ClientCall<?> call) {
     long id = call.requestId;
     call.requestId = (id & ~ATTEMPT_MASK) | ((id + MAX_CAPACITY) & ATTEMPT_MASK);
     storeDueTime(getIndex(id), call.deadlineNanos);
   }
 
   /** Makes {@code call} due at {@code nanos}, or at its deadline if that is earlier. */
-  void setDueTime(Call<?> call, long nanos) {
+  void setDueTime(ClientCall<?> call, long nanos) {
     storeDueTime(
         getIndex(call.requestId), nanos - call.deadlineNanos < 0 ? nanos : call.deadlineNanos);
   }
@@ -65,9 +65,9 @@ final class CallTable {
   }
 
   /** Returns the unfinished call of which some attempt had {@code requestId}, if there is one. */
-  @Nullable Call<?> find(long requestId) {
+  @Nullable ClientCall<?> find(long requestId) {
     int index = getIndex(requestId);
-    Call<?> call = index < indexCount ? calls[index] : null;
+    ClientCall<?> call = index < indexCount ? calls[index] : null;
     return call != null && ((call.requestId ^ requestId) & ~ATTEMPT_MASK) == 0 ? call : null;
   }
 
@@ -80,22 +80,22 @@ final class CallTable {
     return freeCount == indexCount;
   }
 
-  void forEach(Consumer<Call<?>> action) {
+  void forEach(Consumer<ClientCall<?>> action) {
     for (int index = 0; index < indexCount; index++) {
-      Call<?> call = calls[index];
+      ClientCall<?> call = calls[index];
       if (call != null) {
         action.accept(call);
       }
     }
   }
 
-  void forEachDue(long nowNanos, Consumer<Call<?>> action) {
+  void forEachDue(long nowNanos, Consumer<ClientCall<?>> action) {
     if (nowNanos - earliestDueNanos < 0) {
       return;
     }
     earliestDueNanos = nowNanos + Limits.MAX_TIMEOUT.toNanos();
     for (int index = 0; index < indexCount; index++) {
-      Call<?> call = calls[index];
+      ClientCall<?> call = calls[index];
       if (call != null && nowNanos - dueNanos[index] >= 0) {
         action.accept(call);
       }

@@ -142,7 +142,7 @@ final class Connection {
   }
 
   /** Sends an attempt of {@code call}. {@link #prepareToSend} must have returned true. */
-  void sendAttempt(Call<?> call) {
+  void sendAttempt(ClientCall<?> call) {
     unansweredAttemptCount++;
     if (earlyPingDue) {
       sendPing();

@@ -7,7 +7,7 @@ import io.lineal.protocol.wire.ScanFrame;
 import io.lineal.protocol.wire.ScanPageFrame;
 
 /** A request for one page of the digests of one node's replica. */
-final class DigestScanCall extends Call<ScanPage> {
+final class DigestScanCall extends ClientCall<ScanPage> {
   /** The records that the replica's thread reads for one page, while other requests wait. */
   private static final int PAGE_RECORD_BYTES = 512 << 10;
 

@@ -46,21 +46,21 @@ final class Dispatcher {
   private static final long MIN_BACKLOG_NANOS = MILLISECONDS.toNanos(150);
 
   private final EventLoop eventLoop;
-  private final Router router;
+  private final ConnectionSelector selector;
   private final InFlightLimiter limiter;
   private final @Nullable LocalAttempts localAttempts;
   private final CallTable calls = new CallTable();
-  private final byte[] lentBuffer = new byte[LENT_BUFFER_BYTES];
+  private final byte[] borrowedRecordBuffer = new byte[LENT_BUFFER_BYTES];
   private final WriteOrder writeOrder = new WriteOrder();
   private final WriteIdGenerator writeIds = new WriteIdGenerator();
 
   /** Calls from other threads. The limiter bounds its length. */
-  private final Queue<Call<?>> submissions =
+  private final Queue<ClientCall<?>> submissions =
       new MpscUnboundedAtomicArrayQueue<>(SUBMISSION_CHUNK_SIZE);
 
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
-  private final Consumer<Call<?>> callRemover = this::removeCall;
-  private final Consumer<Call<?>> localCallRemover = this::releaseAdmission;
+  private final Consumer<ClientCall<?>> callRemover = this::removeCall;
+  private final Consumer<ClientCall<?>> localCallRemover = this::releaseAdmission;
   private final Runnable drainTask = this::runDrainTask;
   private @Nullable Future<?> tick;
 
@@ -69,16 +69,16 @@ final class Dispatcher {
 
   private volatile boolean closed;
 
-  Dispatcher(EventLoop eventLoop, Router router, ClientSettings settings) {
+  Dispatcher(EventLoop eventLoop, ConnectionSelector selector, ClientSettings settings) {
     this.eventLoop = eventLoop;
-    this.router = router;
+    this.selector = selector;
     this.limiter = new InFlightLimiter(settings.maxInFlightRequests(), settings.maxInFlightBytes());
     LocalNode localNode = settings.localNode();
     this.localAttempts =
-        localNode == null ? null : new LocalAttempts(localNode, eventLoop, router, this);
+        localNode == null ? null : new LocalAttempts(localNode, eventLoop, selector, this);
   }
 
-  <T> CompletableFuture<T> submit(Call<T> call) {
+  <T> CompletableFuture<T> submit(ClientCall<T> call) {
     if (!tryAdmit(call) || (localAttempts != null && localAttempts.tryStart(call))) {
       return call;
     }
@@ -113,7 +113,7 @@ final class Dispatcher {
   }
 
   /** Returns false if {@code call} is refused, and has been completed with the cause. */
-  private boolean tryAdmit(Call<?> call) {
+  private boolean tryAdmit(ClientCall<?> call) {
     // Admission precedes the check of closed, so a closing client waits for every accepted call.
     if (isBacklogTooLong(call)) {
       call.completeExceptionally(new RefusedException(Status.OVERLOADED));
@@ -139,16 +139,16 @@ final class Dispatcher {
   }
 
   /** Consumes the next frame of {@code in} if it is the record of a borrowed read that fits. */
-  boolean tryLendRecord(ByteBuf in) {
+  boolean tryCompleteBorrowedRead(ByteBuf in) {
     int length = ReplyFrame.peekRecordLength(in);
     if (length < RecordFormat.HEADER_BYTES
-        || length > lentBuffer.length
+        || length > borrowedRecordBuffer.length
         || !(calls.find(ReplyFrame.peekRequestId(in)) instanceof ReadCall read)
         || !read.isBorrowed()) {
       return false;
     }
-    in.skipBytes(ReplyFrame.OVERHEAD_BYTES).readBytes(lentBuffer, 0, length);
-    VersionedRecord record = read.createRecord(lentBuffer, length);
+    in.skipBytes(ReplyFrame.OVERHEAD_BYTES).readBytes(borrowedRecordBuffer, 0, length);
+    VersionedRecord record = read.createRecord(borrowedRecordBuffer, length);
     removeCall(read);
     read.complete(record);
     record.release();
@@ -157,7 +157,7 @@ final class Dispatcher {
 
   void handleReply(Frame reply) {
     long requestId = getRequestId(reply);
-    Call<?> call = calls.find(requestId);
+    ClientCall<?> call = calls.find(requestId);
     if (call == null) {
       return;
     }
@@ -169,7 +169,7 @@ final class Dispatcher {
   }
 
   /** Handles the reply to the local attempt of {@code call}, which was not adopted. */
-  void handleLocalReply(Call<?> call, ReplyFrame reply) {
+  void handleLocalReply(ClientCall<?> call, ReplyFrame reply) {
     if (call.acceptReply(reply)) {
       completeCall(call, reply, localCallRemover);
     } else {
@@ -191,10 +191,10 @@ final class Dispatcher {
    * Takes over {@code call} as if its local attempt had been sent on the connection to {@code
    * node}. Returns the request ID of that attempt.
    */
-  long adoptCall(Call<?> call, int node) {
+  long adoptCall(ClientCall<?> call, int node) {
     registerCall(call);
     long requestId = call.requestId;
-    Connection connection = router.selectConnection(call);
+    Connection connection = selector.selectConnection(call);
     if (connection != null && connection.getNode() == node) {
       call.connection = connection;
     } else {
@@ -203,7 +203,7 @@ final class Dispatcher {
     return requestId;
   }
 
-  void assignWriteId(Call<?> call) {
+  void assignWriteId(ClientCall<?> call) {
     if (call instanceof WriteCall write) {
       write.writeId = writeIds.generateId();
     }
@@ -229,8 +229,8 @@ final class Dispatcher {
   }
 
   /** A refusal here costs the overloaded server nothing (journal/overload.md). */
-  private boolean isBacklogTooLong(Call<?> call) {
-    long backlogNanos = call.node == Call.ROUTED ? router.getBacklogNanos(call) : 0;
+  private boolean isBacklogTooLong(ClientCall<?> call) {
+    long backlogNanos = call.node == ClientCall.ROUTED ? selector.getBacklogNanos(call) : 0;
     return backlogNanos >= MIN_BACKLOG_NANOS
         && backlogNanos * TIMEOUT_PER_BACKLOG > call.deadlineNanos - System.nanoTime();
   }
@@ -241,18 +241,18 @@ final class Dispatcher {
   }
 
   private void drainSubmissions() {
-    for (Call<?> call = submissions.poll(); call != null; call = submissions.poll()) {
+    for (ClientCall<?> call = submissions.poll(); call != null; call = submissions.poll()) {
       startCall(call);
     }
   }
 
-  private void startCall(Call<?> call) {
+  private void startCall(ClientCall<?> call) {
     assignWriteId(call);
     registerCall(call);
     sendAttempt(call);
   }
 
-  private void registerCall(Call<?> call) {
+  private void registerCall(ClientCall<?> call) {
     calls.add(call);
     if (call instanceof WriteCall write) {
       writeOrder.add(write);
@@ -260,18 +260,18 @@ final class Dispatcher {
     scheduleTick();
   }
 
-  private void sendBeforeDeadline(Call<?> call, long nowNanos) {
+  private void sendBeforeDeadline(ClientCall<?> call, long nowNanos) {
     if (nowNanos - call.deadlineNanos < 0) {
       sendAttempt(call);
     }
   }
 
   /** Never completes a call, so no callback runs inside a submission. */
-  private void sendAttempt(Call<?> call) {
+  private void sendAttempt(ClientCall<?> call) {
     if (call.isBlocked()) {
       return;
     }
-    Connection connection = router.selectConnection(call);
+    Connection connection = selector.selectConnection(call);
     if (connection == null) {
       if (call.connection == null) {
         scheduleRetry(call, System.nanoTime());
@@ -283,13 +283,13 @@ final class Dispatcher {
     }
   }
 
-  private void retryAfterReply(Call<?> call) {
+  private void retryAfterReply(ClientCall<?> call) {
     call.connection = null;
     scheduleRetry(call, System.nanoTime());
     call.retryCount++;
   }
 
-  private void scheduleRetry(Call<?> call, long nowNanos) {
+  private void scheduleRetry(ClientCall<?> call, long nowNanos) {
     long delayMillis = (long) TICK_MILLIS << Math.min(call.retryCount, MAX_BACKOFF_DOUBLINGS);
     calls.setDueTime(call, nowNanos + MILLISECONDS.toNanos(delayMillis));
     scheduleTick();
@@ -319,7 +319,7 @@ final class Dispatcher {
     }
   }
 
-  private void handleDueCall(Call<?> call, long nowNanos) {
+  private void handleDueCall(ClientCall<?> call, long nowNanos) {
     if (nowNanos - call.deadlineNanos < 0) {
       sendAttempt(call);
     } else {
@@ -328,7 +328,8 @@ final class Dispatcher {
     }
   }
 
-  private static <T> void completeCall(Call<T> call, Frame reply, Consumer<Call<?>> remover) {
+  private static <T> void completeCall(
+      ClientCall<T> call, Frame reply, Consumer<ClientCall<?>> remover) {
     T result;
     try {
       result = call.createResult(reply);
@@ -341,11 +342,11 @@ final class Dispatcher {
     call.complete(result);
   }
 
-  private void releaseAdmission(Call<?> call) {
+  private void releaseAdmission(ClientCall<?> call) {
     limiter.release(call.byteCount);
   }
 
-  private void removeCall(Call<?> call) {
+  private void removeCall(ClientCall<?> call) {
     calls.remove(call);
     releaseAdmission(call);
     if (call instanceof WriteCall write) {

@@ -27,23 +27,24 @@ final class LocalAttempts {
 
   private final LocalNode node;
   private final Executor ioThread;
-  private final Router router;
+  private final ConnectionSelector selector;
   private final Dispatcher dispatcher;
   private final Queue<Attempt> attempts = new MpscUnboundedAtomicArrayQueue<>(CHUNK_SIZE);
 
-  LocalAttempts(LocalNode node, Executor ioThread, Router router, Dispatcher dispatcher) {
+  LocalAttempts(
+      LocalNode node, Executor ioThread, ConnectionSelector selector, Dispatcher dispatcher) {
     this.node = node;
     this.ioThread = ioThread;
-    this.router = router;
+    this.selector = selector;
     this.dispatcher = dispatcher;
   }
 
   /** Returns false if {@code call} must be sent on a connection. For any thread. */
-  boolean tryStart(Call<?> call) {
+  boolean tryStart(ClientCall<?> call) {
     if (!(call instanceof WriteCall || call instanceof ReadCall)
-        || call.node != Call.ROUTED
+        || call.node != ClientCall.ROUTED
         || call.isStandbyAllowed()
-        || router.getLeader(call.partition) != node.getNodeId()) {
+        || selector.getLeader(call.partition) != node.getNodeId()) {
       return false;
     }
     long serverNanos = DeadlineClock.SYSTEM.getNanos();
@@ -64,7 +65,7 @@ final class LocalAttempts {
   /** Hands the unanswered calls to the dispatcher. Only for the I/O thread. */
   void adoptCalls() {
     for (Attempt attempt = attempts.poll(); attempt != null; attempt = attempts.poll()) {
-      Call<?> call = attempt.unownedCall.getAndSet(null);
+      ClientCall<?> call = attempt.unownedCall.getAndSet(null);
       if (call != null) {
         attempt.requestId = dispatcher.adoptCall(call, node.getNodeId());
       }
@@ -73,18 +74,18 @@ final class LocalAttempts {
 
   private final class Attempt implements Consumer<ReplyFrame> {
     /** The thread that takes the call owns its state from then on. */
-    final AtomicReference<@Nullable Call<?>> unownedCall;
+    final AtomicReference<@Nullable ClientCall<?>> unownedCall;
 
     /** The ID of this attempt after the adoption. Only for the I/O thread. */
     long requestId;
 
-    Attempt(Call<?> call) {
+    Attempt(ClientCall<?> call) {
       this.unownedCall = new AtomicReference<>(call);
     }
 
     @Override
     public void accept(ReplyFrame reply) {
-      Call<?> call = unownedCall.getAndSet(null);
+      ClientCall<?> call = unownedCall.getAndSet(null);
       if (call != null) {
         dispatcher.handleLocalReply(call, reply);
       } else {

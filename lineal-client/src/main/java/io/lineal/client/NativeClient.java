@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
-/** The client of the native protocol: turns each operation into a {@link Call}. */
+/** The client of the native protocol: turns each operation into a {@link ClientCall}. */
 final class NativeClient implements LinealClient, Admin {
   private final SiteTransport transport;
   private final long defaultTimeoutNanos;
@@ -27,7 +27,7 @@ final class NativeClient implements LinealClient, Admin {
   private NativeClient(SiteTransport transport, ClientSettings settings) {
     this.transport = transport;
     this.defaultTimeoutNanos = settings.timeout().toNanos();
-    this.partitionCount = transport.router.getTopology().getPartitionCount();
+    this.partitionCount = transport.selector.getTopology().getPartitionCount();
   }
 
   static CompletableFuture<LinealClient> connect(ClientSettings settings) {
@@ -45,7 +45,8 @@ final class NativeClient implements LinealClient, Admin {
       Key key, ReadOptions options, @Nullable Session session) {
     long timeoutNanos = getTimeoutNanos(options.timeout());
     return transport.dispatcher.submit(
-        new ReadCall(getPartition(key), Call.ROUTED, timeoutNanos, key, options, session, null));
+        new ReadCall(
+            getPartition(key), ClientCall.ROUTED, timeoutNanos, key, options, session, null));
   }
 
   @Override
@@ -57,7 +58,7 @@ final class NativeClient implements LinealClient, Admin {
     for (Key key : keys) {
       ReadCall call =
           new ReadCall(
-              getPartition(key), Call.ROUTED, timeoutNanos, key, options, session, multiRead);
+              getPartition(key), ClientCall.ROUTED, timeoutNanos, key, options, session, multiRead);
       multiRead.addRead(key, call);
       calls.add(call);
     }
@@ -75,7 +76,7 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public CompletableFuture<RecordPage> scanAsync(ScanPosition position, int limit) {
-    return submitScan(Call.ROUTED, position, limit);
+    return submitScan(ClientCall.ROUTED, position, limit);
   }
 
   @Override
@@ -124,7 +125,7 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public Topology getTopology() {
-    return transport.router.getTopology();
+    return transport.selector.getTopology();
   }
 
   @Override
@@ -144,7 +145,7 @@ final class NativeClient implements LinealClient, Admin {
 
   @Override
   public int getLeader(int partition) {
-    return transport.router.getLeader(partition);
+    return transport.selector.getLeader(partition);
   }
 
   @Override

@@ -10,7 +10,7 @@ import io.lineal.protocol.wire.PullFrame;
 import io.lineal.protocol.wire.ReplyFrame;
 
 /** A request for one page of a feed. The leader may have to wait for another site's log. */
-final class PullCall extends Call<ChangePage> {
+final class PullCall extends ClientCall<ChangePage> {
   private final PullRequest request;
 
   PullCall(PullRequest request) {

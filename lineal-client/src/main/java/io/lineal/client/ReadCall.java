@@ -13,7 +13,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import org.jspecify.annotations.Nullable;
 
 /** A read of one record. */
-final class ReadCall extends Call<VersionedRecord> {
+final class ReadCall extends ClientCall<VersionedRecord> {
   /** The multi-read of which this is a part. Its parts have one deadline and the same fields. */
   final @Nullable MultiRead multiRead;
 

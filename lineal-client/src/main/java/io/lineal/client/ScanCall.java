@@ -13,7 +13,7 @@ import java.util.List;
  * A request for one page. A routed scan omits tombstones and continues into the next partition; a
  * scan of one node's replica does neither.
  */
-final class ScanCall extends Call<RecordPage> {
+final class ScanCall extends ClientCall<RecordPage> {
   private static final int EXPECTED_RECORD_BYTES = 4096;
 
   private final ScanPosition position;

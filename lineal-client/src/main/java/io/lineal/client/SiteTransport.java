@@ -33,7 +33,7 @@ import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The life cycle of a client's I/O thread, and the wiring of connections, router and dispatcher.
+ * The life cycle of a client's I/O thread, and the wiring of connections, selector and dispatcher.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Scheduled tasks are never cancelled or awaited.
 final class SiteTransport implements Connection.Listener {
@@ -48,7 +48,7 @@ final class SiteTransport implements Connection.Listener {
   private static final int MAX_READS_PER_PASS = 64;
 
   final IoEventLoop eventLoop;
-  final Router router;
+  final ConnectionSelector selector;
   final Dispatcher dispatcher;
 
   private final ClientSettings settings;
@@ -78,11 +78,11 @@ final class SiteTransport implements Connection.Listener {
                 new AdaptiveRecvByteBufAllocator(
                         MIN_RECEIVE_BYTES, MIN_RECEIVE_BYTES, MAX_RECEIVE_BYTES)
                     .maxMessagesPerRead(MAX_READS_PER_PASS));
-    this.router =
-        new Router(
+    this.selector =
+        new ConnectionSelector(
             (address, shard) ->
                 new Connection(address, shard, bootstrap, settings.security(), this));
-    this.dispatcher = new Dispatcher(eventLoop, router, settings);
+    this.dispatcher = new Dispatcher(eventLoop, selector, settings);
     this.terminated = eventLoop.newPromise();
   }
 
@@ -125,7 +125,7 @@ final class SiteTransport implements Connection.Listener {
     } else if (welcome.nameHash() != identity.nameHash() || welcome.site() != identity.site()) {
       throw new IllegalStateException("node " + welcome.node() + " is of another cluster or site");
     }
-    if (!router.isExpectedNode(connection.address, welcome.node())) {
+    if (!selector.isExpectedNode(connection.address, welcome.node())) {
       throw new IllegalStateException(
           "node " + welcome.node() + " answers at the address of another node");
     }
@@ -141,7 +141,7 @@ final class SiteTransport implements Connection.Listener {
     if (topology.clusterId() != 0) {
       checkClusterId(topology.clusterId());
     }
-    router.updateView(connection, topology);
+    selector.updateView(connection, topology);
     dispatcher.rerouteCalls();
     connected.complete(topology);
   }
@@ -160,7 +160,7 @@ final class SiteTransport implements Connection.Listener {
 
   @Override
   public boolean tryConsumeReply(ByteBuf in) {
-    return dispatcher.tryLendRecord(in);
+    return dispatcher.tryCompleteBorrowedRead(in);
   }
 
   @Override
@@ -176,7 +176,7 @@ final class SiteTransport implements Connection.Listener {
   @Override
   public void onDisconnected(Connection connection) {
     if (!terminated.isDone()) {
-      router.removeView(connection);
+      selector.removeView(connection);
       dispatcher.abandonAttempts(connection);
       dispatcher.rerouteCalls();
     }
@@ -188,11 +188,11 @@ final class SiteTransport implements Connection.Listener {
       long periodNanos = MILLISECONDS.toNanos(Connection.CHECK_INTERVAL_MILLIS);
       eventLoop.schedule(
           checkTask, TimerAlignment.computeDelayNanos(nowNanos, periodNanos), NANOSECONDS);
-      if (!router.hasReadableReplica()) {
+      if (!selector.hasReadableReplica()) {
         // Every listed node may have moved or retired, and only the seeds' names would follow.
-        settings.seeds().forEach(router::subscribe);
+        settings.seeds().forEach(selector::subscribe);
       }
-      for (Connection connection : router.getConnections()) {
+      for (Connection connection : selector.getConnections()) {
         connection.checkHealth(nowNanos);
       }
       dispatcher.adoptLocalCalls();
@@ -202,7 +202,9 @@ final class SiteTransport implements Connection.Listener {
   private void checkConnected() {
     if (!connected.isDone()) {
       String failures =
-          router.getConnections().stream().map(Connection::describeFailure).collect(joining(", "));
+          selector.getConnections().stream()
+              .map(Connection::describeFailure)
+              .collect(joining(", "));
       close();
       connected.completeExceptionally(
           new RefusedException(
@@ -220,7 +222,7 @@ final class SiteTransport implements Connection.Listener {
       eventLoop.schedule(this::shutDownWhenIdle, 1, MILLISECONDS);
       return;
     }
-    router.getConnections().forEach(Connection::close);
+    selector.getConnections().forEach(Connection::close);
     if (settings.eventLoop() == null) {
       eventLoop.shutdownGracefully(0, 1, SECONDS);
     }

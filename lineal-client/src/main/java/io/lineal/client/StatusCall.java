@@ -8,7 +8,7 @@ import java.util.function.LongFunction;
  * A request that one node answers with a JSON document. Any thread of the node answers, so the
  * partition is arbitrary.
  */
-final class StatusCall extends Call<String> {
+final class StatusCall extends ClientCall<String> {
   private final LongFunction<Frame> createRequest;
 
   /** {@code createRequest} takes the request ID. */

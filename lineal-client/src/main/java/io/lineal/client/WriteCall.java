@@ -11,7 +11,7 @@ import io.lineal.protocol.wire.WriteFrame;
 import org.jspecify.annotations.Nullable;
 
 /** A write, and the rule that decides when its outcome is definite (T3). */
-final class WriteCall extends Call<WriteResult> {
+final class WriteCall extends ClientCall<WriteResult> {
   final Key key;
   final @Nullable Session session;
   private final @Nullable SessionToken initialToken;

@@ -26,11 +26,11 @@ final class CatchUp {
   private static final int ROUNDS_PER_WARNING = 50;
 
   private record Peer(
-      QueueNodeAddress address, SiteIdentity site, NodeStatus status, History history) {}
+      QueueNodeAddress address, SiteIdentity site, PeerStatus status, History history) {}
 
   private final QueueNodeSettings settings;
-  private final DataDirectory directory;
-  private final IdentityFile identity;
+  private final QueueDirectory directory;
+  private final QueueIdentityFile identity;
   private final DiskRegistry disks;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
@@ -44,8 +44,8 @@ final class CatchUp {
   /** Verifies the node's ZooKeeper files, so it precedes any answer to a peer. */
   CatchUp(
       QueueNodeSettings settings,
-      DataDirectory directory,
-      IdentityFile identity,
+      QueueDirectory directory,
+      QueueIdentityFile identity,
       DiskRegistry disks,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles)
@@ -103,7 +103,7 @@ final class CatchUp {
       History latest = Collections.max(histories, History.ORDER);
       membership = selectMembership(latest);
       Map<String, DiskState> states = getDiskStates(peers);
-      // Q4: an empty node joins an incarnation only on the word of enough peers to serve with.
+      // Q4: an empty node adopts a queue ID only if enough peers to serve with report it.
       if (!site.equals(getSite()) && mayServe(latest.metadata(), states)) {
         identity.saveSite(site);
       }
@@ -189,10 +189,10 @@ final class CatchUp {
     return identity.getIdentity().site();
   }
 
-  /** Returns the incarnation that most of {@code peers} have. None differs from a known own one. */
+  /** Returns the queue ID that most of {@code peers} have. None differs from a known own one. */
   private SiteIdentity selectSite(List<Peer> peers) {
     List<SiteIdentity> sites =
-        peers.stream().map(Peer::site).filter(site -> site.incarnation() != null).toList();
+        peers.stream().map(Peer::site).filter(site -> site.queueId() != null).toList();
     return sites.stream()
         .max(Comparator.comparingInt(site -> Collections.frequency(sites, site)))
         .orElseGet(this::getSite);
@@ -244,10 +244,12 @@ final class CatchUp {
                 + " restore their data directories.");
   }
 
-  /** An empty node also asks its configured peers: its membership may be another incarnation's. */
+  /**
+   * An empty node also asks its configured peers: its membership may be that of an earlier queue.
+   */
   private List<Peer> queryPeers() {
     Set<QueueNodeAddress> addresses = new LinkedHashSet<>(membership.listAddresses());
-    if (getSite().incarnation() == null) {
+    if (getSite().queueId() == null) {
       addresses.addAll(settings.nodes());
     }
     mismatches.clear();
@@ -269,9 +271,9 @@ final class CatchUp {
   private Peer queryPeer(QueueNodeAddress address) throws IOException {
     SiteIdentity reportedSite = new RepairClient(address, getSite(), settings.tls()).fetchSite();
     RepairClient peer = new RepairClient(address, reportedSite, settings.tls());
-    NodeStatus status = peer.fetchStatus();
+    PeerStatus status = peer.fetchStatus();
     History history = zooKeeperFiles.loadHistory(peer.fetchZooKeeperImage());
-    // A peer learns of a new incarnation from its ZooKeeper, shortly before it reports it.
+    // A peer learns of a new queue ID from its ZooKeeper, shortly before it reports it.
     SiteIdentity site =
         Objects.requireNonNullElse(history.metadata().findCommittedSite(), reportedSite);
     if (!site.matches(getSite())) {

@@ -46,12 +46,12 @@ final class DiskRegistry {
   }
 
   private boolean tryLoad() throws IOException {
-    byte[] body = Encoding.removeChecksum(Files.readAllBytes(file));
+    byte[] body = MetadataEncoding.removeChecksum(Files.readAllBytes(file));
     if (body == null) {
       LOG.warn("{} is damaged; it will be copied from other queue nodes", file);
       return false;
     }
-    diskIds = Map.copyOf(Encoding.decode(VERSION, body, Encoding::readNumbers));
+    diskIds = Map.copyOf(MetadataEncoding.decode(VERSION, body, MetadataEncoding::readNumbers));
     return true;
   }
 
@@ -80,8 +80,8 @@ final class DiskRegistry {
 
   /** The random low half orders two disks that replace the same one at the same time. */
   synchronized void renewOwnId(long highestKnownId) throws IOException {
-    long generation = (Math.max(highestKnownId, getOwnId()) >> Integer.SIZE) + 1;
-    long ownId = (generation << Integer.SIZE) | Integer.toUnsignedLong(RANDOM.nextInt());
+    long diskNumber = (Math.max(highestKnownId, getOwnId()) >> Integer.SIZE) + 1;
+    long ownId = (diskNumber << Integer.SIZE) | Integer.toUnsignedLong(RANDOM.nextInt());
     saveLaterIds(Map.of(ownBookieId, ownId));
   }
 
@@ -95,7 +95,9 @@ final class DiskRegistry {
     reportedIds.forEach((bookieId, diskId) -> merged.merge(bookieId, diskId, Math::max));
     if (!merged.equals(diskIds)) {
       DurableFiles.write(
-          file, Encoding.appendChecksum(Encoding.encode(VERSION, merged, Encoding::writeNumbers)));
+          file,
+          MetadataEncoding.appendChecksum(
+              MetadataEncoding.encode(VERSION, merged, MetadataEncoding::writeNumbers)));
       listener.accept(merged);
       diskIds = Map.copyOf(merged);
     }

@@ -13,17 +13,19 @@ import java.util.List;
 record Ensemble(long membershipVersion, List<String> bookieIds) {
   static final Ensemble NONE = new Ensemble(-1, List.of());
 
-  /** Q1: a writer with an old membership must not move a log back to a node that was drained. */
+  /**
+   * Q1: a writer with an old membership must not relocate a log back to a node that was drained.
+   */
   boolean supersedes(Ensemble other) {
     return membershipVersion > other.membershipVersion && !bookieIds.equals(other.bookieIds);
   }
 
   static void write(DataOutput output, Ensemble ensemble) throws IOException {
     output.writeLong(ensemble.membershipVersion);
-    Encoding.writeList(output, ensemble.bookieIds, DataOutput::writeUTF);
+    MetadataEncoding.writeList(output, ensemble.bookieIds, DataOutput::writeUTF);
   }
 
   static Ensemble read(DataInput input) throws IOException {
-    return new Ensemble(input.readLong(), Encoding.readList(input, DataInput::readUTF));
+    return new Ensemble(input.readLong(), MetadataEncoding.readList(input, DataInput::readUTF));
   }
 }

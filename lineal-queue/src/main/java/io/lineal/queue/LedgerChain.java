@@ -83,17 +83,17 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
   }
 
   byte[] encode() throws IOException {
-    return Encoding.encode(VERSION, this, LedgerChain::write);
+    return MetadataEncoding.encode(VERSION, this, LedgerChain::write);
   }
 
   static LedgerChain decode(byte[] bytes) throws IOException {
-    return Encoding.decode(VERSION, bytes, LedgerChain::read);
+    return MetadataEncoding.decode(VERSION, bytes, LedgerChain::read);
   }
 
   private static void write(DataOutput output, LedgerChain chain) throws IOException {
     output.writeLong(chain.openToken());
     output.writeLong(chain.firstPosition());
-    Encoding.writeList(
+    MetadataEncoding.writeList(
         output,
         chain.ledgers(),
         (out, ledger) -> {
@@ -107,7 +107,7 @@ record LedgerChain(long openToken, long firstPosition, List<Ledger> ledgers, Ens
     return new LedgerChain(
         input.readLong(),
         input.readLong(),
-        Encoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())),
+        MetadataEncoding.readList(input, in -> new Ledger(in.readLong(), in.readLong())),
         Ensemble.read(input));
   }
 }

@@ -100,7 +100,7 @@ final class LedgerWriter implements PartitionLog.Writer {
     if (failed || closed) {
       return;
     }
-    ByteBuffer body = EntryCodec.encode(entry);
+    ByteBuffer body = LedgerEntryCodec.encode(entry);
     ledgers.getClient().dispatch(_ -> Objects.requireNonNull(quorumWriter).append(body));
   }
 

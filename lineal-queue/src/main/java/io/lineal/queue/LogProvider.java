@@ -14,5 +14,5 @@ public interface LogProvider {
   PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop);
 
   /** Returns the random ID with which the queue was created. */
-  UUID getIncarnation();
+  UUID getQueueId();
 }

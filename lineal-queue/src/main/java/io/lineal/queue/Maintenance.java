@@ -20,22 +20,22 @@ final class Maintenance implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
 
   private final QueueNodeAddress self;
-  private final IdentityFile identity;
+  private final QueueIdentityFile identity;
   private final LedgerStore store;
   private final EmbeddedZooKeeper zooKeeper;
   private final PeerRepair repair;
-  private final Supplier<NodeStatus> ownStatus;
+  private final Supplier<PeerStatus> ownStatus;
   private final MetadataStore metadataStore;
   private final SharedValue<QueueMembership> storedMembership;
   private IntPredicate isHeld = _ -> false;
 
   Maintenance(
       QueueNodeSettings settings,
-      IdentityFile identity,
+      QueueIdentityFile identity,
       LedgerStore store,
       EmbeddedZooKeeper zooKeeper,
       PeerRepair repair,
-      Supplier<NodeStatus> ownStatus) {
+      Supplier<PeerStatus> ownStatus) {
     this.self = settings.getAddress();
     this.identity = identity;
     this.store = store;
@@ -50,7 +50,7 @@ final class Maintenance implements Closeable {
 
   void runRound() throws IOException, InterruptedException {
     zooKeeper.resetStalledElection();
-    Map<QueueNodeAddress, NodeStatus> statuses =
+    Map<QueueNodeAddress, PeerStatus> statuses =
         repair.repairFromPeers(zooKeeper.getMembership(), isHeld);
     statuses.put(self, ownStatus.get());
     checkOwnDisk(statuses);
@@ -61,7 +61,7 @@ final class Maintenance implements Closeable {
       // The voters may have restarted before this peer received the change that made them.
       zooKeeper.setMembership(
           statuses.values().stream()
-              .map(NodeStatus::membership)
+              .map(PeerStatus::membership)
               .max(Comparator.comparingLong(QueueMembership::version))
               .orElseThrow());
       return;
@@ -83,7 +83,7 @@ final class Maintenance implements Closeable {
   }
 
   /** Q5: no vote of a superseded disk counts, so its node stops rather than appear to be ready. */
-  private void checkOwnDisk(Map<QueueNodeAddress, NodeStatus> statuses) throws IOException {
+  private void checkOwnDisk(Map<QueueNodeAddress, PeerStatus> statuses) throws IOException {
     String bookieId = self.getBookieId();
     long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(bookieId);
     if (statuses.values().stream().anyMatch(status -> status.getDiskId(bookieId) > ownId)) {

@@ -136,15 +136,15 @@ final class MetadataStore implements AutoCloseable {
   }
 
   /**
-   * Reads the {@link SiteRecord} from a peer of {@code incarnation}. Only if a majority refuse
-   * that, any incarnation may answer, so that one stale address is not taken for a lost queue.
+   * Reads the {@link SiteRecord} from a peer with {@code queueId}. Only if a majority refuse that,
+   * a peer with any queue ID may answer, so that one stale address is not taken for a lost queue.
    */
-  Optional<Value> readSiteRecord(@Nullable UUID incarnation, Deadline deadline) throws IOException {
-    setSite(site.withIncarnation(incarnation));
+  Optional<Value> readSiteRecord(@Nullable UUID queueId, Deadline deadline) throws IOException {
+    setSite(site.withQueueId(queueId));
     try {
       return read(SiteRecord.PATH, deadline);
     } catch (RefusedException e) {
-      setSite(site.withIncarnation(null));
+      setSite(site.withQueueId(null));
       return read(SiteRecord.PATH, deadline);
     }
   }

@@ -123,7 +123,7 @@ final class PartitionLedgers {
     List<byte[]> entries = new ArrayList<>();
     long totalBytes = 0;
     for (StoredEntry stored : storedEntries) {
-      entries.add(EntryCodec.decode(stored.copyBody()));
+      entries.add(LedgerEntryCodec.decode(stored.copyBody()));
       totalBytes += entries.getLast().length;
       if (totalBytes >= maxBytes) {
         break;

@@ -18,16 +18,19 @@ final class PeerRepair implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerRepair.class);
 
   private final QueueNodeSettings settings;
-  private final IdentityFile identity;
+  private final QueueIdentityFile identity;
   private final DiskRegistry disks;
   private final LedgerStore store;
   private final QueueNodePoller poller;
   private final Set<QueueNodeAddress> mismatchedPeers = new HashSet<>();
   private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
-  private Map<QueueNodeAddress, NodeStatus> previousStatuses = Map.of();
+  private Map<QueueNodeAddress, PeerStatus> previousStatuses = Map.of();
 
   PeerRepair(
-      QueueNodeSettings settings, IdentityFile identity, DiskRegistry disks, LedgerStore store) {
+      QueueNodeSettings settings,
+      QueueIdentityFile identity,
+      DiskRegistry disks,
+      LedgerStore store) {
     this.identity = identity;
     this.settings = settings;
     this.disks = disks;
@@ -35,7 +38,7 @@ final class PeerRepair implements Closeable {
     this.poller = new QueueNodePoller(settings.tls());
   }
 
-  /** See {@link NodeStatus#observedProgress}. Thread-safe. */
+  /** See {@link PeerStatus#observedProgress}. Thread-safe. */
   Map<String, Long> getObservedProgress() {
     return Map.copyOf(observedProgress);
   }
@@ -43,17 +46,17 @@ final class PeerRepair implements Closeable {
   /**
    * Repairs the logs that match {@code isHeld}. Returns the status of each peer that is current.
    */
-  Map<QueueNodeAddress, NodeStatus> repairFromPeers(QueueMembership membership, IntPredicate isHeld)
+  Map<QueueNodeAddress, PeerStatus> repairFromPeers(QueueMembership membership, IntPredicate isHeld)
       throws InterruptedException {
     observedProgress.keySet().removeIf(bookieId -> membership.findMember(bookieId).isEmpty());
     poller.retainNodes(membership.listAddresses());
-    Map<QueueNodeAddress, NodeStatus> statuses = new HashMap<>();
+    Map<QueueNodeAddress, PeerStatus> statuses = new HashMap<>();
     for (QueueNodeAddress address : membership.listAddresses()) {
       if (!address.equals(settings.getAddress())) {
         SiteIdentity site = identity.getIdentity().site();
         RepairClient peer = new RepairClient(address, site, settings.tls());
         try {
-          NodeStatus status = poller.fetchStatus(address, site);
+          PeerStatus status = poller.fetchStatus(address, site);
           mismatchedPeers.remove(address);
           disks.registerDisks(status.diskIds());
           if (status.diskState() == DiskState.CURRENT) {
@@ -81,7 +84,7 @@ final class PeerRepair implements Closeable {
   }
 
   /** The previous round's inventory leaves out the entries that are still on their way here. */
-  private void copyMissing(RepairClient peer, @Nullable NodeStatus previous, IntPredicate isHeld)
+  private void copyMissing(RepairClient peer, @Nullable PeerStatus previous, IntPredicate isHeld)
       throws IOException, InterruptedException {
     long copiedCount =
         previous == null ? 0 : peer.copyMissing(previous.inventory().selectEntries(isHeld), store);

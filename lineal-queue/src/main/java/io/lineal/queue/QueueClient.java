@@ -34,7 +34,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   /** The first of the logs that hold no data, above the 16,384 possible partitions. */
   private static final int WARM_UP_PARTITION = 1 << 20;
 
-  /** A log that was opened in one incarnation of the queue must never reach the next. */
+  /** A log that was opened under one queue ID must never reach a queue with another. */
   private record ClientKey(SiteRecord site, EventLoop loop) {}
 
   private final MetadataStore metadata;
@@ -73,19 +73,19 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    * Stores {@code identity} in a new queue, or compares it with the stored one. Blocks. No log
    * opens before this has succeeded.
    *
-   * @param rememberedIncarnation what an earlier call returned, or null on a node's first start
-   * @return the queue's incarnation, for the caller to persist
+   * @param rememberedQueueId what an earlier call returned, or null on a node's first start
+   * @return the queue ID, for the caller to persist
    * @throws IOException if the queue is unreachable, or is new and has a node that is not ready;
    *     the caller retries
    */
-  public UUID joinCluster(ClusterIdentity identity, @Nullable UUID rememberedIncarnation)
+  public UUID joinCluster(ClusterIdentity identity, @Nullable UUID rememberedQueueId)
       throws IOException, QueueMismatchException {
     Deadline deadline = new Deadline("reading the site's identity", JOIN_TIMEOUT);
-    Optional<Value> value = metadata.readSiteRecord(rememberedIncarnation, deadline);
+    Optional<Value> value = metadata.readSiteRecord(rememberedQueueId, deadline);
     while (value.isEmpty()) {
-      if (rememberedIncarnation != null) {
+      if (rememberedQueueId != null) {
         throw QueueMismatchException.forLostQueue(
-            "it is empty, but this node has used incarnation " + rememberedIncarnation);
+            "it is empty, but this node has used queue ID " + rememberedQueueId);
       }
       checkAllNodesReady();
       byte[] proposal = new SiteRecord(identity, UUID.randomUUID()).encode();
@@ -97,9 +97,9 @@ public final class QueueClient implements LogProvider, AutoCloseable {
       throw new QueueMismatchException(
           "the queue was created for " + stored.identity() + ", not for " + identity);
     }
-    if (rememberedIncarnation != null && !rememberedIncarnation.equals(stored.incarnation())) {
+    if (rememberedQueueId != null && !rememberedQueueId.equals(stored.queueId())) {
       throw QueueMismatchException.forLostQueue(
-          "its incarnation is " + stored.incarnation() + ", not " + rememberedIncarnation);
+          "its queue ID is " + stored.queueId() + ", not " + rememberedQueueId);
     }
     metadata.setSite(SiteIdentity.of(stored));
     metadata.compareAndSet(stored.getLogsPath(), MetadataStore.ABSENT, new byte[0], deadline);
@@ -109,7 +109,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     metadata.setNodes(members.listAddresses());
     warmUp(createWarmUpLog(stored));
     site = stored;
-    return stored.incarnation();
+    return stored.queueId();
   }
 
   /**
@@ -127,8 +127,8 @@ public final class QueueClient implements LogProvider, AutoCloseable {
 
   /** Returns the result of {@link #joinCluster}, which must have succeeded. */
   @Override
-  public UUID getIncarnation() {
-    return requireNonNull(site).incarnation();
+  public UUID getQueueId() {
+    return requireNonNull(site).queueId();
   }
 
   /**
@@ -139,7 +139,9 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     return new SharedValue<>(metadata, path, format, initial);
   }
 
-  /** Learns of new queue nodes and of logs that are to move. Blocks; the caller repeats it. */
+  /**
+   * Learns of new queue nodes and of logs that are to be relocated. Blocks; the caller repeats it.
+   */
   public QueueMembership refreshMembership() throws IOException {
     QueueMembership current = membership.refresh();
     metadata.setNodes(current.listAddresses());
@@ -151,7 +153,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
     return membership.getCached().listAddresses();
   }
 
-  /** Returns the site, with its incarnation once this client has joined it. */
+  /** Returns the site, with its queue ID once this client has joined it. */
   public SiteIdentity getSiteIdentity() {
     return metadata.getSite();
   }
@@ -214,7 +216,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
                 committed.completeExceptionally(cause);
               }
             });
-    writer.append(EntryCodec.encode(new byte[0]));
+    writer.append(LedgerEntryCodec.encode(new byte[0]));
     return committed.whenComplete((_, _) -> writer.close());
   }
 

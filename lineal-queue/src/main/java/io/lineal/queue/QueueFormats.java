@@ -1,7 +1,7 @@
 package io.lineal.queue;
 
 import io.lineal.queue.journal.LedgerStore;
-import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import java.util.Map;
 
 /** The formats that queue nodes store and send. */
@@ -13,7 +13,7 @@ public final class QueueFormats {
         "queue_segment",
         LedgerStore.FORMAT_VERSION,
         "queue_entry",
-        EntryCodec.HIGHEST_FORMAT,
+        LedgerEntryCodec.HIGHEST_FORMAT,
         "queue_ledger_chain",
         LedgerChain.VERSION,
         "queue_identity",
@@ -25,7 +25,7 @@ public final class QueueFormats {
         "queue_site_record",
         SiteRecord.VERSION,
         "queue_ledger_protocol",
-        MessageCodec.VERSION,
+        LedgerMessageCodec.VERSION,
         "queue_repair_protocol",
         RepairServer.VERSION);
   }

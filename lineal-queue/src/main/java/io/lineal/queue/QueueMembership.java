@@ -152,7 +152,7 @@ public record QueueMembership(
     return new QueueMembership(version + 1, nextId, next, ensembles, false);
   }
 
-  QueueMembership withLogMoved(int partition, QueueMember source, QueueMember target) {
+  QueueMembership withLogRelocated(int partition, QueueMember source, QueueMember target) {
     List<List<Integer>> next = new ArrayList<>(ensembles);
     next.set(
         partition,
@@ -170,11 +170,11 @@ public record QueueMembership(
   static void write(DataOutput output, QueueMembership membership) throws IOException {
     output.writeLong(membership.version);
     output.writeInt(membership.nextId);
-    Encoding.writeList(output, membership.members, QueueMember::write);
-    Encoding.writeList(
+    MetadataEncoding.writeList(output, membership.members, QueueMember::write);
+    MetadataEncoding.writeList(
         output,
         membership.ensembles,
-        (out, ids) -> Encoding.writeList(out, ids, DataOutput::writeInt));
+        (out, ids) -> MetadataEncoding.writeList(out, ids, DataOutput::writeInt));
     output.writeBoolean(membership.stable);
   }
 
@@ -182,8 +182,8 @@ public record QueueMembership(
     return new QueueMembership(
         input.readLong(),
         input.readInt(),
-        Encoding.readList(input, QueueMember::read),
-        Encoding.readList(input, in -> Encoding.readList(in, DataInput::readInt)),
+        MetadataEncoding.readList(input, QueueMember::read),
+        MetadataEncoding.readList(input, in -> MetadataEncoding.readList(in, DataInput::readInt)),
         input.readBoolean());
   }
 }

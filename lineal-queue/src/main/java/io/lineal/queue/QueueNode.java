@@ -3,7 +3,7 @@ package io.lineal.queue;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.queue.journal.LedgerStore;
-import io.lineal.queue.ledger.Message.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
 import io.lineal.queue.net.LedgerServer;
 import io.lineal.security.NodeTls;
 import java.io.IOException;
@@ -37,11 +37,11 @@ public final class QueueNode implements AutoCloseable {
     this.settings = settings;
     try {
       ServerSocket listener = bindRepairPort();
-      IdentityFile identity =
-          new IdentityFile(
+      QueueIdentityFile identity =
+          new QueueIdentityFile(
               settings.dataDirectory(),
               new QueueNodeIdentity(settings.site(), settings.getAddress().getBookieId()));
-      DataDirectory directory = resources.register(new DataDirectory(settings.dataDirectory()));
+      QueueDirectory directory = resources.register(new QueueDirectory(settings.dataDirectory()));
       mainThread = createThread("queue-node", () -> runNode(listener, directory, identity));
     } catch (IOException e) {
       resources.close();
@@ -77,7 +77,7 @@ public final class QueueNode implements AutoCloseable {
     return listener;
   }
 
-  private void runNode(ServerSocket listener, DataDirectory directory, IdentityFile identity)
+  private void runNode(ServerSocket listener, QueueDirectory directory, QueueIdentityFile identity)
       throws IOException, InterruptedException {
     LedgerStore store = resources.register(openStore(directory));
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
@@ -85,7 +85,7 @@ public final class QueueNode implements AutoCloseable {
         new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
     CatchUp catchUp = new CatchUp(settings, directory, identity, disks, store, zooKeeperFiles);
     PeerRepair repair = resources.register(new PeerRepair(settings, identity, disks, store));
-    Supplier<NodeStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
+    Supplier<PeerStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
     RepairServer repairServer =
         new RepairServer(
             identity, disks, store, zooKeeperFiles, status, this::isServing, settings.tls());
@@ -114,9 +114,9 @@ public final class QueueNode implements AutoCloseable {
   }
 
   private EmbeddedZooKeeper startZooKeeper(
-      DataDirectory directory,
+      QueueDirectory directory,
       DiskRegistry disks,
-      IdentityFile identity,
+      QueueIdentityFile identity,
       QueueMembership membership)
       throws IOException {
     // Q5: the lock defers registrations, which the peer would miss until it is the listener.
@@ -157,7 +157,7 @@ public final class QueueNode implements AutoCloseable {
         settings.tls());
   }
 
-  private LedgerStore openStore(DataDirectory directory) throws IOException {
+  private LedgerStore openStore(QueueDirectory directory) throws IOException {
     return new LedgerStore(
         directory.getJournalDirectory(),
         description -> {
@@ -167,8 +167,8 @@ public final class QueueNode implements AutoCloseable {
         termination::completeExceptionally);
   }
 
-  private NodeStatus getStatus(
-      DataDirectory directory,
+  private PeerStatus getStatus(
+      QueueDirectory directory,
       DiskRegistry disks,
       LedgerStore store,
       PeerRepair repair,
@@ -176,7 +176,7 @@ public final class QueueNode implements AutoCloseable {
     EmbeddedZooKeeper zooKeeper = servingZooKeeper;
     QueueMembership membership =
         zooKeeper == null ? catchUp.getMembership() : zooKeeper.getMembership();
-    return new NodeStatus(
+    return new PeerStatus(
         directory.getState(),
         disks.getDiskIds(),
         store.getProgress(),

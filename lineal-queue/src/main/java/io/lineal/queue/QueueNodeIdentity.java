@@ -24,7 +24,7 @@ record QueueNodeIdentity(SiteIdentity site, String bookieId) {
   }
 
   byte[] encode() throws IOException {
-    return Encoding.encode(
+    return MetadataEncoding.encode(
         VERSION,
         this,
         (output, identity) -> {
@@ -35,7 +35,7 @@ record QueueNodeIdentity(SiteIdentity site, String bookieId) {
 
   /** Reads the result of {@link #encode}, and no further byte. */
   static QueueNodeIdentity read(DataInput input) throws IOException {
-    Encoding.checkVersion(input.readByte(), VERSION);
+    MetadataEncoding.checkVersion(input.readByte(), VERSION);
     return new QueueNodeIdentity(SiteIdentity.read(input), input.readUTF());
   }
 

@@ -1,6 +1,6 @@
 package io.lineal.queue;
 
-import io.lineal.queue.Encoding.Decoder;
+import io.lineal.queue.MetadataEncoding.Decoder;
 import io.lineal.security.NodeTls;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,8 +32,8 @@ public final class QueueNodePoller implements Closeable {
     }
   }
 
-  NodeStatus fetchStatus(QueueNodeAddress node, SiteIdentity site) throws IOException {
-    return pollNode(node, site, RepairServer.STATUS_REQUEST, NodeStatus::read);
+  PeerStatus fetchStatus(QueueNodeAddress node, SiteIdentity site) throws IOException {
+    return pollNode(node, site, RepairServer.STATUS_REQUEST, PeerStatus::read);
   }
 
   /** Closes the connections to all nodes except {@code nodes}. */

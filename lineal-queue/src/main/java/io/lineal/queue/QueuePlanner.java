@@ -13,17 +13,17 @@ import java.util.stream.Stream;
 
 /**
  * Computes the next step towards an even spread of the logs, with no log and no vote on a draining
- * node. Logs move only while ZooKeeper's voters are settled, and the reverse, because a log's move
- * needs ZooKeeper and a change of voters interrupts it.
+ * node. Logs are relocated only while ZooKeeper's voters are settled, and the reverse, because a
+ * log's relocation needs ZooKeeper and a change of voters interrupts it.
  *
  * @param statuses of the nodes that have caught up
  */
 record QueuePlanner(
     QueueMembership membership,
     Map<Integer, LedgerChain> chains,
-    Map<QueueNodeAddress, NodeStatus> statuses) {
+    Map<QueueNodeAddress, PeerStatus> statuses) {
 
-  private record Move(
+  private record Relocation(
       int partition,
       QueueMember source,
       QueueMember target,
@@ -37,12 +37,16 @@ record QueuePlanner(
         return membership.withMember(member.withState(QueueMember.State.ACTIVE));
       }
     }
-    // One log moves at a time, because each move pauses its partition (journal/placement.md).
+    // One log is relocated at a time, because each relocation pauses its partition
+    // (journal/placement.md).
     if (!areVotersSettled() || !streamPartitions().allMatch(this::isSettled)) {
       return membership;
     }
-    return findMove()
-        .map(move -> membership.withLogMoved(move.partition(), move.source(), move.target()))
+    return findRelocation()
+        .map(
+            relocation ->
+                membership.withLogRelocated(
+                    relocation.partition(), relocation.source(), relocation.target()))
         .or(this::changeVoter)
         .orElseGet(this::markStableIfDone);
   }
@@ -67,7 +71,7 @@ record QueuePlanner(
   }
 
   private boolean hasCurrentVoters(QueueMember member) {
-    NodeStatus status = statuses.get(member.address());
+    PeerStatus status = statuses.get(member.address());
     return status != null
         && status.ready()
         && listVoterIds(status.membership()).equals(listVoterIds(membership));
@@ -98,7 +102,7 @@ record QueuePlanner(
         .map(member -> membership.withMember(member.withVoter(true)));
   }
 
-  private Optional<Move> findMove() {
+  private Optional<Relocation> findRelocation() {
     Map<QueueMember, Integer> logCounts =
         membership.members().stream()
             .collect(Collectors.toMap(member -> member, membership::countLogs));
@@ -113,13 +117,15 @@ record QueuePlanner(
         .flatMap(
             partition ->
                 membership.listHolders(partition).stream()
-                    .flatMap(source -> streamMoves(partition, source, logCounts, hostLimit)))
-        .filter(move -> move.required() || move.countDifference() > 1)
-        .max(Comparator.comparing(Move::required).thenComparingInt(Move::countDifference));
+                    .flatMap(source -> streamRelocations(partition, source, logCounts, hostLimit)))
+        .filter(relocation -> relocation.required() || relocation.countDifference() > 1)
+        .max(
+            Comparator.comparing(Relocation::required)
+                .thenComparingInt(Relocation::countDifference));
   }
 
   /** Q2: the nodes that stay must be a majority that has every closed ledger. */
-  private Stream<Move> streamMoves(
+  private Stream<Relocation> streamRelocations(
       int partition, QueueMember source, Map<QueueMember, Integer> logCounts, int hostLimit) {
     List<QueueMember> holders = membership.listHolders(partition);
     List<QueueMember> staying = holders.stream().filter(holder -> !holder.equals(source)).toList();
@@ -131,7 +137,7 @@ record QueuePlanner(
         .filter(target -> !holders.contains(target) && countOnHost(staying, target) < hostLimit)
         .map(
             target ->
-                new Move(
+                new Relocation(
                     partition,
                     source,
                     target,
@@ -159,14 +165,14 @@ record QueuePlanner(
   }
 
   private boolean hasClosedLedgers(int partition, QueueMember holder) {
-    NodeStatus status = statuses.get(holder.address());
+    PeerStatus status = statuses.get(holder.address());
     return status != null
         && requireNonNull(chains.get(partition)).listClosedRanges(partition).stream()
             .allMatch(status.inventory()::covers);
   }
 
   private boolean isReady(QueueMember member) {
-    NodeStatus status = statuses.get(member.address());
+    PeerStatus status = statuses.get(member.address());
     return status != null && status.ready();
   }
 

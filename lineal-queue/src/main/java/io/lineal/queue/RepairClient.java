@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
-import io.lineal.queue.Encoding.Decoder;
+import io.lineal.queue.MetadataEncoding.Decoder;
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.Inventory;
 import io.lineal.queue.journal.Inventory.EntryRange;
@@ -36,15 +36,15 @@ final class RepairClient {
     this.expected = new QueueNodeIdentity(site, node.getBookieId());
   }
 
-  /** Returns the node's site, with the incarnation if the node knows it. */
+  /** Returns the node's site, with the queue ID if the node knows it. */
   SiteIdentity fetchSite() throws IOException {
     try (Response response = openResponse(createRequest(RepairServer.HEALTH_REQUEST))) {
       return response.identity().site();
     }
   }
 
-  NodeStatus fetchStatus() throws IOException {
-    return sendRequest(createRequest(RepairServer.STATUS_REQUEST), NodeStatus::read);
+  PeerStatus fetchStatus() throws IOException {
+    return sendRequest(createRequest(RepairServer.STATUS_REQUEST), PeerStatus::read);
   }
 
   ZooKeeperImage fetchZooKeeperImage() throws IOException {
@@ -54,7 +54,7 @@ final class RepairClient {
   /** Q5: asks the node to record {@code diskId} as the disk of {@code bookieId}. */
   void registerDisk(String bookieId, long diskId) throws IOException {
     byte[] request =
-        Encoding.encode(
+        MetadataEncoding.encode(
             RepairServer.VERSION,
             expected,
             (output, receiver) -> {
@@ -88,7 +88,7 @@ final class RepairClient {
     CompletableFuture<?> step = CompletableFuture.completedFuture(null);
     long stepBytes = 0;
     for (long entryId = range.firstEntryId(); entryId < range.endEntryId(); entryId++) {
-      byte[] payload = Encoding.readBytes(input, LedgerStore.MAX_PAYLOAD_BYTES);
+      byte[] payload = MetadataEncoding.readBytes(input, LedgerStore.MAX_PAYLOAD_BYTES);
       EntryAddress address = new EntryAddress(range.ledgerId(), entryId);
       step = CompletableFuture.allOf(step, store.addCopy(address, ByteBuffer.wrap(payload)));
       stepBytes += payload.length;
@@ -107,12 +107,12 @@ final class RepairClient {
   }
 
   private static byte[] createEntriesRequest(EntryRange range) throws IOException {
-    return Encoding.encode(
+    return MetadataEncoding.encode(
         RepairServer.VERSION,
         range,
         (output, value) -> {
           output.writeByte(RepairServer.ENTRIES_REQUEST);
-          NodeStatus.writeRange(output, value);
+          PeerStatus.writeRange(output, value);
         });
   }
 

@@ -46,22 +46,22 @@ final class RepairServer {
 
   private static final int IDLE_TIMEOUT_MILLIS = 10_000;
 
-  private final IdentityFile identity;
+  private final QueueIdentityFile identity;
   private final DiskRegistry disks;
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
-  private final Supplier<NodeStatus> status;
+  private final Supplier<PeerStatus> status;
   private final BooleanSupplier ready;
   private final @Nullable NodeTls tls;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
   private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
 
   RepairServer(
-      IdentityFile identity,
+      QueueIdentityFile identity,
       DiskRegistry disks,
       LedgerStore store,
       ZooKeeperFiles zooKeeperFiles,
-      Supplier<NodeStatus> status,
+      Supplier<PeerStatus> status,
       BooleanSupplier ready,
       @Nullable NodeTls tls) {
     this.identity = identity;
@@ -95,7 +95,7 @@ final class RepairServer {
       DataOutputStream output =
           new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), 64 << 10));
       for (int version = input.read(); version >= 0; version = input.read()) {
-        Encoding.checkVersion(version, VERSION);
+        MetadataEncoding.checkVersion(version, VERSION);
         int type = input.readByte();
         serveRequest(type, input, output);
         boolean isPoll = type == HEALTH_REQUEST || type == STATUS_REQUEST;
@@ -120,7 +120,7 @@ final class RepairServer {
           new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
       case STATUS_REQUEST -> status.get().write(output);
       case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
-      case ENTRIES_REQUEST -> writeEntries(NodeStatus.readRange(input), output);
+      case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);
       case REGISTRATION_REQUEST -> registerDisk(input);
       default -> throw new IOException("request type " + type + " is unknown");
     }

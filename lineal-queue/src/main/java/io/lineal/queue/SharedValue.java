@@ -16,22 +16,24 @@ public final class SharedValue<T> {
   /** The versioned stored form of a value, and the decoders of earlier versions that are read. */
   public record Format<T>(
       int version,
-      Encoding.Encoder<T> encoder,
-      Encoding.Decoder<T> decoder,
-      Map<Integer, Encoding.Decoder<T>> earlierDecoders) {
-    public Format(int version, Encoding.Encoder<T> encoder, Encoding.Decoder<T> decoder) {
+      MetadataEncoding.Encoder<T> encoder,
+      MetadataEncoding.Decoder<T> decoder,
+      Map<Integer, MetadataEncoding.Decoder<T>> earlierDecoders) {
+    public Format(
+        int version, MetadataEncoding.Encoder<T> encoder, MetadataEncoding.Decoder<T> decoder) {
       this(version, encoder, decoder, Map.of());
     }
 
     public byte[] encode(T value) throws IOException {
-      return Encoding.encode(version, value, encoder);
+      return MetadataEncoding.encode(version, value, encoder);
     }
 
     public T decode(byte[] bytes) throws IOException {
-      Encoding.Decoder<T> earlier = bytes.length == 0 ? null : earlierDecoders.get((int) bytes[0]);
+      MetadataEncoding.Decoder<T> earlier =
+          bytes.length == 0 ? null : earlierDecoders.get((int) bytes[0]);
       return earlier == null
-          ? Encoding.decode(version, bytes, decoder)
-          : Encoding.decode(bytes[0], bytes, earlier);
+          ? MetadataEncoding.decode(version, bytes, decoder)
+          : MetadataEncoding.decode(bytes[0], bytes, earlier);
     }
   }
 

@@ -9,38 +9,36 @@ import org.jspecify.annotations.Nullable;
 /**
  * Names the queue of one site.
  *
- * @param incarnation F8: the queue's random ID, or null while it is unknown
+ * @param queueId F8: the queue's random ID, or null while it is unknown
  */
-public record SiteIdentity(String clusterName, String siteName, @Nullable UUID incarnation) {
+public record SiteIdentity(String clusterName, String siteName, @Nullable UUID queueId) {
   public SiteIdentity(String clusterName, String siteName) {
     this(clusterName, siteName, null);
   }
 
   static SiteIdentity of(SiteRecord record) {
     return new SiteIdentity(
-        record.identity().clusterName(), record.identity().localSiteName(), record.incarnation());
+        record.identity().clusterName(), record.identity().localSiteName(), record.queueId());
   }
 
-  SiteIdentity withIncarnation(@Nullable UUID value) {
+  SiteIdentity withQueueId(@Nullable UUID value) {
     return new SiteIdentity(clusterName, siteName, value);
   }
 
-  /** Returns true if both may name the same queue: an unknown incarnation matches any. */
+  /** Returns true if both may name the same queue: an unknown queue ID matches any. */
   boolean matches(SiteIdentity other) {
     return clusterName.equals(other.clusterName)
         && siteName.equals(other.siteName)
-        && (incarnation == null
-            || other.incarnation == null
-            || incarnation.equals(other.incarnation));
+        && (queueId == null || other.queueId == null || queueId.equals(other.queueId));
   }
 
   static void write(DataOutput output, SiteIdentity site) throws IOException {
     output.writeUTF(site.clusterName);
     output.writeUTF(site.siteName);
-    output.writeBoolean(site.incarnation != null);
-    if (site.incarnation != null) {
-      output.writeLong(site.incarnation.getMostSignificantBits());
-      output.writeLong(site.incarnation.getLeastSignificantBits());
+    output.writeBoolean(site.queueId != null);
+    if (site.queueId != null) {
+      output.writeLong(site.queueId.getMostSignificantBits());
+      output.writeLong(site.queueId.getLeastSignificantBits());
     }
   }
 
@@ -57,6 +55,6 @@ public record SiteIdentity(String clusterName, String siteName, @Nullable UUID i
         + siteName
         + " of cluster "
         + clusterName
-        + (incarnation == null ? "" : " (incarnation " + incarnation + ")");
+        + (queueId == null ? "" : " (queue ID " + queueId + ")");
   }
 }

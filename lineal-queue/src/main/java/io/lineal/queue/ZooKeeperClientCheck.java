@@ -39,8 +39,8 @@ public final class ZooKeeperClientCheck extends ServerAuthenticationProvider {
       QueueNodeIdentity expected = QueueNodeIdentity.read(ByteStreams.newDataInput(data));
       expected.checkMatch(database.identity.get(), "this address");
       SiteRecord stored = QueueMetadata.findSite(database.getDataTree());
-      UUID incarnation = expected.site().incarnation();
-      return incarnation == null || (stored != null && incarnation.equals(stored.incarnation()))
+      UUID queueId = expected.site().queueId();
+      return queueId == null || (stored != null && queueId.equals(stored.queueId()))
           ? Code.OK
           : Code.AUTHFAILED;
     } catch (IOException e) {

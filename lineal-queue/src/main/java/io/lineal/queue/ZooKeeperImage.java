@@ -36,7 +36,7 @@ record ZooKeeperImage(List<ImageFile> files) {
   }
 
   void write(DataOutput output) throws IOException {
-    Encoding.writeList(
+    MetadataEncoding.writeList(
         output,
         files,
         (out, file) -> {
@@ -47,7 +47,7 @@ record ZooKeeperImage(List<ImageFile> files) {
   }
 
   static ZooKeeperImage read(DataInput input) throws IOException {
-    return new ZooKeeperImage(Encoding.readList(input, ZooKeeperImage::readFile));
+    return new ZooKeeperImage(MetadataEncoding.readList(input, ZooKeeperImage::readFile));
   }
 
   private static ImageFile readFile(DataInput input) throws IOException {
@@ -55,6 +55,6 @@ record ZooKeeperImage(List<ImageFile> files) {
     if (!FILE_NAME.matcher(name).matches()) {
       throw new IOException("a ZooKeeper image holds a file with an unexpected name");
     }
-    return new ImageFile(name, Encoding.readBytes(input, MAX_FILE_BYTES));
+    return new ImageFile(name, MetadataEncoding.readBytes(input, MAX_FILE_BYTES));
   }
 }

@@ -103,9 +103,9 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
    */
   private void verifyDiskIds(Socket socket, DataInputStream input) throws IOException {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    Encoding.writeNumbers(output, diskIds);
+    MetadataEncoding.writeNumbers(output, diskIds);
     socket.getOutputStream().write(output.toByteArray());
-    Map<String, Long> reportedIds = Encoding.readNumbers(input);
+    Map<String, Long> reportedIds = MetadataEncoding.readNumbers(input);
     if (!reportedIds.equals(diskIds)) {
       throw new QueueNodeIdentity.MismatchException(
           "the peer has the disk IDs " + reportedIds + "; expected " + diskIds);

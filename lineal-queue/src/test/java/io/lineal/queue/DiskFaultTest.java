@@ -206,7 +206,7 @@ final class DiskFaultTest {
 
   @Test
   void refusesClientsOfALostQueue() throws Exception {
-    UUID incarnation = client.joinCluster(TestSite.IDENTITY, null);
+    UUID queueId = client.joinCluster(TestSite.IDENTITY, null);
     BlockingWriter writer = site.open(client, 0);
     ENTRIES.commit(writer, 1);
     site.stopAll();
@@ -215,12 +215,12 @@ final class DiskFaultTest {
     }
     site.startAll();
 
-    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, incarnation))
+    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, queueId))
         .isInstanceOf(QueueMismatchException.class)
         .hasMessageContaining("has lost its data (it is empty");
     site.joinClient();
-    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, incarnation))
-        .hasMessageContaining("has lost its data (its incarnation is");
+    assertThatThrownBy(() -> site.createClient().joinCluster(TestSite.IDENTITY, queueId))
+        .hasMessageContaining("has lost its data (its queue ID is");
     ENTRIES.send(writer, 1);
     assertThat(writer.awaitOutcome()).isFalse();
     assertThatThrownBy(() -> site.open(client, 0)).hasMessageContaining("has lost its data");

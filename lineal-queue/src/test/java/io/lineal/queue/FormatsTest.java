@@ -24,11 +24,11 @@ final class FormatsTest {
       throws IOException {
     byte[] entry = Arrays.copyOf(prefix, prefix.length + zeroCount);
 
-    byte[] stored = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(EntryCodec.encode(entry)));
+    byte[] stored = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(LedgerEntryCodec.encode(entry)));
 
-    assertThat(EntryCodec.decode(stored)).isEqualTo(entry);
+    assertThat(LedgerEntryCodec.decode(stored)).isEqualTo(entry);
     assertThat(stored.length).isLessThanOrEqualTo(prefix.length + 60);
-    assertThatThrownBy(() -> EntryCodec.decode(Arrays.copyOf(stored, stored.length - 1)))
+    assertThatThrownBy(() -> LedgerEntryCodec.decode(Arrays.copyOf(stored, stored.length - 1)))
         .isInstanceOf(IOException.class);
   }
 

@@ -52,7 +52,7 @@ class IdentityTest {
   }
 
   @Test
-  void peerWithTheDiskOfAnEarlierIncarnationNeitherCountsNorStopsTheOthers() throws Exception {
+  void peerWithTheDiskOfAnEarlierQueueNeitherCountsNorStopsTheOthers() throws Exception {
     try (TestSite site = new TestSite(directory, 3)) {
       startAndCommit(site, "old");
       site.stopAll();
@@ -129,7 +129,7 @@ class IdentityTest {
         QueueMembership.createUnstored(site.getAddresses()));
   }
 
-  /** Returns once every node has recorded the site's incarnation. */
+  /** Returns once every node has recorded the site's queue ID. */
   private static void startAndCommit(TestSite site, String text) throws IOException {
     site.startAll();
     site.open(site.joinClient(), 0).commit(text);

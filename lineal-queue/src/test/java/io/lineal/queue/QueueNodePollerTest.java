@@ -28,7 +28,7 @@ final class QueueNodePollerTest {
   void pollsShareOneConnection() throws IOException {
     RepairClient client = new RepairClient(node, TestSite.SITE, null);
     try (RepairConnection connection = client.sendPoll(RepairServer.STATUS_REQUEST, null)) {
-      assertThat(NodeStatus.read(connection.getInput()).diskState()).isEqualTo(DiskState.CURRENT);
+      assertThat(PeerStatus.read(connection.getInput()).diskState()).isEqualTo(DiskState.CURRENT);
       for (int pollIndex = 0; pollIndex < 2; pollIndex++) {
         assertThat(client.sendPoll(RepairServer.HEALTH_REQUEST, connection)).isSameAs(connection);
         assertThat(QueueNodeHealth.read(connection.getInput()).ready()).isTrue();

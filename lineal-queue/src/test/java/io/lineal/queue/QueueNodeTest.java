@@ -21,13 +21,13 @@ final class QueueNodeTest {
       site.startAll();
       QueueClient client = site.createClient();
       assertThatThrownBy(() -> site.open(client, 0)).hasMessageContaining("not yet verified");
-      UUID incarnation = client.joinCluster(TestSite.IDENTITY, null);
+      UUID queueId = client.joinCluster(TestSite.IDENTITY, null);
       site.open(client, 0).commit("a", "b");
 
       site.stopAll();
       site.startAll();
 
-      assertThat(client.joinCluster(TestSite.IDENTITY, incarnation)).isEqualTo(incarnation);
+      assertThat(client.joinCluster(TestSite.IDENTITY, queueId)).isEqualTo(queueId);
       assertThat(site.open(client, 0).readTexts()).containsExactly("a", "b");
       ClusterIdentity other = new ClusterIdentity("test", List.of("a", "b"), "a", 8);
       assertThatThrownBy(() -> client.joinCluster(other, null))

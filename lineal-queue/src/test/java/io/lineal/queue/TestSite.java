@@ -142,7 +142,7 @@ class TestSite implements AutoCloseable {
     }
   }
 
-  NodeStatus fetchStatus(int index) throws IOException {
+  PeerStatus fetchStatus(int index) throws IOException {
     return new RepairClient(addresses.get(index), SITE, null).fetchStatus();
   }
 

@@ -16,7 +16,7 @@ import javax.net.ssl.X509KeyManager;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * One generation of a node's key and trusted CAs. Its TLS sessions cannot be resumed in the next.
+ * One version of a node's key and trusted CAs. Its TLS sessions cannot be resumed in the next.
  *
  * @param context for blocking sockets and ZooKeeper
  * @param channelServerContext uses BoringSSL where Netty has it, as does {@code

@@ -24,7 +24,7 @@ import io.lineal.security.Principal;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
 import io.lineal.server.net.FramedConnection;
-import io.lineal.server.net.Listener;
+import io.lineal.server.net.NativeListener;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.InboundConnection;
@@ -47,7 +47,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Routes a node's connections, messages and events to its replicas. */
-final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, ClientService {
+final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver, ClientService {
   /** Serves what concerns no single replica. Thread-safe. */
   interface Control {
     void handleNodeMessage(int node, byte[] message);
@@ -115,10 +115,10 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
   }
 
   /** Opens the native port, and starts to track the site. */
-  Listener startListening(Control nodeControl) throws IOException {
+  NativeListener startListening(Control nodeControl) throws IOException {
     control = nodeControl;
-    Listener listener =
-        Listener.bind(
+    NativeListener listener =
+        NativeListener.bind(
             environment.self().getListenAddress(environment.self().getNativeAddress()),
             getTls(),
             controlShard,
@@ -136,8 +136,8 @@ final class NodeRouter implements Listener.Acceptor, PeerNetwork.Receiver, Clien
     return replicas;
   }
 
-  void setQueueIncarnation(UUID incarnation) {
-    network.setQueueIncarnation(incarnation);
+  void setQueueId(UUID queueId) {
+    network.setQueueId(queueId);
   }
 
   long getCrossSiteBytesSent() {

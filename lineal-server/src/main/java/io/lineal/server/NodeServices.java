@@ -75,8 +75,8 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   }
 
   /** Names the site's queue to this node's peers, and reads the placement from it. */
-  void joinSite(UUID queueIncarnation) throws IOException {
-    router.setQueueIncarnation(queueIncarnation);
+  void joinSite(UUID queueId) throws IOException {
+    router.setQueueId(queueId);
     placement.joinSite();
   }
 

@@ -17,15 +17,15 @@ import org.jspecify.annotations.Nullable;
  * the heap; the duration of the warm-up bounds them.
  */
 final class ScratchLog implements PartitionLog {
-  record Provider(UUID incarnation) implements LogProvider {
+  record Provider(UUID queueId) implements LogProvider {
     @Override
     public PartitionLog getLog(int partition, Executor ownerThread, EventLoop loop) {
       return new ScratchLog(ownerThread);
     }
 
     @Override
-    public UUID getIncarnation() {
-      return incarnation;
+    public UUID getQueueId() {
+      return queueId;
     }
   }
 

@@ -186,7 +186,7 @@ public final class StorageNode implements AutoCloseable {
 
   private void runReplicas(QueueClient queue, DataDirectory directory, NodeServices services) {
     try {
-      directory.saveQueueIncarnation(joinQueue(queue, directory.getQueueIncarnation(), services));
+      directory.saveQueueId(joinQueue(queue, directory.getQueueId(), services));
 
       services.getPlacementService().run();
     } catch (InterruptedException | ClosedByInterruptException _) {
@@ -197,8 +197,7 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  private UUID joinQueue(
-      QueueClient queue, @Nullable UUID rememberedIncarnation, NodeServices services)
+  private UUID joinQueue(QueueClient queue, @Nullable UUID rememberedQueueId, NodeServices services)
       throws QueueMismatchException, InterruptedException {
     List<String> siteNames = config.getSiteNames();
     ClusterIdentity identity =
@@ -206,9 +205,9 @@ public final class StorageNode implements AutoCloseable {
             config.name(), siteNames, siteNames.get(self.site()), config.partitionCount());
     while (true) {
       try {
-        UUID incarnation = queue.joinCluster(identity, rememberedIncarnation);
-        services.joinSite(incarnation);
-        return incarnation;
+        UUID queueId = queue.joinCluster(identity, rememberedQueueId);
+        services.joinSite(queueId);
+        return queueId;
       } catch (IOException e) {
         LOG.info("Waiting for the queue: {}", e.getMessage());
         Thread.sleep(JOIN_RETRY_DELAY);

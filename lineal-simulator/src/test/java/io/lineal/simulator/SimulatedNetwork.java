@@ -21,7 +21,7 @@ final class SimulatedNetwork {
   private final List<Node> nodes;
   private final List<Cut> cuts = new ArrayList<>();
   private final long[][] siteLatencies;
-  private final int[] siteGenerations;
+  private final int[] siteResetCounts;
   private final Map<Integer, SharedLink> linksByTargetSite = new HashMap<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
 
@@ -32,7 +32,7 @@ final class SimulatedNetwork {
     this.nodes = nodes;
     int siteCount = configuration.getSiteCount();
 
-    this.siteGenerations = new int[Limits.MAX_SITE_COUNT];
+    this.siteResetCounts = new int[Limits.MAX_SITE_COUNT];
     this.siteLatencies = new long[Limits.MAX_SITE_COUNT][Limits.MAX_SITE_COUNT];
     for (int source = 0; source < siteCount; source++) {
       for (int target = 0; target < siteCount; target++) {
@@ -82,9 +82,9 @@ final class SimulatedNetwork {
           lastArrivalNanos.merge(
               new Connection(source.id, target.id, lane), arrivalNanos, Math::max);
     }
-    int generation = siteGenerations[source.site];
+    int resetCount = siteResetCounts[source.site];
     environment.loop.schedule(
-        arrivalNanos - nanos, () -> deliverMessage(source, target, generation, message));
+        arrivalNanos - nanos, () -> deliverMessage(source, target, resetCount, message));
   }
 
   /** O1: a connection that delays messages also reports a full send queue. */
@@ -135,7 +135,7 @@ final class SimulatedNetwork {
 
   /** Drops what is in flight inside {@code site}. What it sent to other sites may still arrive. */
   void closeLocalConnections(int site) {
-    siteGenerations[site]++;
+    siteResetCounts[site]++;
   }
 
   boolean isCut(Node source, Node target) {
@@ -150,14 +150,14 @@ final class SimulatedNetwork {
     return nodes.get(id);
   }
 
-  private void deliverMessage(Node source, Node target, int generation, byte[] message) {
-    if (source.site == target.site && generation != siteGenerations[source.site]) {
+  private void deliverMessage(Node source, Node target, int resetCount, byte[] message) {
+    if (source.site == target.site && resetCount != siteResetCounts[source.site]) {
       return;
     }
     for (Cut cut : cuts) {
       if (cut.links.test(source, target)) {
         if (cut.buffersMessages) {
-          cut.bufferedDeliveries.add(() -> deliverMessage(source, target, generation, message));
+          cut.bufferedDeliveries.add(() -> deliverMessage(source, target, resetCount, message));
         }
         return;
       }

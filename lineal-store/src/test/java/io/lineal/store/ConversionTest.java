@@ -31,8 +31,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Converts a store of format version 1 whose odd ranges were rewritten, with the replaced
- * generation still present, as a crash left it. The release's own files are among the fixtures.
+ * Converts a store of format version 1 whose odd ranges were rewritten, with the replaced range
+ * version still present, as a crash left it. The release's own files are among the fixtures.
  */
 final class ConversionTest {
   private static final int RANGE_COUNT = 16;
@@ -168,10 +168,10 @@ final class ConversionTest {
     return 1 + getRange(key) % 2;
   }
 
-  private static byte[] encodeKey(long generation, Key key) {
+  private static byte[] encodeKey(long rangeVersion, Key key) {
     ByteBuffer storedKey = ByteBuffer.allocate(Long.BYTES + Short.BYTES + key.getBytes().length);
     return storedKey
-        .putLong(generation)
+        .putLong(rangeVersion)
         .putShort((short) key.getSlot())
         .put(key.getBytes())
         .array();

@@ -54,7 +54,7 @@ public final class CsvFormatter implements RowFormatter {
   @Override
   public byte[] formatRecord(VersionedRecord record, List<String> siteNames) throws IOException {
     VersionedRecord selection = record.selectFields(encodedNames);
-    Row row = Row.fromRecord(selection, siteNames, Encoding.selectFor(selection));
+    Row row = Row.fromRecord(selection, siteNames, RowEncoding.selectFor(selection));
     List<String> cells = new ArrayList<>();
     cells.add(escapeCell(row.key()));
     cells.add(SiteNames.getName(siteNames, record.getMasterSite()));
@@ -68,23 +68,23 @@ public final class CsvFormatter implements RowFormatter {
   }
 
   private static String formatEncoding(Row row) {
-    if (row.encoding() != Encoding.TEXT) {
+    if (row.encoding() != RowEncoding.TEXT) {
       return row.encoding().getLabel();
     }
     boolean escaped =
         needsEscape(row.key())
             || row.fields().values().stream().anyMatch(CsvFormatter::needsEscape);
-    return escaped ? Encoding.ESCAPED.getLabel() : "";
+    return escaped ? RowEncoding.ESCAPED.getLabel() : "";
   }
 
   private static String escapeCell(String text) {
-    return needsEscape(text) ? Encoding.ESCAPE_PREFIX + text : text;
+    return needsEscape(text) ? RowEncoding.ESCAPE_PREFIX + text : text;
   }
 
   /** An empty cell would be an absent field. A spreadsheet may trim a cell before it parses it. */
   private static boolean needsEscape(String text) {
     return text.isBlank()
-        || text.startsWith(Encoding.ESCAPE_PREFIX)
+        || text.startsWith(RowEncoding.ESCAPE_PREFIX)
         || FORMULA_PREFIXES.indexOf(text.stripLeading().charAt(0)) >= 0;
   }
 }

@@ -39,8 +39,8 @@ public final class EventPrinter {
 
   private Map<String, Object> convertEvent(ChangeEvent event) {
     // The entry has the removed names too, which the encoding must also represent.
-    Encoding encoding =
-        Encoding.selectFor(new VersionedRecord(event.getKey(), event.entry().record()));
+    RowEncoding encoding =
+        RowEncoding.selectFor(new VersionedRecord(event.getKey(), event.entry().record()));
     Map<String, Object> json = createObject(event.getType().name().toLowerCase(Locale.ROOT));
     json.putAll(
         Row.fromRecord(event.getRecord(), siteNames.get(), encoding).toJson(event.getVersion()));

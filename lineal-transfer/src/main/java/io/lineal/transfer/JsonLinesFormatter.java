@@ -19,7 +19,7 @@ public final class JsonLinesFormatter implements RowFormatter {
 
   @Override
   public byte[] formatRecord(VersionedRecord record, List<String> siteNames) throws IOException {
-    Row row = Row.fromRecord(record, siteNames, Encoding.selectFor(record));
+    Row row = Row.fromRecord(record, siteNames, RowEncoding.selectFor(record));
     return formatLine(row.toJson(record.getVersion()));
   }
 

@@ -162,7 +162,7 @@ public final class JsonLinesReader implements RowReader {
     }
     // Decoding replaces malformed bytes, so only a line with that character needs the full check.
     String text = new String(line, UTF_8);
-    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !Encoding.isUtf8(line)) {
+    if (text.indexOf(REPLACEMENT_CHARACTER) >= 0 && !RowEncoding.isUtf8(line)) {
       throw new IllegalArgumentException("the line is not UTF-8");
     }
     return text.startsWith(TextInput.BYTE_ORDER_MARK) ? text.substring(1) : text;

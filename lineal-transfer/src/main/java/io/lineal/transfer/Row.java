@@ -22,14 +22,15 @@ public record Row(
     String key,
     Map<String, String> fields,
     @Nullable String masterSite,
-    Encoding encoding,
+    RowEncoding encoding,
     @Nullable Instant expiryTime) {
   public static final String KEY = "key";
   static final String MASTER_SITE = "master_site";
   static final String ENCODING = "lineal_encoding";
   static final String EXPIRY_TIME = "lineal_expires_at";
 
-  public static Row fromRecord(VersionedRecord record, List<String> siteNames, Encoding encoding) {
+  public static Row fromRecord(
+      VersionedRecord record, List<String> siteNames, RowEncoding encoding) {
     Map<String, String> fields = new LinkedHashMap<>();
     for (FieldCursor field = record.createCursor(); field.next(); ) {
       fields.put(
@@ -60,7 +61,7 @@ public record Row(
         key,
         fields,
         masterSite,
-        encoding == null ? Encoding.TEXT : Encoding.parse(encoding),
+        encoding == null ? RowEncoding.TEXT : RowEncoding.parse(encoding),
         expiryTime == null ? null : parseExpiryTime(expiryTime));
   }
 
@@ -82,7 +83,7 @@ public record Row(
     if (masterSite != null) {
       json.put(MASTER_SITE, masterSite);
     }
-    if (encoding != Encoding.TEXT) {
+    if (encoding != RowEncoding.TEXT) {
       json.put(ENCODING, encoding.getLabel());
     }
     if (expiryTime != null) {

@@ -113,7 +113,7 @@ final class RowFormatsTest {
     InMemoryClient client = new InMemoryClient();
     client.write(Key.wrap(key), Write.replace(fields).withMasterSite(1));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    new Exporter(client, formatter, false, _ -> {}).exportToStream(output);
+    new BulkExporter(client, formatter, false, _ -> {}).exportToStream(output);
     return new ByteArrayInputStream(output.toByteArray());
   }
 

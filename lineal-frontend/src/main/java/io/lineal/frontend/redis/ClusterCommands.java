@@ -22,7 +22,7 @@ record ClusterCommands(NodeContext node, SlotMap slots) {
     table.addLocal("CLUSTER", -2, this::runSubcommand);
   }
 
-  private Reply runSubcommand(Call call) {
+  private Reply runSubcommand(Invocation call) {
     List<Range> ranges = slots.getRanges();
     return switch (call.getKeyword(1)) {
       case "SLOTS" -> array(ranges.stream().map(this::describeRange).toList());

@@ -15,7 +15,7 @@ final class CommandTable {
   /** Runs a command. It may throw, or fail with, whatever {@link Errors#toReply} accepts. */
   @FunctionalInterface
   interface Action {
-    CompletableFuture<Reply> run(Call call);
+    CompletableFuture<Reply> run(Invocation call);
   }
 
   /** Which arguments are keys, with the index of the last as {@code COMMAND} reports it. */
@@ -81,7 +81,7 @@ final class CommandTable {
   }
 
   /** Adds a command that touches no record and runs at once, on the connection's event loop. */
-  void addLocal(String name, int arity, Function<Call, Reply> action) {
+  void addLocal(String name, int arity, Function<Invocation, Reply> action) {
     addRead(name, arity, Keys.NONE, call -> completedFuture(action.apply(call)));
   }
 
@@ -93,7 +93,7 @@ final class CommandTable {
     return command;
   }
 
-  private Reply describeCommands(Call call) {
+  private Reply describeCommands(Invocation call) {
     String subcommand = call.getWordCount() == 1 ? "INFO" : call.getKeyword(1);
     return switch (subcommand) {
       case "COUNT" -> Reply.integer(commands.size());
@@ -107,7 +107,7 @@ final class CommandTable {
   }
 
   private Reply describeCommand(byte[] name) {
-    Command command = commands.get(Call.toKeyword(name));
+    Command command = commands.get(Invocation.toKeyword(name));
     return command == null ? Reply.NULL : command.createDescription();
   }
 }

@@ -40,7 +40,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
         call -> call.getInteger(1) == 0 ? Reply.OK : Reply.error("ERR only database 0 exists"));
   }
 
-  private Reply negotiateProtocol(Call call) {
+  private Reply negotiateProtocol(Invocation call) {
     ConnectionState connection = call.connection();
     if (call.getWordCount() > 1) {
       String version = call.getKeyword(1);
@@ -57,7 +57,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
             }
             index++;
           }
-          default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
+          default -> throw Invocation.createSyntaxError("unknown option " + call.getKeyword(index));
         }
       }
       var _ = connection.getPolicy(); // Refuses a connection that is still unauthenticated.
@@ -75,9 +75,9 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
             Map.entry("modules", Reply.array())));
   }
 
-  private static Reply authenticateConnection(Call call) {
+  private static Reply authenticateConnection(Invocation call) {
     if (call.getWordCount() > 3) {
-      throw Call.createArityError("AUTH");
+      throw Invocation.createArityError("AUTH");
     }
     String user = call.getWordCount() == 3 ? call.getText(1) : ConnectionState.DEFAULT_USER;
     return call.connection().authenticate(user, call.getText(call.getWordCount() - 1))
@@ -85,7 +85,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
         : WRONG_TOKEN;
   }
 
-  private static Reply runClientSubcommand(Call call) {
+  private static Reply runClientSubcommand(Invocation call) {
     ConnectionState connection = call.connection();
     return switch (call.getKeyword(1)) {
       case "SETINFO" -> Reply.OK;
@@ -99,7 +99,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
     };
   }
 
-  private static Reply getSetting(Call call) {
+  private static Reply getSetting(Invocation call) {
     if (!call.getKeyword(1).equals("GET")) {
       throw call.createUnknownSubcommand();
     }
@@ -107,7 +107,7 @@ record ConnectionCommands(IntSupplier connectionCount, boolean standalone) {
     return Reply.map(value == null ? List.of() : List.of(Map.entry(call.getText(2), bulk(value))));
   }
 
-  private static Reply setReadOnly(Call call, boolean enabled) {
+  private static Reply setReadOnly(Invocation call, boolean enabled) {
     call.connection().setReadOnly(enabled);
     return Reply.OK;
   }

@@ -40,16 +40,16 @@ record ExpiryCommands(RecordService records) {
                 .thenApply(record -> formatExpiry(record, option)));
   }
 
-  private CompletableFuture<Reply> changeExpiry(Call call, ExpiryChange change) {
+  private CompletableFuture<Reply> changeExpiry(Invocation call, ExpiryChange change) {
     return records
         .write(call.caller(), call.getKey(), Write.expire(change), null)
         .thenApply(result -> Reply.flag(result.changed()));
   }
 
-  private static Condition parseCondition(Call call) {
+  private static Condition parseCondition(Invocation call) {
     String options =
         call.getWordsFrom(3).stream()
-            .map(Call::toKeyword)
+            .map(Invocation::toKeyword)
             .distinct()
             .sorted()
             .collect(joining(" "));
@@ -60,7 +60,7 @@ record ExpiryCommands(RecordService records) {
       case "GT", "GT XX" -> Condition.LATER;
       case "LT" -> Condition.EARLIER;
       case "LT XX" -> Condition.SET_AND_EARLIER;
-      default -> throw Call.createSyntaxError("expected [NX], or [XX] [GT | LT]");
+      default -> throw Invocation.createSyntaxError("expected [NX], or [XX] [GT | LT]");
     };
   }
 

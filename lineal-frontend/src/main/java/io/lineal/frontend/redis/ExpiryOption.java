@@ -25,18 +25,18 @@ enum ExpiryOption {
     return Arrays.stream(values())
         .filter(option -> option.name().equals(keyword))
         .findFirst()
-        .orElseThrow(() -> Call.createSyntaxError("unknown option " + keyword));
+        .orElseThrow(() -> Invocation.createSyntaxError("unknown option " + keyword));
   }
 
   /** A number below 1 at {@code index} makes the record expire at once. */
-  ExpiryChange parseTime(Call call, int index) {
+  ExpiryChange parseTime(Invocation call, int index) {
     long millis = unit.toMillis(call.getInteger(index));
     return absolute || millis < 1
         ? ExpiryChange.at(Instant.ofEpochMilli(Math.max(millis, 1)))
         : ExpiryChange.after(Duration.ofMillis(millis));
   }
 
-  ExpiryChange parsePositive(Call call, int index) {
+  ExpiryChange parsePositive(Invocation call, int index) {
     long number = call.getInteger(index);
     if (number < 1) {
       throw new IllegalArgumentException("invalid expire time " + number + "; expected 1 or more");

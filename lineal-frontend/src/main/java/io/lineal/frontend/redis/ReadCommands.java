@@ -45,7 +45,10 @@ record ReadCommands(RecordService records) {
   }
 
   private void addCommand(
-      CommandTable table, String name, int arity, BiFunction<Call, VersionedRecord, Reply> format) {
+      CommandTable table,
+      String name,
+      int arity,
+      BiFunction<Invocation, VersionedRecord, Reply> format) {
     table.addRead(
         name,
         arity,
@@ -56,7 +59,7 @@ record ReadCommands(RecordService records) {
                 .thenApply(record -> format.apply(call, record)));
   }
 
-  private CompletableFuture<Reply> countExisting(Call call) {
+  private CompletableFuture<Reply> countExisting(Invocation call) {
     ReadOptions options = call.readOptions();
     return call.keys().stream()
         .map(
@@ -69,7 +72,7 @@ record ReadCommands(RecordService records) {
         .thenApply(Reply::integer);
   }
 
-  private CompletableFuture<Reply> getRecord(Call call) {
+  private CompletableFuture<Reply> getRecord(Invocation call) {
     return records
         .read(call.caller(), call.getKey(), parseReadOptions(call), null)
         .thenApply(
@@ -80,7 +83,7 @@ record ReadCommands(RecordService records) {
   }
 
   /** Parses {@code [ANY | MONOTONIC | LATEST] [ATLEAST version]}. */
-  private static ReadOptions parseReadOptions(Call call) {
+  private static ReadOptions parseReadOptions(Invocation call) {
     int wordCount = call.getWordCount();
     boolean hasMinVersion = wordCount >= 4 && call.getKeyword(wordCount - 2).equals("ATLEAST");
     int levelWordCount = wordCount - (hasMinVersion ? 4 : 2);
@@ -103,7 +106,8 @@ record ReadCommands(RecordService records) {
       case "MONOTONIC" -> ReadOptions.MONOTONIC;
       case "LATEST" -> ReadOptions.LATEST;
       default ->
-          throw Call.createSyntaxError("expected [ANY | MONOTONIC | LATEST] [ATLEAST version]");
+          throw Invocation.createSyntaxError(
+              "expected [ANY | MONOTONIC | LATEST] [ATLEAST version]");
     };
   }
 
@@ -119,7 +123,7 @@ record ReadCommands(RecordService records) {
   }
 
   /** Repeating a name repeats its value, so the size of the reply needs a limit of its own. */
-  private static Reply getValues(Call call, VersionedRecord record) {
+  private static Reply getValues(Invocation call, VersionedRecord record) {
     List<Reply> values = new ArrayList<>();
     long replyBytes = 0;
     for (byte[] name : call.getWordsFrom(2)) {

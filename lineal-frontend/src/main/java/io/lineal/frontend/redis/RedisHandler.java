@@ -68,11 +68,11 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   private CompletableFuture<Reply> submitCommand(
       List<byte[]> words, long sequence, ResultBudget results) {
-    String keyword = Call.toKeyword(words.getFirst());
+    String keyword = Invocation.toKeyword(words.getFirst());
     transactionGuard.checkCommand(keyword);
     Command command = commands.getCommand(keyword);
     if (!command.acceptsWordCount(words.size())) {
-      throw Call.createArityError(command.name());
+      throw Invocation.createArityError(command.name());
     }
     AccessPolicy policy = isHandshake(command, words) ? AccessPolicy.ANONYMOUS : state.getPolicy();
     if (command.write()) {
@@ -84,8 +84,9 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
         return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
       }
     }
-    Call call =
-        new Call(words, keys, state.getReadOptions(policy), new Caller(policy, results), state);
+    Invocation call =
+        new Invocation(
+            words, keys, state.getReadOptions(policy), new Caller(policy, results), state);
     return queue.submit(
         keys,
         () -> command.write() ? runWrite(command, call, sequence) : runOrRedirect(command, call));
@@ -100,7 +101,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     };
   }
 
-  private CompletableFuture<Reply> runWrite(Command command, Call call, long sequence) {
+  private CompletableFuture<Reply> runWrite(Command command, Invocation call, long sequence) {
     Reply earlierRefusal = refusedWrites.findRefusal(sequence, call.keys());
     if (earlierRefusal != null) {
       return completedFuture(earlierRefusal);
@@ -116,7 +117,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
             });
   }
 
-  private CompletableFuture<Reply> runOrRedirect(Command command, Call call) {
+  private CompletableFuture<Reply> runOrRedirect(Command command, Invocation call) {
     boolean anyReplica =
         !command.write()
             && records.selectReadLevel(call.caller(), call.readOptions()) == ReadLevel.ANY;
@@ -148,7 +149,8 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     return switch (request) {
       case RedisRequest.Rejected rejected -> rejected.fatal();
       case RedisRequest.Command command ->
-          command.words().size() == 1 && Call.toKeyword(command.words().getFirst()).equals("QUIT");
+          command.words().size() == 1
+              && Invocation.toKeyword(command.words().getFirst()).equals("QUIT");
     };
   }
 

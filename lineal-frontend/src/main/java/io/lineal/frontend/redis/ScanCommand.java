@@ -33,8 +33,8 @@ final class ScanCommand {
     table.addRead("SCAN", -2, CommandTable.Keys.NONE, this::scan);
   }
 
-  private CompletableFuture<Reply> scan(Call call) {
-    long cursor = Call.parseInteger(call.getBytes(1), "invalid cursor");
+  private CompletableFuture<Reply> scan(Invocation call) {
+    long cursor = Invocation.parseInteger(call.getBytes(1), "invalid cursor");
     int count = DEFAULT_COUNT;
     GlobPattern pattern = new GlobPattern(new byte[] {'*'});
     Predicate<VersionedRecord> typeFilter = ReadCommands::hasFields;
@@ -43,7 +43,7 @@ final class ScanCommand {
         case "COUNT" -> count = parseCount(call.getInteger(index + 1));
         case "MATCH" -> pattern = new GlobPattern(call.getBytes(index + 1));
         case "TYPE" -> typeFilter = createTypeFilter(call.getKeyword(index + 1));
-        default -> throw Call.createSyntaxError("unknown option " + call.getKeyword(index));
+        default -> throw Invocation.createSyntaxError("unknown option " + call.getKeyword(index));
       }
     }
     State state = resumeScan(cursor);
@@ -84,7 +84,7 @@ final class ScanCommand {
 
   private static int parseCount(long count) {
     if (count < 1) {
-      throw Call.createSyntaxError("COUNT is " + count + "; expected 1 or more");
+      throw Invocation.createSyntaxError("COUNT is " + count + "; expected 1 or more");
     }
     return (int) Math.min(count, Limits.MAX_MULTI_READ_KEYS);
   }

@@ -8,7 +8,7 @@ import io.lineal.protocol.ExpiryChange;
 record SetOptions(
     boolean ifAbsent, boolean ifPresent, boolean returnsPrevious, ExpiryChange expiry) {
 
-  static SetOptions parse(Call call) {
+  static SetOptions parse(Invocation call) {
     boolean ifAbsent = false;
     boolean ifPresent = false;
     boolean returnsPrevious = false;
@@ -28,7 +28,7 @@ record SetOptions(
       }
     }
     if (ifAbsent && ifPresent) {
-      throw Call.createSyntaxError("NX and XX exclude each other");
+      throw Invocation.createSyntaxError("NX and XX exclude each other");
     }
     return new SetOptions(ifAbsent, ifPresent, returnsPrevious, expiry);
   }
@@ -46,7 +46,7 @@ record SetOptions(
 
   private static ExpiryChange selectOnlyExpiry(ExpiryChange earlier, ExpiryChange later) {
     if (!earlier.isDefault()) {
-      throw Call.createSyntaxError("expected at most one of EX, PX, EXAT, PXAT and KEEPTTL");
+      throw Invocation.createSyntaxError("expected at most one of EX, PX, EXAT, PXAT and KEEPTTL");
     }
     return later;
   }

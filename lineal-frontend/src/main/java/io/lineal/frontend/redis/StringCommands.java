@@ -58,11 +58,11 @@ record StringCommands(RecordService records) {
     return ReadCommands.countFields(record) == 1 && record.getBytes(FIELD_NAME) != null;
   }
 
-  private CompletableFuture<VersionedRecord> readRecord(Call call) {
+  private CompletableFuture<VersionedRecord> readRecord(Invocation call) {
     return records.read(call.caller(), call.getKey(), call.readOptions(), null);
   }
 
-  private CompletableFuture<Reply> getValues(Call call) {
+  private CompletableFuture<Reply> getValues(Invocation call) {
     List<CompletableFuture<Reply>> values =
         call.keys().stream()
             .map(key -> records.read(call.caller(), key, call.readOptions(), null))
@@ -73,7 +73,7 @@ record StringCommands(RecordService records) {
         .thenApply(_ -> Reply.array(values.stream().map(CompletableFuture::join).toList()));
   }
 
-  private CompletableFuture<Reply> setValue(Call call) {
+  private CompletableFuture<Reply> setValue(Invocation call) {
     SetOptions options = SetOptions.parse(call);
     Write write = createWrite(call, 2).withExpiry(options.expiry());
     return options.returnsPrevious()
@@ -82,18 +82,18 @@ record StringCommands(RecordService records) {
             .thenApply(written -> written ? Reply.OK : Reply.NULL);
   }
 
-  private CompletableFuture<Reply> setExpiring(Call call, ExpiryOption option) {
+  private CompletableFuture<Reply> setExpiring(Invocation call, ExpiryOption option) {
     Write write = createWrite(call, 3).withExpiry(option.parsePositive(call, 2));
     return records.write(call.caller(), call.getKey(), write, null).thenApply(_ -> Reply.OK);
   }
 
-  private CompletableFuture<Reply> getAndExpire(Call call) {
+  private CompletableFuture<Reply> getAndExpire(Invocation call) {
     if (call.getWordCount() == 2) {
       return readRecord(call).thenApply(StringCommands::formatValue);
     }
     boolean persists = call.getKeyword(2).equals("PERSIST");
     if (call.getWordCount() != (persists ? 3 : 4)) {
-      throw Call.createSyntaxError("expected PERSIST, or EX, PX, EXAT or PXAT with a time");
+      throw Invocation.createSyntaxError("expected PERSIST, or EX, PX, EXAT or PXAT with a time");
     }
     ExpiryChange change =
         persists
@@ -104,7 +104,7 @@ record StringCommands(RecordService records) {
 
   /** Returns the value that {@code write} replaces, so that only one GETDEL gets a reset token. */
   private CompletableFuture<Reply> exchangeValue(
-      Call call, Write write, Predicate<VersionedRecord> needsWrite, int attemptNumber) {
+      Invocation call, Write write, Predicate<VersionedRecord> needsWrite, int attemptNumber) {
     if (attemptNumber > MAX_EXCHANGE_ATTEMPT_COUNT) {
       return completedFuture(
           new Reply.Refusal(
@@ -129,7 +129,7 @@ record StringCommands(RecordService records) {
             });
   }
 
-  private CompletableFuture<Reply> decrementValue(Call call) {
+  private CompletableFuture<Reply> decrementValue(Invocation call) {
     long amount = call.getInteger(2);
     if (amount == Long.MIN_VALUE) {
       throw new IllegalArgumentException("decrement would overflow");
@@ -137,7 +137,7 @@ record StringCommands(RecordService records) {
     return incrementValue(call, -amount);
   }
 
-  private CompletableFuture<Reply> incrementValue(Call call, long amount) {
+  private CompletableFuture<Reply> incrementValue(Invocation call, long amount) {
     return records
         .write(call.caller(), call.getKey(), Write.increment(FIELD_NAME, amount), null)
         .thenApply(result -> Reply.integer(result.value()))
@@ -150,7 +150,7 @@ record StringCommands(RecordService records) {
   }
 
   /** The result is false if the condition of {@code write} failed. */
-  private CompletableFuture<Boolean> tryWrite(Call call, Write write) {
+  private CompletableFuture<Boolean> tryWrite(Invocation call, Write write) {
     return records
         .write(call.caller(), call.getKey(), write, null)
         .thenApply(_ -> true)
@@ -161,7 +161,7 @@ record StringCommands(RecordService records) {
                     : failedFuture(failure));
   }
 
-  private static Write createWrite(Call call, int valueIndex) {
+  private static Write createWrite(Invocation call, int valueIndex) {
     return Write.replace(new FieldsBuilder().set(FIELD_NAME, call.getBytes(valueIndex)).build());
   }
 

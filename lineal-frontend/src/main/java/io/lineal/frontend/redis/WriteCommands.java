@@ -35,18 +35,18 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     table.addWrite("RECORD.SET", -5, FIRST, this::setRecord);
   }
 
-  private CompletableFuture<WriteResult> setFields(Call call) {
+  private CompletableFuture<WriteResult> setFields(Invocation call) {
     return records.write(call.caller(), call.getKey(), parseUpdate(call, 2), null);
   }
 
-  private CompletableFuture<Reply> setIfAbsent(Call call) {
+  private CompletableFuture<Reply> setIfAbsent(Invocation call) {
     Write write = Write.setIfAbsent(call.getBytes(2), call.getBytes(3));
     return records
         .write(call.caller(), call.getKey(), write, null)
         .thenApply(result -> Reply.flag(result.changed()));
   }
 
-  private CompletableFuture<Reply> incrementField(Call call) {
+  private CompletableFuture<Reply> incrementField(Invocation call) {
     Write write = Write.increment(call.getBytes(2), call.getInteger(3));
     return records
         .write(call.caller(), call.getKey(), write, null)
@@ -54,10 +54,10 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   }
 
   /** Parses the names and values that start at {@code startIndex}. */
-  private static Write parseUpdate(Call call, int startIndex) {
+  private static Write parseUpdate(Invocation call, int startIndex) {
     int wordCount = call.getWordCount() - startIndex;
     if (wordCount == 0 || wordCount % 2 != 0) {
-      throw Call.createArityError(call.getKeyword(0));
+      throw Invocation.createArityError(call.getKeyword(0));
     }
     FieldsBuilder fields = new FieldsBuilder();
     for (int index = startIndex; index < call.getWordCount(); index += 2) {
@@ -66,26 +66,27 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     return Write.update(fields.build());
   }
 
-  private CompletableFuture<Reply> setRecord(Call call) {
+  private CompletableFuture<Reply> setRecord(Invocation call) {
     int fieldsIndex = 2;
     while (fieldsIndex < call.getWordCount() && !call.getKeyword(fieldsIndex).equals("FIELDS")) {
       fieldsIndex += 2;
     }
     if (fieldsIndex >= call.getWordCount()) {
-      throw Call.createSyntaxError("expected [IFVERSION version] [SITES n] FIELDS field value ...");
+      throw Invocation.createSyntaxError(
+          "expected [IFVERSION version] [SITES n] FIELDS field value ...");
     }
     Write write = parseUpdate(call, fieldsIndex + 1);
     Set<String> options = new HashSet<>();
     for (int index = 2; index < fieldsIndex; index += 2) {
       String option = call.getKeyword(index);
       if (!options.add(option)) {
-        throw Call.createSyntaxError("option " + option + " is repeated");
+        throw Invocation.createSyntaxError("option " + option + " is repeated");
       }
       write =
           switch (option) {
             case "IFVERSION" -> write.ifVersion(call.getInteger(index + 1));
             case "SITES" -> write.withSiteCount(parseSiteCount(call, index + 1));
-            default -> throw Call.createSyntaxError("unknown option " + option);
+            default -> throw Invocation.createSyntaxError("unknown option " + option);
           };
     }
     return records
@@ -93,7 +94,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
         .thenApply(result -> Reply.integer(result.version()));
   }
 
-  private int parseSiteCount(Call call, int index) {
+  private int parseSiteCount(Invocation call, int index) {
     long count = call.getInteger(index);
     int siteCount = siteCounter.getAsInt();
     if (count < 1 || count > siteCount) {
@@ -103,7 +104,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     return (int) count;
   }
 
-  private CompletableFuture<Reply> removeFields(Call call) {
+  private CompletableFuture<Reply> removeFields(Invocation call) {
     FieldsBuilder fields = new FieldsBuilder();
     call.getWordsFrom(2).forEach(fields::remove);
     return records
@@ -121,7 +122,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
    * Redis deletes a hash with its last field. If this fails, the empty record remains, which the
    * read commands treat as absent too.
    */
-  private CompletableFuture<?> deleteIfEmpty(Call call, long version) {
+  private CompletableFuture<?> deleteIfEmpty(Invocation call, long version) {
     Key key = call.getKey();
     return records
         .read(call.caller(), key, ReadOptions.MONOTONIC.withMinVersion(version), null)
@@ -133,7 +134,7 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
   }
 
   /** Records are independent, so a failure of one delete says nothing about the others. */
-  private CompletableFuture<Reply> deleteRecords(Call call) {
+  private CompletableFuture<Reply> deleteRecords(Invocation call) {
     // NOPERM must mean that no key was deleted.
     call.keys().forEach(call.caller().policy()::checkKey);
     List<CompletableFuture<WriteResult>> deletes =

@@ -20,11 +20,11 @@ public record AdminFrame(long requestId, List<String> words) implements Frame {
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId);
-    Encoding.writeList(out, words, Encoding::writeString);
+    FrameEncoding.writeList(out, words, FrameEncoding::writeString);
   }
 
   static AdminFrame read(ByteBuf in) {
     return new AdminFrame(
-        in.readLongLE(), Encoding.readList(in, MAX_WORD_COUNT, Encoding::readString));
+        in.readLongLE(), FrameEncoding.readList(in, MAX_WORD_COUNT, FrameEncoding::readString));
   }
 }

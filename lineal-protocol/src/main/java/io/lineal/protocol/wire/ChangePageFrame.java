@@ -16,8 +16,8 @@ public record ChangePageFrame(long requestId, ChangePage page) implements Frame 
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId);
-    Encoding.writeList(out, page.entries(), ChangePageFrame::writeEntry);
-    Encoding.writeShortBytes(out, page.position());
+    FrameEncoding.writeList(out, page.entries(), ChangePageFrame::writeEntry);
+    FrameEncoding.writeShortBytes(out, page.position());
     out.writeBoolean(page.skipped()).writeBoolean(page.current());
     out.writeLongLE(page.timeMillis()).writeLongLE(page.watermarkMillis());
   }
@@ -26,8 +26,8 @@ public record ChangePageFrame(long requestId, ChangePage page) implements Frame 
     return new ChangePageFrame(
         in.readLongLE(),
         new ChangePage(
-            Encoding.readList(in, ChangePageFrame::readEntry),
-            Encoding.readShortBytes(in),
+            FrameEncoding.readList(in, ChangePageFrame::readEntry),
+            FrameEncoding.readShortBytes(in),
             in.readBoolean(),
             in.readBoolean(),
             in.readLongLE(),
@@ -35,17 +35,17 @@ public record ChangePageFrame(long requestId, ChangePage page) implements Frame 
   }
 
   private static void writeEntry(ByteBuf out, ChangePage.Entry entry) {
-    out.writeByte(Encoding.getCode(entry.kind()));
-    Encoding.writeShortBytes(out, entry.key().getBytes());
+    out.writeByte(FrameEncoding.getCode(entry.kind()));
+    FrameEncoding.writeShortBytes(out, entry.key().getBytes());
     out.writeLongLE(entry.timeMillis());
-    Encoding.writeLongBytes(out, entry.record());
+    FrameEncoding.writeLongBytes(out, entry.record());
   }
 
   private static ChangePage.Entry readEntry(ByteBuf in) {
     return new ChangePage.Entry(
-        Encoding.readEnum(in, KINDS, "change kind"),
-        Key.wrap(Encoding.readShortBytes(in)),
+        FrameEncoding.readEnum(in, KINDS, "change kind"),
+        Key.wrap(FrameEncoding.readShortBytes(in)),
         in.readLongLE(),
-        Encoding.readLongBytes(in));
+        FrameEncoding.readLongBytes(in));
   }
 }

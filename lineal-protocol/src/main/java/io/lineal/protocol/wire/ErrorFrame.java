@@ -11,6 +11,6 @@ public record ErrorFrame(String cause) implements Frame {
 
   @Override
   public void writeBody(ByteBuf out) {
-    Encoding.writeString(out, cause);
+    FrameEncoding.writeString(out, cause);
   }
 }

@@ -28,7 +28,7 @@ public final class Frames {
   }
 
   static void writeHeader(ByteBuf out, FrameType type, int bodyLength) {
-    out.writeIntLE(bodyLength + 1).writeByte(Encoding.getCode(type));
+    out.writeIntLE(bodyLength + 1).writeByte(FrameEncoding.getCode(type));
   }
 
   /**
@@ -65,7 +65,7 @@ public final class Frames {
   }
 
   private static Frame readTypeAndBody(ByteBuf in) {
-    FrameType type = Encoding.readEnum(in, TYPES, "frame type");
+    FrameType type = FrameEncoding.readEnum(in, TYPES, "frame type");
     Frame frame;
     try {
       frame = readBody(type, in);
@@ -83,7 +83,7 @@ public final class Frames {
   private static Frame readBody(FrameType type, ByteBuf in) {
     return switch (type) {
       case HELLO -> HelloFrame.read(in);
-      case ERROR -> new ErrorFrame(Encoding.readString(in));
+      case ERROR -> new ErrorFrame(FrameEncoding.readString(in));
       case WELCOME -> WelcomeFrame.read(in);
       case PING -> new PingFrame(in.readLongLE());
       case PONG -> new PongFrame(in.readLongLE(), in.readLongLE());
@@ -96,7 +96,7 @@ public final class Frames {
       case SCAN -> ScanFrame.read(in);
       case SCAN_PAGE -> ScanPageFrame.read(in);
       case STATUS_REQUEST -> new StatusRequestFrame(in.readLongLE());
-      case STATUS -> new StatusFrame(in.readLongLE(), Encoding.readString(in));
+      case STATUS -> new StatusFrame(in.readLongLE(), FrameEncoding.readString(in));
       case PEER -> PeerFrame.read(in);
       case ADMIN -> AdminFrame.read(in);
       case PULL -> PullFrame.read(in);

@@ -66,8 +66,8 @@ public record HelloFrame(int shard, int node, String clusterIdentity, String tok
   @Override
   public void writeBody(ByteBuf out) {
     out.writeIntLE(MAGIC).writeShortLE(VERSION).writeShortLE(shard).writeIntLE(node);
-    Encoding.writeString(out, clusterIdentity);
-    Encoding.writeString(out, token);
+    FrameEncoding.writeString(out, clusterIdentity);
+    FrameEncoding.writeString(out, token);
   }
 
   static HelloFrame read(ByteBuf in) {
@@ -80,6 +80,9 @@ public record HelloFrame(int shard, int node, String clusterIdentity, String tok
           "protocol version is " + version + "; expected " + MIN_VERSION + " to " + VERSION);
     }
     return new HelloFrame(
-        in.readUnsignedShortLE(), in.readIntLE(), Encoding.readString(in), Encoding.readString(in));
+        in.readUnsignedShortLE(),
+        in.readIntLE(),
+        FrameEncoding.readString(in),
+        FrameEncoding.readString(in));
   }
 }

@@ -34,7 +34,7 @@ public record MultiReadFrame(List<ReadFrame> reads) implements Frame {
   public void writeBody(ByteBuf out) {
     ReadFrame first = reads.get(0);
     out.writeLongLE(first.request().deadlineNanos());
-    Encoding.writeList(
+    FrameEncoding.writeList(
         out,
         reads,
         (buffer, read) -> read.writeTarget(buffer.writeLongLE(read.request().requestId())));
@@ -44,7 +44,7 @@ public record MultiReadFrame(List<ReadFrame> reads) implements Frame {
   static MultiReadFrame read(ByteBuf in) {
     long deadlineNanos = in.readLongLE();
     List<ReadFrame> reads =
-        Encoding.readList(
+        FrameEncoding.readList(
             in,
             Limits.MAX_MULTI_READ_KEYS,
             buffer -> ReadFrame.readTarget(buffer, buffer.readLongLE(), deadlineNanos));

@@ -27,6 +27,6 @@ public record PeerFrame(int partition, byte[] message) implements Frame {
   }
 
   static PeerFrame read(ByteBuf in) {
-    return new PeerFrame(in.readShortLE(), Encoding.readRemainingBytes(in));
+    return new PeerFrame(in.readShortLE(), FrameEncoding.readRemainingBytes(in));
   }
 }

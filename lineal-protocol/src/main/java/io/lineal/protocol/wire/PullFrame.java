@@ -15,8 +15,8 @@ public record PullFrame(long requestId, PullRequest request) implements Frame {
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId).writeShortLE(request.partition());
-    Encoding.writeShortBytes(out, request.position());
-    out.writeByte(Encoding.getCode(request.start())).writeBoolean(request.forBackup());
+    FrameEncoding.writeShortBytes(out, request.position());
+    out.writeByte(FrameEncoding.getCode(request.start())).writeBoolean(request.forBackup());
   }
 
   static PullFrame read(ByteBuf in) {
@@ -24,8 +24,8 @@ public record PullFrame(long requestId, PullRequest request) implements Frame {
         in.readLongLE(),
         new PullRequest(
             in.readUnsignedShortLE(),
-            Encoding.readShortBytes(in),
-            Encoding.readEnum(in, STARTS, "feed start"),
+            FrameEncoding.readShortBytes(in),
+            FrameEncoding.readEnum(in, STARTS, "feed start"),
             in.readBoolean()));
   }
 }

@@ -59,31 +59,33 @@ public record ReadFrame(ReadRequest request, @Nullable List<byte[]> fieldNames, 
   /** Writes the minimum version, the mode, the level and the key. */
   void writeTarget(ByteBuf out) {
     out.writeLongLE(request.minVersion())
-        .writeByte(Encoding.getCode(mode) << MODE_SHIFT | Encoding.getCode(request.level()));
-    Encoding.writeShortBytes(out, request.key().getBytes());
+        .writeByte(
+            FrameEncoding.getCode(mode) << MODE_SHIFT | FrameEncoding.getCode(request.level()));
+    FrameEncoding.writeShortBytes(out, request.key().getBytes());
   }
 
   /** Reads the result of {@link #writeTarget}, as a read of all fields. */
   static ReadFrame readTarget(ByteBuf in, long requestId, long deadlineNanos) {
     long minVersion = in.readLongLE();
     int codes = in.readUnsignedByte();
-    ReadLevel level = Encoding.decodeEnum(codes & ((1 << MODE_SHIFT) - 1), LEVELS, "read level");
-    Key key = Key.wrap(Encoding.readShortBytes(in));
+    ReadLevel level =
+        FrameEncoding.decodeEnum(codes & ((1 << MODE_SHIFT) - 1), LEVELS, "read level");
+    Key key = Key.wrap(FrameEncoding.readShortBytes(in));
     return new ReadFrame(
         new ReadRequest(requestId, key, deadlineNanos, level, minVersion),
         null,
-        Encoding.decodeEnum(codes >> MODE_SHIFT, MODES, "read mode"));
+        FrameEncoding.decodeEnum(codes >> MODE_SHIFT, MODES, "read mode"));
   }
 
   void writeFieldNames(ByteBuf out) {
     if (fieldNames != null) {
-      Encoding.writeList(out, fieldNames, Encoding::writeShortBytes);
+      FrameEncoding.writeList(out, fieldNames, FrameEncoding::writeShortBytes);
     }
   }
 
   static @Nullable List<byte[]> readFieldNames(ByteBuf in) {
     return in.isReadable()
-        ? Encoding.readList(in, Limits.MAX_FIELD_COUNT, Encoding::readShortBytes)
+        ? FrameEncoding.readList(in, Limits.MAX_FIELD_COUNT, FrameEncoding::readShortBytes)
         : null;
   }
 }

@@ -45,8 +45,9 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
   public static int peekRecordLength(ByteBuf in) {
     int start = in.readerIndex();
     if (in.readableBytes() < OVERHEAD_BYTES
-        || in.getByte(start + Integer.BYTES) != Encoding.getCode(FrameType.REPLY)
-        || in.getByte(start + Frames.HEADER_BYTES + Long.BYTES) != Encoding.getCode(Status.OK)) {
+        || in.getByte(start + Integer.BYTES) != FrameEncoding.getCode(FrameType.REPLY)
+        || in.getByte(start + Frames.HEADER_BYTES + Long.BYTES)
+            != FrameEncoding.getCode(Status.OK)) {
       return -1;
     }
     int length = in.getIntLE(start) + Integer.BYTES - OVERHEAD_BYTES;
@@ -58,7 +59,7 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
   }
 
   private static void writeOutcome(ByteBuf out, long requestId, Status status, int affectedCount) {
-    out.writeLongLE(requestId).writeByte(Encoding.getCode(status)).writeShortLE(affectedCount);
+    out.writeLongLE(requestId).writeByte(FrameEncoding.getCode(status)).writeShortLE(affectedCount);
   }
 
   @Override
@@ -75,8 +76,8 @@ public record ReplyFrame(long requestId, Status status, int affectedCount, byte[
   static ReplyFrame read(ByteBuf in) {
     return new ReplyFrame(
         in.readLongLE(),
-        Encoding.readEnum(in, STATUSES, "status"),
+        FrameEncoding.readEnum(in, STATUSES, "status"),
         in.readUnsignedShortLE(),
-        Encoding.readRemainingBytes(in));
+        FrameEncoding.readRemainingBytes(in));
   }
 }

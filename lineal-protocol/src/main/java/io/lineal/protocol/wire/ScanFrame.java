@@ -26,12 +26,12 @@ public record ScanFrame(long requestId, ScanPosition from, int maxBytes, boolean
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId);
-    Encoding.writePosition(out, from);
+    FrameEncoding.writePosition(out, from);
     out.writeIntLE(maxBytes).writeBoolean(digestsOnly);
   }
 
   static ScanFrame read(ByteBuf in) {
     return new ScanFrame(
-        in.readLongLE(), Encoding.readPosition(in), in.readIntLE(), in.readBoolean());
+        in.readLongLE(), FrameEncoding.readPosition(in), in.readIntLE(), in.readBoolean());
   }
 }

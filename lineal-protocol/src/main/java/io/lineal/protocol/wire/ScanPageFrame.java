@@ -25,27 +25,28 @@ public record ScanPageFrame(long requestId, ScanPage page, boolean restricted) i
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId).writeBoolean(restricted);
-    Encoding.writeList(out, page.entries(), ScanPageFrame::writeEntry);
+    FrameEncoding.writeList(out, page.entries(), ScanPageFrame::writeEntry);
     ScanPosition next = page.next();
     if (next != null) {
-      Encoding.writePosition(out, next);
+      FrameEncoding.writePosition(out, next);
     }
   }
 
   static ScanPageFrame read(ByteBuf in) {
     long requestId = in.readLongLE();
     boolean restricted = in.readBoolean();
-    List<ScanPage.Entry> entries = Encoding.readList(in, ScanPageFrame::readEntry);
-    ScanPosition next = in.isReadable() ? Encoding.readPosition(in) : null;
+    List<ScanPage.Entry> entries = FrameEncoding.readList(in, ScanPageFrame::readEntry);
+    ScanPosition next = in.isReadable() ? FrameEncoding.readPosition(in) : null;
     return new ScanPageFrame(requestId, new ScanPage(entries, next), restricted);
   }
 
   private static void writeEntry(ByteBuf out, ScanPage.Entry entry) {
-    Encoding.writeShortBytes(out, entry.key().getBytes());
-    Encoding.writeLongBytes(out, entry.record());
+    FrameEncoding.writeShortBytes(out, entry.key().getBytes());
+    FrameEncoding.writeLongBytes(out, entry.record());
   }
 
   private static ScanPage.Entry readEntry(ByteBuf in) {
-    return new ScanPage.Entry(Key.wrap(Encoding.readShortBytes(in)), Encoding.readLongBytes(in));
+    return new ScanPage.Entry(
+        Key.wrap(FrameEncoding.readShortBytes(in)), FrameEncoding.readLongBytes(in));
   }
 }

@@ -12,6 +12,6 @@ public record StatusFrame(long requestId, String json) implements Frame {
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(requestId);
-    Encoding.writeString(out, json);
+    FrameEncoding.writeString(out, json);
   }
 }

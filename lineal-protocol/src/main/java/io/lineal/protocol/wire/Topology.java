@@ -23,28 +23,28 @@ public record Topology(
       out.writeIntLE(node.id);
       for (String text :
           List.of(node.name, node.nativeAddress, node.httpAddress, node.respAddress)) {
-        Encoding.writeString(out, text);
+        FrameEncoding.writeString(out, text);
       }
     }
 
     private static Node read(ByteBuf in) {
       return new Node(
           in.readIntLE(),
-          Encoding.readString(in),
-          Encoding.readString(in),
-          Encoding.readString(in),
-          Encoding.readString(in));
+          FrameEncoding.readString(in),
+          FrameEncoding.readString(in),
+          FrameEncoding.readString(in),
+          FrameEncoding.readString(in));
     }
   }
 
   /** The replicas of one partition, preferred leader first. At most one is marked as the leader. */
   public record Partition(List<Replica> replicas) {
     private static void write(ByteBuf out, Partition partition) {
-      Encoding.writeList(out, partition.replicas, Replica::write);
+      FrameEncoding.writeList(out, partition.replicas, Replica::write);
     }
 
     private static Partition read(ByteBuf in) {
-      return new Partition(Encoding.readList(in, Replica::read));
+      return new Partition(FrameEncoding.readList(in, Replica::read));
     }
   }
 
@@ -92,18 +92,18 @@ public record Topology(
   @Override
   public void writeBody(ByteBuf out) {
     out.writeLongLE(clusterId);
-    Encoding.writeList(out, siteNames, Encoding::writeString);
+    FrameEncoding.writeList(out, siteNames, FrameEncoding::writeString);
     out.writeByte(site);
-    Encoding.writeList(out, nodes, Node::write);
-    Encoding.writeList(out, partitions, Partition::write);
+    FrameEncoding.writeList(out, nodes, Node::write);
+    FrameEncoding.writeList(out, partitions, Partition::write);
   }
 
   static Topology read(ByteBuf in) {
     return new Topology(
         in.readLongLE(),
-        Encoding.readList(in, Encoding::readString),
+        FrameEncoding.readList(in, FrameEncoding::readString),
         in.readUnsignedByte(),
-        Encoding.readList(in, Node::read),
-        Encoding.readList(in, Partition::read));
+        FrameEncoding.readList(in, Node::read),
+        FrameEncoding.readList(in, Partition::read));
   }
 }

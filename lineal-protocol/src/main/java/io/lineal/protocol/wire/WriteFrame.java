@@ -14,7 +14,7 @@ public record WriteFrame(WriteRequest request) implements Frame {
   public static boolean isOversized(ByteBuf in) {
     int start = in.readerIndex();
     return in.getUnsignedIntLE(start) > Frames.MAX_REQUEST_LENGTH
-        && in.getByte(start + Integer.BYTES) == Encoding.getCode(FrameType.WRITE);
+        && in.getByte(start + Integer.BYTES) == FrameEncoding.getCode(FrameType.WRITE);
   }
 
   @Override
@@ -30,13 +30,14 @@ public record WriteFrame(WriteRequest request) implements Frame {
         .writeLongLE(request.writeId())
         .writeLongLE(request.condition())
         .writeByte(
-            Encoding.getCode(request.operation()) | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
+            FrameEncoding.getCode(request.operation())
+                | (hasExpiry ? ExpiryChange.OPERATION_FLAG : 0))
         .writeByte(request.siteCount())
         .writeByte(request.masterSite());
     if (hasExpiry) {
       out.writeLongLE(request.expiry().encode());
     }
-    Encoding.writeShortBytes(out, request.key().getBytes());
+    FrameEncoding.writeShortBytes(out, request.key().getBytes());
     out.writeBytes(request.fields());
   }
 
@@ -47,15 +48,16 @@ public record WriteFrame(WriteRequest request) implements Frame {
     long condition = in.readLongLE();
     int operationCode = in.readUnsignedByte();
     Operation operation =
-        Encoding.decodeEnum(operationCode & ~ExpiryChange.OPERATION_FLAG, OPERATIONS, "operation");
+        FrameEncoding.decodeEnum(
+            operationCode & ~ExpiryChange.OPERATION_FLAG, OPERATIONS, "operation");
     int siteCount = in.readByte();
     int masterSite = in.readByte();
     ExpiryChange expiry =
         (operationCode & ExpiryChange.OPERATION_FLAG) == 0
             ? ExpiryChange.DEFAULT
             : ExpiryChange.decode(in.readLongLE());
-    Key key = Key.wrap(Encoding.readShortBytes(in));
-    byte[] fields = Encoding.readRemainingBytes(in);
+    Key key = Key.wrap(FrameEncoding.readShortBytes(in));
+    byte[] fields = FrameEncoding.readRemainingBytes(in);
     return new WriteFrame(
         new WriteRequest(
             requestId,

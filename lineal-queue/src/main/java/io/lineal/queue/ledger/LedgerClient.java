@@ -1,10 +1,10 @@
 package io.lineal.queue.ledger;
 
 import io.lineal.queue.journal.EntryAddress;
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.Message.Read;
-import io.lineal.queue.ledger.Message.Reply;
-import io.lineal.queue.ledger.Message.Welcome;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ public final class LedgerClient {
   private final Function<String, Hello> createHello;
   private final Supplier<Collection<String>> memberIds;
   private final Map<String, NodeLink> links = new LinkedHashMap<>();
-  private final Map<Long, Operation> operations = new LinkedHashMap<>();
+  private final Map<Long, LedgerOperation> operations = new LinkedHashMap<>();
   private final NodeLink.Listener linkListener = new LinkListener();
   private volatile Set<String> reachableNodeIds = Set.of();
   private long lastOperationId;
@@ -73,7 +73,7 @@ public final class LedgerClient {
   /** Reads at least one entry. The caller knows that {@code maxCount} entries are committed. */
   public CompletableFuture<List<StoredEntry>> readEntries(
       EntryAddress first, List<String> ensemble, int maxCount, int maxBytes) {
-    Operation.Context context = createContext(ensemble);
+    LedgerOperation.Context context = createContext(ensemble);
     Read request = new Read(context.id(), first, maxCount, maxBytes, false);
     LedgerRead read = register(new LedgerRead(context, request, network));
     read.askNextMember();
@@ -94,16 +94,16 @@ public final class LedgerClient {
     links.values().forEach(link -> link.close("the queue client is closed"));
   }
 
-  private Operation.Context createContext(List<String> ensemble) {
+  private LedgerOperation.Context createContext(List<String> ensemble) {
     if (Set.copyOf(ensemble).size() != ensemble.size()) {
       throw new IllegalArgumentException("the ensemble " + ensemble + " names a node twice");
     }
     long id = ++lastOperationId;
-    return new Operation.Context(
+    return new LedgerOperation.Context(
         id, ensemble.stream().map(this::getLink).toList(), () -> operations.remove(id));
   }
 
-  private <T extends Operation> T register(T operation) {
+  private <T extends LedgerOperation> T register(T operation) {
     operations.put(operation.context.id(), operation);
     return operation;
   }
@@ -127,7 +127,7 @@ public final class LedgerClient {
     network.schedule(Ticks.INTERVAL, this::runTick);
     updateLinks();
     List.copyOf(links.values()).forEach(NodeLink::handleTick);
-    forEachOperation(Operation::handleTick);
+    forEachOperation(LedgerOperation::handleTick);
     publishReachableNodes();
   }
 
@@ -143,8 +143,8 @@ public final class LedgerClient {
   }
 
   /** {@code action} may start and finish operations. */
-  private void forEachOperation(Consumer<Operation> action) {
-    for (Operation operation : List.copyOf(operations.values())) {
+  private void forEachOperation(Consumer<LedgerOperation> action) {
+    for (LedgerOperation operation : List.copyOf(operations.values())) {
       if (operations.containsKey(operation.context.id())) {
         action.accept(operation);
       }
@@ -189,7 +189,7 @@ public final class LedgerClient {
 
     @Override
     public void handleReply(NodeLink link, Reply reply) {
-      Operation operation = operations.get(reply.operationId());
+      LedgerOperation operation = operations.get(reply.operationId());
       int member = operation == null ? -1 : operation.context.links().indexOf(link);
       if (operation != null && member >= 0) {
         operation.handleReply(member, reply);

@@ -1,9 +1,9 @@
 package io.lineal.queue.ledger;
 
-import io.lineal.queue.ledger.Message.Entries;
-import io.lineal.queue.ledger.Message.Failure;
-import io.lineal.queue.ledger.Message.Read;
-import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Entries;
+import io.lineal.queue.ledger.LedgerMessage.Failure;
+import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
 import java.time.Duration;
 import java.util.List;
 

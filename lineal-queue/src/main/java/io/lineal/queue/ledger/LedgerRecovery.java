@@ -1,15 +1,15 @@
 package io.lineal.queue.ledger;
 
 import io.lineal.queue.journal.EntryAddress;
-import io.lineal.queue.ledger.Message.Add;
-import io.lineal.queue.ledger.Message.AddResult;
-import io.lineal.queue.ledger.Message.AddStatus;
-import io.lineal.queue.ledger.Message.Entries;
-import io.lineal.queue.ledger.Message.Failure;
-import io.lineal.queue.ledger.Message.Fence;
-import io.lineal.queue.ledger.Message.Fenced;
-import io.lineal.queue.ledger.Message.Read;
-import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Add;
+import io.lineal.queue.ledger.LedgerMessage.AddResult;
+import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.Entries;
+import io.lineal.queue.ledger.LedgerMessage.Failure;
+import io.lineal.queue.ledger.LedgerMessage.Fence;
+import io.lineal.queue.ledger.LedgerMessage.Fenced;
+import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -4,19 +4,19 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.EntryStore;
-import io.lineal.queue.ledger.Message.Add;
-import io.lineal.queue.ledger.Message.AddResult;
-import io.lineal.queue.ledger.Message.AddStatus;
-import io.lineal.queue.ledger.Message.Entries;
-import io.lineal.queue.ledger.Message.Failure;
-import io.lineal.queue.ledger.Message.Fence;
-import io.lineal.queue.ledger.Message.Fenced;
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.Message.Ping;
-import io.lineal.queue.ledger.Message.Read;
-import io.lineal.queue.ledger.Message.Reply;
-import io.lineal.queue.ledger.Message.Tail;
-import io.lineal.queue.ledger.Message.TailRequest;
+import io.lineal.queue.ledger.LedgerMessage.Add;
+import io.lineal.queue.ledger.LedgerMessage.AddResult;
+import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.Entries;
+import io.lineal.queue.ledger.LedgerMessage.Failure;
+import io.lineal.queue.ledger.LedgerMessage.Fence;
+import io.lineal.queue.ledger.LedgerMessage.Fenced;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Ping;
+import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Tail;
+import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class LedgerSession {
   private final EntryStore store;
   private final Executor readExecutor;
   private final Executor recoveryExecutor;
-  private final Consumer<Message> output;
+  private final Consumer<LedgerMessage> output;
   private boolean verified;
 
   /**
@@ -59,7 +59,7 @@ public final class LedgerSession {
       EntryStore store,
       Executor readExecutor,
       Executor recoveryExecutor,
-      Consumer<Message> output) {
+      Consumer<LedgerMessage> output) {
     this.identity = identity;
     this.diskIds = diskIds;
     this.announcedDiskIds = diskIds.get();
@@ -74,7 +74,7 @@ public final class LedgerSession {
    *
    * @throws IOException if the caller must close the connection
    */
-  public void handleMessage(Message message) throws IOException {
+  public void handleMessage(LedgerMessage message) throws IOException {
     switch (message) {
       case Hello hello -> verifyHello(hello);
       case Ping ping when verified -> output.accept(ping);
@@ -112,7 +112,7 @@ public final class LedgerSession {
 
   /** A client that expects another node gets the answer too, so that it can log what it found. */
   private void verifyHello(Hello expected) throws IOException {
-    output.accept(new Message.Welcome(identity, announcedDiskIds));
+    output.accept(new LedgerMessage.Welcome(identity, announcedDiskIds));
     verified = expected.equals(identity);
     if (!verified) {
       throw new IOException("the client expects " + expected + ", but this is " + identity);

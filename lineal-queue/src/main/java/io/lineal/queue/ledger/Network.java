@@ -14,7 +14,7 @@ public interface Network {
 
   interface Connection {
     /** Called only after {@link Listener#handleOpened}. */
-    void send(Message message);
+    void send(LedgerMessage message);
 
     /** Reports that the address of this connection has led to the expected node. */
     void confirmIdentity();
@@ -32,6 +32,6 @@ public interface Network {
     /** Bytes have arrived, which may be only a part of a message. */
     void handleInput();
 
-    void handleMessage(Message message);
+    void handleMessage(LedgerMessage message);
   }
 }

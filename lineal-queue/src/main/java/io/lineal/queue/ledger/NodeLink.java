@@ -2,10 +2,10 @@ package io.lineal.queue.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.Message.Ping;
-import io.lineal.queue.ledger.Message.Reply;
-import io.lineal.queue.ledger.Message.Welcome;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Ping;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +76,7 @@ final class NodeLink implements Network.Listener {
   }
 
   /** Returns false, and sends nothing, unless the link is verified. */
-  boolean trySend(Message request) {
+  boolean trySend(LedgerMessage request) {
     if (isVerified()) {
       requireNonNull(connection).send(request);
     }
@@ -134,7 +134,7 @@ final class NodeLink implements Network.Listener {
   }
 
   @Override
-  public void handleMessage(Message message) {
+  public void handleMessage(LedgerMessage message) {
     if (isVerified()) {
       if (message instanceof Reply reply) {
         listener.handleReply(this, reply);

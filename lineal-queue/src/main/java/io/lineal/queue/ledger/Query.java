@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** An operation that ends with one result, or fails after a timeout. */
-abstract class Query<T> extends Operation {
+abstract class Query<T> extends LedgerOperation {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   final CompletableFuture<T> result = new CompletableFuture<>();

@@ -1,10 +1,10 @@
 package io.lineal.queue.ledger;
 
 import io.lineal.queue.journal.EntryAddress;
-import io.lineal.queue.ledger.Message.Add;
-import io.lineal.queue.ledger.Message.AddResult;
-import io.lineal.queue.ledger.Message.AddStatus;
-import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Add;
+import io.lineal.queue.ledger.LedgerMessage.AddResult;
+import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Appends to one ledger. An entry commits once it and all earlier ones are on a majority. */
-public final class QuorumWriter extends Operation {
+public final class QuorumWriter extends LedgerOperation {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   public interface Listener {

@@ -1,9 +1,9 @@
 package io.lineal.queue.ledger;
 
 import io.lineal.queue.journal.EntryAddress;
-import io.lineal.queue.ledger.Message.Reply;
-import io.lineal.queue.ledger.Message.Tail;
-import io.lineal.queue.ledger.Message.TailRequest;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Tail;
+import io.lineal.queue.ledger.LedgerMessage.TailRequest;
 
 /** Finds the last entry that a majority has of a log, without a fence. It may be uncommitted. */
 final class TailProbe extends Query<EntryAddress> {

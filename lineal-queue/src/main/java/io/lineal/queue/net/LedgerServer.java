@@ -1,10 +1,10 @@
 package io.lineal.queue.net;
 
 import io.lineal.queue.journal.LedgerStore;
+import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.LedgerSession;
-import io.lineal.queue.ledger.Message;
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.MessageCodec;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -40,7 +40,7 @@ public final class LedgerServer implements Closeable {
       new WriteBufferWaterMark(1 << 20, 2 << 20);
 
   /** Above what the two read queues of a connection can leave unsent. */
-  private static final long MAX_UNSENT_BYTES = 3L * MessageCodec.MAX_FRAME_BYTES;
+  private static final long MAX_UNSENT_BYTES = 3L * LedgerMessageCodec.MAX_FRAME_BYTES;
 
   private final EventLoop loop = Channels.createLoop("ledger-io");
   private final ExecutorService readPool = createPool("ledger-read-");
@@ -54,8 +54,8 @@ public final class LedgerServer implements Closeable {
   /**
    * Listens on {@code address}.
    *
-   * @param identity gives null while the queue has no incarnation, and then no client is served
-   * @param diskIds gives the {@link Message.Welcome#diskIds}
+   * @param identity gives null while the queue has no ID, and then no client is served
+   * @param diskIds gives the {@link LedgerMessage.Welcome#diskIds}
    * @param tls null for plaintext
    */
   public LedgerServer(
@@ -142,7 +142,7 @@ public final class LedgerServer implements Closeable {
     recoveryPool.shutdown();
   }
 
-  private final class SessionHandler extends SimpleChannelInboundHandler<Message> {
+  private final class SessionHandler extends SimpleChannelInboundHandler<LedgerMessage> {
     private final Channel channel;
     private final ReadQueue reads;
     private final ReadQueue recoveryReads;
@@ -156,22 +156,23 @@ public final class LedgerServer implements Closeable {
           new LedgerSession(ownIdentity, diskIds, store, reads, recoveryReads, this::sendMessage);
     }
 
-    private void sendMessage(Message message) {
+    private void sendMessage(LedgerMessage message) {
       if (channel.isActive()
           && session.isWelcomeCurrent()
           && channel.bytesBeforeWritable() <= MAX_UNSENT_BYTES) {
         var _ =
             channel.writeAndFlush(
-                MessageCodec.encode(message, channel.alloc()), channel.voidPromise());
+                LedgerMessageCodec.encode(message, channel.alloc()), channel.voidPromise());
       } else {
         var _ = channel.close();
       }
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Message message) throws IOException {
+    protected void channelRead0(ChannelHandlerContext context, LedgerMessage message)
+        throws IOException {
       session.handleMessage(message);
-      if (message instanceof Message.Add) {
+      if (message instanceof LedgerMessage.Add) {
         scheduleSync();
       }
     }

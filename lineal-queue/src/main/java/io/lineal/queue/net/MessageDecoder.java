@@ -1,14 +1,14 @@
 package io.lineal.queue.net;
 
-import io.lineal.queue.ledger.Message;
-import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
 
-/** Decodes the input of one connection into {@link Message}s. */
+/** Decodes the input of one connection into {@link LedgerMessage}s. */
 final class MessageDecoder extends ByteToMessageDecoder {
   /** Another program at this address must not make the connection buffer megabytes. */
   private static final int MAX_HELLO_BYTES = 4096;
@@ -39,8 +39,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
       throw new IOException("frame length " + length + " is outside 1.." + maxFrameBytes);
     }
     if (in.readableBytes() - Integer.BYTES >= length) {
-      messages.add(MessageCodec.decode(in.skipBytes(Integer.BYTES).readSlice(length)));
-      maxFrameBytes = MessageCodec.MAX_FRAME_BYTES;
+      messages.add(LedgerMessageCodec.decode(in.skipBytes(Integer.BYTES).readSlice(length)));
+      maxFrameBytes = LedgerMessageCodec.MAX_FRAME_BYTES;
     }
   }
 }

@@ -6,8 +6,8 @@ import io.lineal.config.Address;
 import io.lineal.net.Dialer;
 import io.lineal.net.HostPort;
 import io.lineal.net.HostResolver;
-import io.lineal.queue.ledger.Message;
-import io.lineal.queue.ledger.MessageCodec;
+import io.lineal.queue.ledger.LedgerMessage;
+import io.lineal.queue.ledger.LedgerMessageCodec;
 import io.lineal.queue.ledger.Network;
 import io.lineal.security.NodeTls;
 import io.netty.bootstrap.Bootstrap;
@@ -80,7 +80,7 @@ public final class SocketNetwork implements Network {
                 });
   }
 
-  private final class SocketConnection extends SimpleChannelInboundHandler<Message>
+  private final class SocketConnection extends SimpleChannelInboundHandler<LedgerMessage>
       implements Connection {
     private final Target target;
     private final Listener listener;
@@ -140,7 +140,7 @@ public final class SocketNetwork implements Network {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, Message message) {
+    protected void channelRead0(ChannelHandlerContext context, LedgerMessage message) {
       if (!closed) {
         listener.handleMessage(message);
       }
@@ -173,11 +173,11 @@ public final class SocketNetwork implements Network {
     }
 
     @Override
-    public void send(Message message) {
+    public void send(LedgerMessage message) {
       Channel connected = requireNonNull(channel);
       var _ =
           connected.writeAndFlush(
-              MessageCodec.encode(message, connected.alloc()), connected.voidPromise());
+              LedgerMessageCodec.encode(message, connected.alloc()), connected.voidPromise());
     }
 
     @Override

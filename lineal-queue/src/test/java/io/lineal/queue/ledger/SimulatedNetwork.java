@@ -2,8 +2,8 @@ package io.lineal.queue.ledger;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.Message.Read;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Read;
 import io.lineal.queue.ledger.Simulation.Bug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -90,7 +90,7 @@ final class SimulatedNetwork implements Network {
     }
 
     @Override
-    public void send(Message message) {
+    public void send(LedgerMessage message) {
       if (simulation.bug == Bug.RECOVERY_READ_DOES_NOT_FENCE && message instanceof Read read) {
         transmitMessage(
             new Read(read.operationId(), read.first(), read.maxCount(), read.maxBytes(), false),
@@ -101,7 +101,7 @@ final class SimulatedNetwork implements Network {
     }
 
     /** A request can arrive after the client has closed the connection. */
-    private void handleRequest(Message request) {
+    private void handleRequest(LedgerMessage request) {
       if (node.processNumber != processNumber) {
         if (!node.silentWhenDown) {
           reportClosed(simulation.drawLatency());
@@ -115,7 +115,7 @@ final class SimulatedNetwork implements Network {
       }
     }
 
-    private void sendReply(Message reply) {
+    private void sendReply(LedgerMessage reply) {
       if (!session.isWelcomeCurrent()) {
         reportClosed(simulation.drawLatency());
         return;
@@ -130,7 +130,7 @@ final class SimulatedNetwork implements Network {
           });
     }
 
-    private void transmitMessage(Message message, Consumer<Message> receiver) {
+    private void transmitMessage(LedgerMessage message, Consumer<LedgerMessage> receiver) {
       if (simulation.drawFault() && simulation.random.nextInt(4) == 0) {
         reportClosed(simulation.drawLatency());
       }
@@ -140,10 +140,10 @@ final class SimulatedNetwork implements Network {
       }
     }
 
-    private static Message copyMessage(Message message) {
-      ByteBuf frame = MessageCodec.encode(message, ALLOCATOR);
+    private static LedgerMessage copyMessage(LedgerMessage message) {
+      ByteBuf frame = LedgerMessageCodec.encode(message, ALLOCATOR);
       try {
-        return MessageCodec.decode(frame.skipBytes(Integer.BYTES));
+        return LedgerMessageCodec.decode(frame.skipBytes(Integer.BYTES));
       } catch (IOException e) {
         throw new IllegalStateException(e);
       } finally {

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class Handshake extends FramedConnection {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final Listener.Acceptor acceptor;
+  private final NativeListener.Acceptor acceptor;
   private long remainingTicks = TIMEOUT.dividedBy(TICK);
 
-  Handshake(Shard shard, Listener.Acceptor acceptor) {
+  Handshake(Shard shard, NativeListener.Acceptor acceptor) {
     super(shard, TIMEOUT);
     this.acceptor = acceptor;
   }

@@ -71,8 +71,8 @@ public final class PeerNetwork {
   }
 
   /** Must precede this node's first message. */
-  public void setQueueIncarnation(UUID incarnation) {
-    queueId = incarnation.getLeastSignificantBits() | 1;
+  public void setQueueId(UUID id) {
+    queueId = id.getLeastSignificantBits() | 1;
   }
 
   /**
@@ -164,13 +164,15 @@ public final class PeerNetwork {
     }
   }
 
-  /** N5: refuses a greeting from another cluster, or from another incarnation of this site. */
+  /**
+   * N5: refuses a greeting from another cluster, or from a node of this site with another queue ID.
+   */
   void checkIds(Greeting greeting) {
     if (areDifferent(greeting.clusterId(), receiver.getClusterId())) {
       throw new MalformedFrameException("the peer belongs to another cluster of the same name");
     }
     if (greeting.site() == identity.site() && areDifferent(greeting.queueId(), queueId)) {
-      throw new MalformedFrameException("the peer belongs to another incarnation of this site");
+      throw new MalformedFrameException("the peer uses another queue of this site");
     }
   }
 

@@ -10,15 +10,18 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The load of each node under a set of assignments, as if their moves had ended. A replica costs
- * its partition's size, and a leader also its traffic. Both are scaled so that the mean node has 1.
+ * The load of each node under a set of assignments, as if their relocations had ended. A replica
+ * costs its partition's size, and a leader also its traffic. Both are scaled so that the mean node
+ * has 1.
  */
 final class LoadModel {
-  // Added to every partition, so that differences which cost a node little move nothing.
+  // Added to every partition, so that differences which cost a node little relocate nothing.
   private static final double BASE_BYTES = 256 * Units.MIB;
   private static final double BASE_REQUESTS_PER_SECOND = 50_000;
 
-  /** The difference that a move must leave between its nodes; it keeps noise from undoing it. */
+  /**
+   * The difference that a relocation must leave between its nodes; it keeps noise from undoing it.
+   */
   private static final double MARGIN = 0.1;
 
   /** The margin at a stable site, whose requests must not pause for a small or brief gain. */
@@ -73,12 +76,14 @@ final class LoadModel {
     }
   }
 
-  /** Returns what moving a replica gains; positive only if the sum of the squared loads falls. */
+  /**
+   * Returns what relocating a replica gains; positive only if the sum of the squared loads falls.
+   */
   double computeSizeGain(int partition, int source, int target) {
     return computeGain(sizeByNode, sizes[partition], source, target);
   }
 
-  /** Like {@link #computeSizeGain}, for moving the leadership. */
+  /** Like {@link #computeSizeGain}, for handing over the leadership. */
   double computeTrafficGain(int partition, int source, int target) {
     return computeGain(trafficByNode, traffic[partition], source, target);
   }

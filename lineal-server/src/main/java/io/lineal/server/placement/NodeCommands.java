@@ -170,7 +170,7 @@ public final class NodeCommands {
     return new MembershipReport(
         config.getSite(site).name(),
         storage.stable(),
-        (int) storage.partitions().stream().filter(Assignment::isMoving).count(),
+        (int) storage.partitions().stream().filter(Assignment::isRelocating).count(),
         storage.nodes().stream().map(node -> describeStorageNode(node, storage, current)).toList(),
         logs.stable(),
         logs.members().stream()

@@ -3,7 +3,7 @@ package io.lineal.server.placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
-import io.lineal.queue.Encoding;
+import io.lineal.queue.MetadataEncoding;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -27,7 +27,8 @@ public sealed interface NodeMessage {
 
   default PeerFrame toFrame() {
     try {
-      return new PeerFrame(PeerFrame.NODE, Encoding.encode(VERSION, this, NodeMessage::write));
+      return new PeerFrame(
+          PeerFrame.NODE, MetadataEncoding.encode(VERSION, this, NodeMessage::write));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -35,7 +36,7 @@ public sealed interface NodeMessage {
 
   static NodeMessage decode(byte[] bytes) {
     try {
-      return Encoding.decode(VERSION, bytes, NodeMessage::read);
+      return MetadataEncoding.decode(VERSION, bytes, NodeMessage::read);
     } catch (IOException | IllegalArgumentException e) {
       throw new MalformedFrameException("a node message is invalid: " + e);
     }
@@ -45,11 +46,11 @@ public sealed interface NodeMessage {
     switch (message) {
       case Announcement announcement -> {
         output.writeByte(0);
-        Encoding.writeList(output, announcement.states(), ReplicaState::write);
+        MetadataEncoding.writeList(output, announcement.states(), ReplicaState::write);
       }
       case Loads loads -> {
         output.writeByte(1);
-        Encoding.writeList(output, loads.loads(), PartitionLoad::write);
+        MetadataEncoding.writeList(output, loads.loads(), PartitionLoad::write);
       }
       case RemotePlacement remote -> {
         output.writeByte(2);
@@ -61,8 +62,8 @@ public sealed interface NodeMessage {
   private static NodeMessage read(DataInput input) throws IOException {
     int type = input.readByte();
     return switch (type) {
-      case 0 -> new Announcement(Encoding.readList(input, ReplicaState::read));
-      case 1 -> new Loads(Encoding.readList(input, PartitionLoad::read));
+      case 0 -> new Announcement(MetadataEncoding.readList(input, ReplicaState::read));
+      case 1 -> new Loads(MetadataEncoding.readList(input, PartitionLoad::read));
       case 2 -> new RemotePlacement(PlacementFormat.SITE.decoder().read(input));
       default -> throw new IOException("type " + type + " is unknown");
     };

@@ -5,7 +5,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
-import io.lineal.queue.Encoding;
+import io.lineal.queue.MetadataEncoding;
 import io.lineal.queue.SharedValue;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -31,17 +31,18 @@ public final class PlacementFormat {
     return new SharedValue.Format<>(
         VERSION,
         (output, placement) -> {
-          Encoding.writeList(output, placement.siteNames(), DataOutput::writeUTF);
-          Encoding.writeList(output, placement.listSites(), PlacementFormat::writeSite);
+          MetadataEncoding.writeList(output, placement.siteNames(), DataOutput::writeUTF);
+          MetadataEncoding.writeList(output, placement.listSites(), PlacementFormat::writeSite);
         },
         input ->
             new Placement(
-                Encoding.readList(input, DataInput::readUTF),
-                Encoding.readList(input, PlacementFormat::readSite)),
+                MetadataEncoding.readList(input, DataInput::readUTF),
+                MetadataEncoding.readList(input, PlacementFormat::readSite)),
         Map.of(
             VERSION_WITHOUT_SITE_NAMES,
             input -> {
-              List<SitePlacement> sites = Encoding.readList(input, PlacementFormat::readSite);
+              List<SitePlacement> sites =
+                  MetadataEncoding.readList(input, PlacementFormat::readSite);
               return new Placement(
                   sites.stream().map(site -> config.getSite(site.site()).name()).toList(), sites);
             }));
@@ -50,9 +51,9 @@ public final class PlacementFormat {
   private static void writeSite(DataOutput output, SitePlacement site) throws IOException {
     output.writeByte(site.site());
     output.writeLong(site.version());
-    Encoding.writeList(output, site.nodes(), PlacementFormat::writeNode);
-    Encoding.writeList(output, site.drainingNodes(), DataOutput::writeInt);
-    Encoding.writeList(output, site.partitions(), PlacementFormat::writeAssignment);
+    MetadataEncoding.writeList(output, site.nodes(), PlacementFormat::writeNode);
+    MetadataEncoding.writeList(output, site.drainingNodes(), DataOutput::writeInt);
+    MetadataEncoding.writeList(output, site.partitions(), PlacementFormat::writeAssignment);
     output.writeBoolean(site.stable());
   }
 
@@ -61,9 +62,9 @@ public final class PlacementFormat {
     return new SitePlacement(
         site,
         input.readLong(),
-        Encoding.readList(input, in -> readNode(in, site)),
-        Set.copyOf(Encoding.readList(input, DataInput::readInt)),
-        Encoding.readList(input, PlacementFormat::readAssignment),
+        MetadataEncoding.readList(input, in -> readNode(in, site)),
+        Set.copyOf(MetadataEncoding.readList(input, DataInput::readInt)),
+        MetadataEncoding.readList(input, PlacementFormat::readAssignment),
         input.readBoolean());
   }
 
@@ -92,7 +93,7 @@ public final class PlacementFormat {
   }
 
   private static void writeAssignment(DataOutput output, Assignment assignment) throws IOException {
-    Encoding.writeList(
+    MetadataEncoding.writeList(
         output,
         assignment.replicas(),
         (out, replica) -> {
@@ -105,7 +106,7 @@ public final class PlacementFormat {
 
   private static Assignment readAssignment(DataInput input) throws IOException {
     return new Assignment(
-        Encoding.readList(
+        MetadataEncoding.readList(
             input, in -> new Assignment.Replica(in.readInt(), in.readUnsignedShort())),
         input.readInt(),
         input.readInt());

@@ -17,9 +17,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Computes the next placement of a site. Moves that restore redundancy, end a drain or separate
- * replicas come first; the others even out {@link LoadModel}. A node is the source or the target of
- * at most one copy at a time. Each instance is used once.
+ * Computes the next placement of a site. Relocations that restore redundancy, end a drain or
+ * separate replicas come first; the others even out {@link LoadModel}. A node is the source or the
+ * target of at most one copy at a time. Each instance is used once.
  */
 final class Rebalancer {
   /** {@code gain} decides whether a step is taken; {@code spreadGain} only which is first. */
@@ -32,7 +32,7 @@ final class Rebalancer {
   private final SitePlacement site;
   private final SiteHealth health;
   private final Map<Integer, PartitionLoad> loads;
-  private final MoveProgress progress;
+  private final RelocationProgress progress;
   private final List<Assignment> assignments;
   private final Map<Integer, String> hostByNode;
   private final List<Integer> targets;
@@ -47,7 +47,7 @@ final class Rebalancer {
     this.site = site;
     this.health = health;
     this.loads = loads;
-    progress = new MoveProgress(health);
+    progress = new RelocationProgress(health);
     assignments = new ArrayList<>(site.partitions());
     hostByNode =
         site.nodes().stream()
@@ -69,7 +69,7 @@ final class Rebalancer {
         .forEach(
             partition ->
                 assignments.set(
-                    partition, progress.advanceMove(partition, assignments.get(partition))));
+                    partition, progress.advanceRelocation(partition, assignments.get(partition))));
     boolean isRepaired = true;
     for (int partition = 0; partition < assignments.size(); partition++) {
       isRepaired &= !repairPartition(partition);
@@ -83,12 +83,14 @@ final class Rebalancer {
         assignments, isUnchanged && (site.stable() || (mayBalance && isSettled())));
   }
 
-  /** Starts the move that {@code partition} needs, if it can. Returns true if it needs one. */
+  /**
+   * Starts the relocation that {@code partition} needs, if it can. Returns true if it needs one.
+   */
   private boolean repairPartition(int partition) {
     Assignment assignment = assignments.get(partition);
     List<Integer> nodes = assignment.listFinalNodes();
     int source = findMisplacedNode(nodes);
-    if (assignment.isMoving()
+    if (assignment.isRelocating()
         || (source == Assignment.NONE && nodes.size() == config.replicaCount())) {
       return false;
     }
@@ -98,10 +100,10 @@ final class Rebalancer {
           assignment.withLeavingNode(source == Assignment.NONE ? nodes.getLast() : source));
       return true;
     }
-    Optional<Step> move = streamMoves(createModel(), partition, source).max(BY_GAIN);
-    move.filter(step -> canCopy(step, findCopyingNodes())).ifPresent(this::startMove);
+    Optional<Step> relocation = streamRelocations(createModel(), partition, source).max(BY_GAIN);
+    relocation.filter(step -> canCopy(step, findCopyingNodes())).ifPresent(this::startRelocation);
     // A failed node that nothing can replace does not hold up the other work.
-    return move.isPresent() || site.drainingNodes().contains(source);
+    return relocation.isPresent() || site.drainingNodes().contains(source);
   }
 
   private int findMisplacedNode(List<Integer> nodes) {
@@ -123,7 +125,7 @@ final class Rebalancer {
         assignments.set(best.partition(), assignment.withPreferredLeader(best.target()));
         return;
       }
-      startMove(best);
+      startRelocation(best);
     }
   }
 
@@ -133,14 +135,14 @@ final class Rebalancer {
     return streamPartitions()
         .filter(
             partition ->
-                !assignments.get(partition).isMoving()
+                !assignments.get(partition).isRelocating()
                     && health.areReadable(assignments.get(partition).listNodes(), partition))
         .flatMap(
             partition ->
                 Stream.concat(
                     streamHandovers(model, partition),
                     assignments.get(partition).listNodes().stream()
-                        .flatMap(source -> streamMoves(model, partition, source))
+                        .flatMap(source -> streamRelocations(model, partition, source))
                         .filter(step -> step.gain() > 0 && canCopy(step, copyingNodes))))
         .filter(step -> step.gain() > 0)
         .max(BY_GAIN);
@@ -163,7 +165,7 @@ final class Rebalancer {
                     model.computeSpreadGain(nodes, List.of(target, leader))));
   }
 
-  private Stream<Step> streamMoves(LoadModel model, int partition, int source) {
+  private Stream<Step> streamRelocations(LoadModel model, int partition, int source) {
     List<Integer> nodes = assignments.get(partition).listNodes();
     List<Integer> staying = nodes.stream().filter(node -> node != source).toList();
     boolean isLeader = nodes.getFirst() == source;
@@ -199,12 +201,12 @@ final class Rebalancer {
         .collect(Collectors.toSet());
   }
 
-  private void startMove(Step step) {
+  private void startRelocation(Step step) {
     Assignment assignment = assignments.get(step.partition());
     boolean isLeader = assignment.listNodes().getFirst() == step.source();
     assignments.set(
         step.partition(),
-        assignment.startMove(
+        assignment.startRelocation(
             step.source(),
             new Assignment.Replica(step.target(), selectThread(step.target(), isLeader))));
   }
@@ -243,7 +245,7 @@ final class Rebalancer {
               Assignment assignment = assignments.get(partition);
               List<Integer> live =
                   assignment.listNodes().stream().filter(targets::contains).toList();
-              return !assignment.isMoving()
+              return !assignment.isRelocating()
                   && health.areReadable(live, partition)
                   && live.indexOf(health.findLeader(partition)) == 0;
             });

@@ -34,7 +34,7 @@ public final class DataDirectory implements AutoCloseable {
   /** The names by site ID when the directory was created. */
   private static final String SITES = "sites";
 
-  private static final String QUEUE_INCARNATION = "queue_incarnation";
+  private static final String QUEUE_ID = "queue_incarnation";
 
   private final Path root;
   private final FileChannel lockFile;
@@ -72,18 +72,15 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("store");
   }
 
-  /**
-   * Returns the incarnation of the queue whose log the stores reflect, or null before the first
-   * contact.
-   */
-  public @Nullable UUID getQueueIncarnation() {
-    String text = identity.getProperty(QUEUE_INCARNATION);
+  /** Returns the ID of the queue whose log the stores reflect, or null before the first contact. */
+  public @Nullable UUID getQueueId() {
+    String text = identity.getProperty(QUEUE_ID);
     return text == null ? null : UUID.fromString(text);
   }
 
-  public void saveQueueIncarnation(UUID incarnation) throws IOException {
-    if (!incarnation.equals(getQueueIncarnation())) {
-      identity.setProperty(QUEUE_INCARNATION, incarnation.toString());
+  public void saveQueueId(UUID queueId) throws IOException {
+    if (!queueId.equals(getQueueId())) {
+      identity.setProperty(QUEUE_ID, queueId.toString());
       saveIdentity();
     }
   }

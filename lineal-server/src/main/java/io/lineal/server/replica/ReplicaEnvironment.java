@@ -93,7 +93,7 @@ public record ReplicaEnvironment(
         settings.maxLogBytes() / config.partitionCount(),
         settings.feedRetention(),
         Generations.getVersionBase(settings.generation()),
-        queue.getIncarnation().getLeastSignificantBits() | 1);
+        queue.getQueueId().getLeastSignificantBits() | 1);
   }
 
   /** F9: the ID comes first, because a client uses no replica before it knows the ID. */

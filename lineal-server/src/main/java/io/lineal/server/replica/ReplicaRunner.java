@@ -253,7 +253,7 @@ public final class ReplicaRunner {
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::keepLinksOpen);
   }
 
-  /** N2: a move waits for it. */
+  /** N2: a relocation waits for it. */
   private void publishFirstCheckpoint() {
     if (replica.getStatus().checkpointPosition() > 0) {
       publishState();

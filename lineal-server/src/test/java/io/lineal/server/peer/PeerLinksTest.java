@@ -13,7 +13,7 @@ import io.lineal.net.HostResolver;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.TestConfigs;
-import io.lineal.server.net.Listener;
+import io.lineal.server.net.NativeListener;
 import io.lineal.server.net.NodeIdentity;
 import io.lineal.server.net.Shard;
 import java.io.IOException;
@@ -57,7 +57,7 @@ class PeerLinksTest {
 
   @Test
   void messagesSentWhileConnectingArriveInOrder() throws IOException {
-    try (Listener _ = startListener()) {
+    try (NativeListener _ = startListener()) {
       sendNumbers(0, 1000, 100);
       sendNumbers(1000, 1001, Transport.MAX_MESSAGE_BYTES);
       await().until(() -> receivedNumbers.size() == 1001);
@@ -68,7 +68,7 @@ class PeerLinksTest {
 
   @Test
   void messagesBeyondTheSendBufferAreDropped() throws IOException {
-    try (Listener _ = startListener()) {
+    try (NativeListener _ = startListener()) {
       sendNumbers(0, 100, 1 << 20);
       await()
           .until(
@@ -84,7 +84,7 @@ class PeerLinksTest {
   void refusedConnectionReportsTheExitAndItsMessagesAreNotResent() throws IOException {
     sendNumbers(0, 1, 100);
     await().until(() -> exitedNodes.contains(target.id()));
-    try (Listener _ = startListener()) {
+    try (NativeListener _ = startListener()) {
       sendNumbers(1, 2, 100);
       await().until(() -> !receivedNumbers.isEmpty());
     }
@@ -114,16 +114,16 @@ class PeerLinksTest {
   }
 
   @Test
-  void nodeOfAnotherIncarnationOfTheSiteReceivesNothing() throws IOException {
+  void nodeOfAnotherQueueOfTheSiteReceivesNothing() throws IOException {
     PeerNetwork network = createNetwork(1, receiver);
-    network.setQueueIncarnation(new UUID(0, 2));
-    senderNetwork.setQueueIncarnation(new UUID(0, 4));
+    network.setQueueId(new UUID(0, 2));
+    senderNetwork.setQueueId(new UUID(0, 4));
     assertRefused(network);
   }
 
   @Test
   void linkEndsWhenBothNodesHaveLearnedOfDifferentClusters() throws IOException {
-    try (Listener _ = startListener()) {
+    try (NativeListener _ = startListener()) {
       sendNumbers(0, 1, 100);
       await().until(() -> receivedNumbers.size() == 1);
       sender.clusterId = 1;
@@ -138,7 +138,7 @@ class PeerLinksTest {
     sender.targetHost = "node.test";
     targetAddresses.addAll(
         List.of(InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")));
-    try (Listener _ = startListener()) {
+    try (NativeListener _ = startListener()) {
       await()
           .until(
               () -> {
@@ -152,7 +152,7 @@ class PeerLinksTest {
   }
 
   private void assertRefused(PeerNetwork network) throws IOException {
-    try (Listener _ = startListener(network)) {
+    try (NativeListener _ = startListener(network)) {
       sendUntilRefused();
     }
     assertThat(receivedNumbers).isEmpty();
@@ -177,12 +177,12 @@ class PeerLinksTest {
         owner);
   }
 
-  private Listener startListener() throws IOException {
+  private NativeListener startListener() throws IOException {
     return startListener(createNetwork(1, receiver));
   }
 
-  private Listener startListener(PeerNetwork network) throws IOException {
-    return Listener.bind(
+  private NativeListener startListener(PeerNetwork network) throws IOException {
+    return NativeListener.bind(
         target.getNativeAddress(),
         null,
         receiverShard,

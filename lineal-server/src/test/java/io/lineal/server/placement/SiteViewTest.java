@@ -100,7 +100,7 @@ class SiteViewTest {
     SitePlacement site = Placement.createInitial(config).getSite(0).drainNode("site0-storage1", 2);
     SitePlacement moving =
         site.withPartitions(
-            List.of(site.partitions().getFirst().startMove(1, new Assignment.Replica(2, 1))),
+            List.of(site.partitions().getFirst().startRelocation(1, new Assignment.Replica(2, 1))),
             false);
     for (NodeMessage message :
         List.of(

@@ -86,10 +86,10 @@ public final class RocksDbConversion {
 
   private void copyRanges(RocksDbRanges ranges, OfflineStore target)
       throws RocksDBException, IOException {
-    for (Map.Entry<Integer, Long> range : ranges.findGenerations().entrySet()) {
+    for (Map.Entry<Integer, Long> range : ranges.findRangeVersions().entrySet()) {
       if (!isConverted(range.getKey())) {
         LOG.info("Converting range {} of the store in {}", range.getKey(), directory);
-        ranges.copyGeneration(range.getValue(), target);
+        ranges.copyRangeVersion(range.getValue(), target);
         target.flush();
         DurableFiles.write(getMarker(range.getKey()), new byte[0]);
       }

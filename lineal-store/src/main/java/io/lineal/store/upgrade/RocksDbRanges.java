@@ -19,8 +19,9 @@ import org.rocksdb.Slice;
 
 /**
  * The records of a version 1 store. Its slots were divided into up to 16 ranges, and a RocksDB key
- * is a big-endian u64 generation, a u16 slot and the record's key. A generation's low byte names
- * its range, and the rest counts the store's rewrites. Each range's highest generation is current.
+ * is a big-endian u64 range version, a u16 slot and the record's key. A range version's low byte
+ * names its range, and the rest counts the store's rewrites. Each range's highest version is
+ * current.
  */
 final class RocksDbRanges implements AutoCloseable {
   private static final int RANGE_MASK = 0xff;
@@ -41,32 +42,34 @@ final class RocksDbRanges implements AutoCloseable {
     }
   }
 
-  /** Returns the current generation of each range that has records. */
-  SortedMap<Integer, Long> findGenerations() throws RocksDBException {
-    SortedMap<Integer, Long> generations = new TreeMap<>();
+  /** Returns the current version of each range that has records. */
+  SortedMap<Integer, Long> findRangeVersions() throws RocksDBException {
+    SortedMap<Integer, Long> rangeVersions = new TreeMap<>();
     try (RocksIterator iterator = database.newIterator()) {
       for (iterator.seekToFirst(); iterator.isValid(); ) {
-        long generation = ByteBuffer.wrap(iterator.key()).getLong();
-        generations.put((int) (generation & RANGE_MASK), generation);
-        iterator.seek(encodeLowerBound(generation + 1));
+        long rangeVersion = ByteBuffer.wrap(iterator.key()).getLong();
+        rangeVersions.put((int) (rangeVersion & RANGE_MASK), rangeVersion);
+        iterator.seek(encodeLowerBound(rangeVersion + 1));
       }
       iterator.status();
     }
-    return generations;
+    return rangeVersions;
   }
 
   /** RocksDB takes a truncated manifest for an interrupted write, and opens an older state. */
   boolean isBehind(RocksDbState state) throws RocksDBException {
     long rewriteCount =
-        findGenerations().values().stream().mapToLong(Long::longValue).max().orElse(0) >> Byte.SIZE;
+        findRangeVersions().values().stream().mapToLong(Long::longValue).max().orElse(0)
+            >> Byte.SIZE;
     return database.getLatestSequenceNumber() < state.sequenceNumber()
         || rewriteCount < state.rewriteCount();
   }
 
-  void copyGeneration(long generation, OfflineStore target) throws RocksDBException, IOException {
+  void copyRangeVersion(long rangeVersion, OfflineStore target)
+      throws RocksDBException, IOException {
     List<ScanPage.Entry> batch = new ArrayList<>();
     long batchBytes = 0;
-    try (Slice upperBound = new Slice(encodeLowerBound(generation + 1));
+    try (Slice upperBound = new Slice(encodeLowerBound(rangeVersion + 1));
         ReadOptions reading = new ReadOptions();
         RocksIterator iterator =
             database.newIterator(
@@ -74,7 +77,7 @@ final class RocksDbRanges implements AutoCloseable {
                     .setIterateUpperBound(upperBound)
                     .setFillCache(false)
                     .setReadaheadSize(READAHEAD_BYTES))) {
-      for (iterator.seek(encodeLowerBound(generation)); iterator.isValid(); iterator.next()) {
+      for (iterator.seek(encodeLowerBound(rangeVersion)); iterator.isValid(); iterator.next()) {
         byte[] key = iterator.key();
         byte[] record = iterator.value();
         batch.add(
@@ -92,11 +95,11 @@ final class RocksDbRanges implements AutoCloseable {
     target.putAll(batch);
   }
 
-  /** Frees the files that have nothing but {@code generation}. */
-  void deleteFiles(long generation) throws RocksDBException {
+  /** Frees the files that have nothing but {@code rangeVersion}. */
+  void deleteFiles(long rangeVersion) throws RocksDBException {
     database.deleteFilesInRanges(
         database.getDefaultColumnFamily(),
-        List.of(encodeLowerBound(generation), encodeLowerBound(generation + 1)),
+        List.of(encodeLowerBound(rangeVersion), encodeLowerBound(rangeVersion + 1)),
         /* includeEnd= */ false);
   }
 
@@ -106,7 +109,7 @@ final class RocksDbRanges implements AutoCloseable {
     options.close();
   }
 
-  private static byte[] encodeLowerBound(long generation) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(generation).array();
+  private static byte[] encodeLowerBound(long rangeVersion) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(rangeVersion).array();
   }
 }

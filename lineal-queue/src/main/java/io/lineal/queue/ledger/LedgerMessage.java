@@ -9,14 +9,14 @@ import java.util.UUID;
  * What a connection to a queue node carries. A reply names its operation and its entry, so the
  * protocol tolerates replies that are late, repeated or out of order.
  */
-public sealed interface Message {
+public sealed interface LedgerMessage {
   /** The client's first message, which names the queue node that it expects. */
-  record Hello(String clusterName, String siteName, UUID incarnation, String nodeId)
-      implements Message {
+  record Hello(String clusterName, String siteName, UUID queueId, String nodeId)
+      implements LedgerMessage {
     @Override
     public String toString() {
-      return "queue node %s of site %s in cluster %s (incarnation %s)"
-          .formatted(nodeId, siteName, clusterName, incarnation);
+      return "queue node %s of site %s in cluster %s (queue ID %s)"
+          .formatted(nodeId, siteName, clusterName, queueId);
     }
   }
 
@@ -25,7 +25,7 @@ public sealed interface Message {
    *
    * @param diskIds Q5: by node ID, the node's own disk and the latest that it knows of the others
    */
-  record Welcome(Hello identity, Map<String, Long> diskIds) implements Message {
+  record Welcome(Hello identity, Map<String, Long> diskIds) implements LedgerMessage {
     long getDiskId(String nodeId) {
       return diskIds.getOrDefault(nodeId, 0L);
     }
@@ -38,13 +38,13 @@ public sealed interface Message {
   }
 
   /** The node returns it. */
-  record Ping() implements Message {}
+  record Ping() implements LedgerMessage {}
 
   /** Stores an entry. A fence stops it unless {@code isRecovery}. The reply is an AddResult. */
-  record Add(long operationId, StoredEntry entry, boolean isRecovery) implements Message {}
+  record Add(long operationId, StoredEntry entry, boolean isRecovery) implements LedgerMessage {}
 
   /** Fences a ledger and its predecessors. The reply is a Fenced or a Failure. */
-  record Fence(long operationId, long ledgerId) implements Message {}
+  record Fence(long operationId, long ledgerId) implements LedgerMessage {}
 
   /**
    * Reads consecutive entries until one of the limits is reached. The reply is an Entries or a
@@ -53,13 +53,13 @@ public sealed interface Message {
    * @param isRecovery true to fence the ledger first, so that an absent entry stays absent
    */
   record Read(long operationId, EntryAddress first, int maxCount, int maxBytes, boolean isRecovery)
-      implements Message {}
+      implements LedgerMessage {}
 
   /** Asks for the node's last entry of a log. The reply is a Tail. */
-  record TailRequest(long operationId, int partition) implements Message {}
+  record TailRequest(long operationId, int partition) implements LedgerMessage {}
 
   /** A node's answer to a request of the operation {@code operationId}. */
-  sealed interface Reply extends Message {
+  sealed interface Reply extends LedgerMessage {
     long operationId();
   }
 

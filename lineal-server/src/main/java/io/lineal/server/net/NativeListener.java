@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The native port of a storage node. */
-public final class Listener implements AutoCloseable {
+public final class NativeListener implements AutoCloseable {
 
   /** Decides what serves an accepted connection. */
   @FunctionalInterface
@@ -29,7 +29,7 @@ public final class Listener implements AutoCloseable {
 
   private final Channel serverChannel;
 
-  private Listener(Channel serverChannel) {
+  private NativeListener(Channel serverChannel) {
     this.serverChannel = serverChannel;
   }
 
@@ -38,7 +38,7 @@ public final class Listener implements AutoCloseable {
    * plaintext. Clients are refused at four fifths of {@code maxConnectionCount}, so that they
    * cannot keep other nodes out.
    */
-  public static Listener bind(
+  public static NativeListener bind(
       Address address,
       @Nullable NodeTls tls,
       Shard shard,
@@ -58,7 +58,7 @@ public final class Listener implements AutoCloseable {
           "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()),
           binding.cause());
     }
-    return new Listener(binding.channel());
+    return new NativeListener(binding.channel());
   }
 
   @Override

@@ -1,19 +1,19 @@
 package io.lineal.queue.ledger;
 
-import io.lineal.queue.ledger.Message.Reply;
+import io.lineal.queue.ledger.LedgerMessage.Reply;
 import java.util.List;
 
 /**
  * A state machine that exchanges messages with the ensemble of one ledger. A member is an index in
  * that ensemble. Votes are sets of members, so a repeated reply is never counted twice.
  */
-abstract class Operation {
+abstract class LedgerOperation {
   /** What the client assigns to an operation: the ID that its replies carry, and its links. */
   record Context(long id, List<NodeLink> links, Runnable unregister) {}
 
   final Context context;
 
-  Operation(Context context) {
+  LedgerOperation(Context context) {
     this.context = context;
   }
 
@@ -30,7 +30,7 @@ abstract class Operation {
   /** Ends the operation and reports {@code cause}. */
   abstract void reportFailure(String cause);
 
-  final boolean trySend(int member, Message request) {
+  final boolean trySend(int member, LedgerMessage request) {
     return context.links().get(member).trySend(request);
   }
 

@@ -11,8 +11,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** The encodings of the values in frames. No length is trusted before its bytes are present. */
-final class Encoding {
-  private Encoding() {}
+final class FrameEncoding {
+  private FrameEncoding() {}
 
   @SuppressWarnings("EnumOrdinal") // The ordinals are the codes; FramesTest pins them.
   static int getCode(Enum<?> constant) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-final class ImporterTest implements Importer.Listener {
+final class BulkImporterTest implements BulkImporter.Listener {
   private final InMemoryClient client = new InMemoryClient();
   private final Map<Long, String> rejections = new TreeMap<>();
 
@@ -26,7 +26,7 @@ final class ImporterTest implements Importer.Listener {
   }
 
   @Override
-  public void onProgress(Importer.Progress progress) {}
+  public void onProgress(BulkImporter.Progress progress) {}
 
   @ParameterizedTest
   @ValueSource(
@@ -57,7 +57,7 @@ final class ImporterTest implements Importer.Listener {
     client.replace("deleted", Map.of("name", "new"));
     client.delete("deleted");
     assertThat(importText("key,name\nlive,old\ndeleted,old\nfresh,old\n", 1))
-        .isEqualTo(new Importer.Progress(1, 2, 0, 5));
+        .isEqualTo(new BulkImporter.Progress(1, 2, 0, 5));
     assertThat(client.get("live").getString("name")).isEqualTo("new");
     assertThat(client.get("deleted").isPresent()).isFalse();
   }
@@ -163,7 +163,7 @@ final class ImporterTest implements Importer.Listener {
         .hasMessageContainingAll("line 2", "truncated");
 
     assertThat(importText("[{\"key\":\"a\"}, 7, {\"key\":\"c\"}]", 1))
-        .isEqualTo(new Importer.Progress(1, 1, 1, 1));
+        .isEqualTo(new BulkImporter.Progress(1, 1, 1, 1));
   }
 
   @Test
@@ -184,7 +184,7 @@ final class ImporterTest implements Importer.Listener {
   @Test
   void rowsBeforeStartLineAreIgnored() throws IOException {
     assertThat(importText("key,name\na,1\ninvalid\nb,2\n", 4))
-        .isEqualTo(new Importer.Progress(1, 0, 0, 5));
+        .isEqualTo(new BulkImporter.Progress(1, 0, 0, 5));
     assertThat(client.get("a").isPresent()).isFalse();
   }
 
@@ -201,7 +201,7 @@ final class ImporterTest implements Importer.Listener {
         .hasMessageContainingAll("line 2", "overloaded");
   }
 
-  private Importer.Progress importText(String text, long startLine) throws IOException {
+  private BulkImporter.Progress importText(String text, long startLine) throws IOException {
     ByteArrayInputStream input = new ByteArrayInputStream(text.getBytes(UTF_8));
     return importRows(
         text.contains("{")
@@ -214,10 +214,10 @@ final class ImporterTest implements Importer.Listener {
     return CsvReader.open(new ByteArrayInputStream(bytes), Row.KEY, null, quotes);
   }
 
-  private Importer.Progress importRows(RowReader reader, long startLine) throws IOException {
-    Importer importer =
-        new Importer(
-            client, new Importer.Settings(0, startLine, 100, /* overwrite= */ false), this);
+  private BulkImporter.Progress importRows(RowReader reader, long startLine) throws IOException {
+    BulkImporter importer =
+        new BulkImporter(
+            client, new BulkImporter.Settings(0, startLine, 100, /* overwrite= */ false), this);
     importer.importRows(reader);
     return importer.getProgress();
   }

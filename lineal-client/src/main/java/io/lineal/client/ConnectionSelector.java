@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The client subscribes to every node, so a frozen node cannot hide a failover. A partition's
  * leader is the one with the highest epoch in the views of the connected nodes.
  */
-final class Router {
+final class ConnectionSelector {
   static final int NO_LEADER = -1;
 
   private record Endpoint(String address, int shard) {}
@@ -38,7 +38,7 @@ final class Router {
   private volatile List<Route> routes = List.of();
   private volatile Topology topology = new Topology(0, List.of(), 0, List.of(), List.of());
 
-  Router(BiFunction<String, Integer, Connection> connectionFactory) {
+  ConnectionSelector(BiFunction<String, Integer, Connection> connectionFactory) {
     this.connectionFactory = connectionFactory;
   }
 
@@ -77,7 +77,7 @@ final class Router {
   }
 
   /** Returns the backlog of the connection that a routed call tries first. For any thread. */
-  long getBacklogNanos(Call<?> call) {
+  long getBacklogNanos(ClientCall<?> call) {
     List<Connection> readers = routes.get(call.partition).readers();
     return readers.isEmpty() ? 0 : readers.get(selectFirstReader(call, readers)).getBacklogNanos();
   }
@@ -128,8 +128,8 @@ final class Router {
   }
 
   /** Returns the connection on which {@code call} should be sent now, or null if it must wait. */
-  @Nullable Connection selectConnection(Call<?> call) {
-    if (call.node != Call.ROUTED) {
+  @Nullable Connection selectConnection(ClientCall<?> call) {
+    if (call.node != ClientCall.ROUTED) {
       return selectNodeConnection(call.node, getShard(call));
     }
     Route route = routes.get(call.partition);
@@ -147,7 +147,7 @@ final class Router {
   }
 
   /** A standby relieves a leader that has a hot key or a slow machine (journal/scale-out.md). */
-  private static int selectFirstReader(Call<?> call, List<Connection> readers) {
+  private static int selectFirstReader(ClientCall<?> call, List<Connection> readers) {
     boolean prefersStandby =
         call.isStandbyAllowed()
             && readers.size() > 1
@@ -156,7 +156,7 @@ final class Router {
   }
 
   /** A node that does not know its cluster's ID yet admits clients only to shard 0. */
-  private int getShard(Call<?> call) {
+  private int getShard(ClientCall<?> call) {
     return call instanceof StatusCall
         ? 0
         : topology.partitions().get(call.partition).replicas().stream()

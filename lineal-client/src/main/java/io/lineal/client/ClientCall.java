@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * has been submitted, only the I/O thread accesses its mutable fields, except during a local
  * attempt.
  */
-abstract class Call<T> extends GuardedFuture<T> {
+abstract class ClientCall<T> extends GuardedFuture<T> {
   /** The value of {@code node} for a call that follows its partition's leader. */
   static final int ROUTED = -1;
 
@@ -32,11 +32,11 @@ abstract class Call<T> extends GuardedFuture<T> {
   /** The number of replies after which the call was retried. */
   int retryCount;
 
-  Call(int partition, int node, long timeoutNanos, int byteCount) {
+  ClientCall(int partition, int node, long timeoutNanos, int byteCount) {
     this(partition, node, System.nanoTime(), timeoutNanos, byteCount);
   }
 
-  Call(int partition, int node, long startNanos, long timeoutNanos, int byteCount) {
+  ClientCall(int partition, int node, long startNanos, long timeoutNanos, int byteCount) {
     this.partition = partition;
     this.node = node;
     this.deadlineNanos = startNanos + timeoutNanos;

@@ -12,7 +12,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 /**
  * The body of a stored entry is {@code format:1 length:4 data}. The data is LZ4 if that is shorter.
  */
-final class EntryCodec {
+final class LedgerEntryCodec {
   private static final byte FORMAT_PLAIN = 1;
   private static final byte FORMAT_LZ4 = 2;
   static final int HIGHEST_FORMAT = FORMAT_LZ4;
@@ -21,7 +21,7 @@ final class EntryCodec {
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
-  private EntryCodec() {}
+  private LedgerEntryCodec() {}
 
   static ByteBuffer encode(byte[] entry) {
     byte[] stored = new byte[HEADER_BYTES + COMPRESSOR.maxCompressedLength(entry.length)];

@@ -21,15 +21,15 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
-final class MessageCodecTest {
+final class LedgerMessageCodecTest {
   /**
    * Entry 7 of ledger 5 with the body "lineal", as BookKeeper 4.18.2 stored it for Lineal 0.1.0.
    */
   private static final String RELEASED_ENTRY =
       "00000000000000050000000000000007000000000000000600000000000004d2ea70343b6c696e65616c";
 
-  private static byte[] encodeWithoutLength(Message message) {
-    ByteBuf frame = MessageCodec.encode(message, UnpooledByteBufAllocator.DEFAULT);
+  private static byte[] encodeWithoutLength(LedgerMessage message) {
+    ByteBuf frame = LedgerMessageCodec.encode(message, UnpooledByteBufAllocator.DEFAULT);
     try {
       assertThat(frame.readInt()).isEqualTo(frame.readableBytes());
       return ByteBufUtil.getBytes(frame);
@@ -44,28 +44,30 @@ final class MessageCodecTest {
       throws IOException {
     EntryAddress address = new EntryAddress(number + 1, number + 2);
     StoredEntry entry = StoredEntry.create(address, number + 3, ByteBuffer.wrap(body));
-    for (Message message :
+    for (LedgerMessage message :
         List.of(
-            new Message.Hello(text, "site", new UUID(number, ~number), "node"),
-            new Message.Welcome(
-                new Message.Hello("cluster", text, new UUID(1, 2), "node"), Map.of(text, number)),
-            new Message.Ping(),
-            new Message.Add(number, entry, flag),
-            new Message.Fence(number, ~number),
-            new Message.Read(number, address, 1, 2, flag),
-            new Message.TailRequest(number, 1),
-            new Message.AddResult(number, ~number, Message.AddStatus.FENCED),
-            new Message.Fenced(number, ~number),
-            new Message.Entries(number, ~number, List.of(entry, entry)),
-            new Message.Tail(number, address),
-            new Message.Failure(number, ~number, text))) {
+            new LedgerMessage.Hello(text, "site", new UUID(number, ~number), "node"),
+            new LedgerMessage.Welcome(
+                new LedgerMessage.Hello("cluster", text, new UUID(1, 2), "node"),
+                Map.of(text, number)),
+            new LedgerMessage.Ping(),
+            new LedgerMessage.Add(number, entry, flag),
+            new LedgerMessage.Fence(number, ~number),
+            new LedgerMessage.Read(number, address, 1, 2, flag),
+            new LedgerMessage.TailRequest(number, 1),
+            new LedgerMessage.AddResult(number, ~number, LedgerMessage.AddStatus.FENCED),
+            new LedgerMessage.Fenced(number, ~number),
+            new LedgerMessage.Entries(number, ~number, List.of(entry, entry)),
+            new LedgerMessage.Tail(number, address),
+            new LedgerMessage.Failure(number, ~number, text))) {
       byte[] bytes = encodeWithoutLength(message);
 
-      assertThat(encodeWithoutLength(MessageCodec.decode(Unpooled.wrappedBuffer(bytes))))
+      assertThat(encodeWithoutLength(LedgerMessageCodec.decode(Unpooled.wrappedBuffer(bytes))))
           .isEqualTo(bytes);
       for (int length : List.of(0, bytes.length / 2, bytes.length - 1, bytes.length + 1)) {
         ByteBuf resized = Unpooled.wrappedBuffer(Arrays.copyOf(bytes, length));
-        assertThatThrownBy(() -> MessageCodec.decode(resized)).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> LedgerMessageCodec.decode(resized))
+            .isInstanceOf(IOException.class);
       }
     }
   }

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class ExporterTest {
+final class BulkExporterTest {
   private final InMemoryClient client = new InMemoryClient();
   @TempDir private Path directory;
 
@@ -46,8 +46,8 @@ final class ExporterTest {
   void failsIfFieldsBecomeExcludedDuringTheExport() {
     client.replace("user", Map.of("name", "Ada"));
     Path file = directory.resolve("users.jsonl");
-    Exporter exporter =
-        new Exporter(client, new JsonLinesFormatter(), false, _ -> client.setRestricted(true));
+    BulkExporter exporter =
+        new BulkExporter(client, new JsonLinesFormatter(), false, _ -> client.setRestricted(true));
 
     assertThatThrownBy(() -> exporter.exportToFile(file, false))
         .hasMessageContaining("has excluded fields");
@@ -58,7 +58,8 @@ final class ExporterTest {
   void partialExportResumesOnlyAsPartial() throws IOException {
     client.replace("user", Map.of("name", "Ada"));
     Path file = directory.resolve("users.csv");
-    Exporter partial = new Exporter(client, new CsvFormatter(List.of("name"), ','), true, _ -> {});
+    BulkExporter partial =
+        new BulkExporter(client, new CsvFormatter(List.of("name"), ','), true, _ -> {});
     client.refuseScansAfter(1);
     assertThatThrownBy(() -> partial.exportToFile(file, false))
         .isInstanceOf(RefusedException.class);
@@ -69,7 +70,7 @@ final class ExporterTest {
     assertThat(partial.exportToFile(file, true)).isEqualTo(1);
   }
 
-  private Exporter createExporter(String fieldName) {
-    return new Exporter(client, new CsvFormatter(List.of(fieldName), ','), false, _ -> {});
+  private BulkExporter createExporter(String fieldName) {
+    return new BulkExporter(client, new CsvFormatter(List.of(fieldName), ','), false, _ -> {});
   }
 }

@@ -17,7 +17,7 @@ import java.util.List;
  * <p>After each catch-up the node writes a marker into both subdirectories and records the markers'
  * inode numbers and change times in a stamp file. No copy of a file can keep those.
  */
-final class DataDirectory implements Closeable {
+final class QueueDirectory implements Closeable {
   private static final String MARKER_NAME = "marker";
   private static final String STAMP_HEADER = "version 1\n";
 
@@ -28,7 +28,7 @@ final class DataDirectory implements Closeable {
   private final FileChannel lock;
   private volatile DiskState state;
 
-  DataDirectory(Path root) throws IOException {
+  QueueDirectory(Path root) throws IOException {
     this.root = root;
     journalDirectory = root.resolve("journal");
     zooKeeperDirectory = root.resolve("zookeeper");

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Writes all present records of a site, in key order. An export to a file goes to {@code
  * FILE.partial}, with its position in {@code FILE.checkpoint}, and is renamed when it is complete.
  */
-public final class Exporter {
+public final class BulkExporter {
   private static final int PAGE_RECORD_COUNT = 10_000;
   private static final int CHECKPOINT_FORMAT_VERSION = 2;
   private static final long CHECKPOINT_INTERVAL_BYTES = 16 << 20;
@@ -54,7 +54,7 @@ public final class Exporter {
   /**
    * Unless {@code partial} is true, an export fails if the identity has excluded fields or keys.
    */
-  public Exporter(
+  public BulkExporter(
       LinealClient client, RowFormatter formatter, boolean partial, Consumer<Progress> listener) {
     this.partial = partial;
     this.client = client;

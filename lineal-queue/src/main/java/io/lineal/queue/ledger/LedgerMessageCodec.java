@@ -4,19 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.queue.journal.EntryAddress;
 import io.lineal.queue.journal.LedgerStore;
-import io.lineal.queue.ledger.Message.Add;
-import io.lineal.queue.ledger.Message.AddResult;
-import io.lineal.queue.ledger.Message.AddStatus;
-import io.lineal.queue.ledger.Message.Entries;
-import io.lineal.queue.ledger.Message.Failure;
-import io.lineal.queue.ledger.Message.Fence;
-import io.lineal.queue.ledger.Message.Fenced;
-import io.lineal.queue.ledger.Message.Hello;
-import io.lineal.queue.ledger.Message.Ping;
-import io.lineal.queue.ledger.Message.Read;
-import io.lineal.queue.ledger.Message.Tail;
-import io.lineal.queue.ledger.Message.TailRequest;
-import io.lineal.queue.ledger.Message.Welcome;
+import io.lineal.queue.ledger.LedgerMessage.Add;
+import io.lineal.queue.ledger.LedgerMessage.AddResult;
+import io.lineal.queue.ledger.LedgerMessage.AddStatus;
+import io.lineal.queue.ledger.LedgerMessage.Entries;
+import io.lineal.queue.ledger.LedgerMessage.Failure;
+import io.lineal.queue.ledger.LedgerMessage.Fence;
+import io.lineal.queue.ledger.LedgerMessage.Fenced;
+import io.lineal.queue.ledger.LedgerMessage.Hello;
+import io.lineal.queue.ledger.LedgerMessage.Ping;
+import io.lineal.queue.ledger.LedgerMessage.Read;
+import io.lineal.queue.ledger.LedgerMessage.Tail;
+import io.lineal.queue.ledger.LedgerMessage.TailRequest;
+import io.lineal.queue.ledger.LedgerMessage.Welcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -29,7 +29,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** A frame is {@code length:4 type:1 fields}, big-endian. Only a hello carries the version. */
-public final class MessageCodec {
+public final class LedgerMessageCodec {
   public static final int VERSION = 1;
 
   /** The largest reply to a read: just under the read's limit, and then the largest entry. */
@@ -50,16 +50,16 @@ public final class MessageCodec {
   private static final byte TAIL = 11;
   private static final byte WELCOME = 12;
 
-  private MessageCodec() {}
+  private LedgerMessageCodec() {}
 
   /** Returns a frame, with its length. */
-  public static ByteBuf encode(Message message, ByteBufAllocator allocator) {
+  public static ByteBuf encode(LedgerMessage message, ByteBufAllocator allocator) {
     ByteBuf frame = allocator.ioBuffer(SMALL_FRAME_BYTES + getEntryBytes(message)).writeInt(0);
     writeMessage(frame, message);
     return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
   }
 
-  private static int getEntryBytes(Message message) {
+  private static int getEntryBytes(LedgerMessage message) {
     return switch (message) {
       case Add add -> add.entry().getSizeBytes();
       case Entries reply ->
@@ -68,7 +68,7 @@ public final class MessageCodec {
     };
   }
 
-  private static void writeMessage(ByteBuf out, Message message) {
+  private static void writeMessage(ByteBuf out, LedgerMessage message) {
     switch (message) {
       case Hello hello -> writeHello(out.writeByte(HELLO), hello);
       case Welcome welcome -> {
@@ -122,9 +122,9 @@ public final class MessageCodec {
   }
 
   /** Decodes a frame without its length. The result does not refer to {@code frame}. */
-  public static Message decode(ByteBuf frame) throws IOException {
+  public static LedgerMessage decode(ByteBuf frame) throws IOException {
     try {
-      Message message = readMessage(frame);
+      LedgerMessage message = readMessage(frame);
       if (frame.isReadable()) {
         throw new IOException("a frame has " + frame.readableBytes() + " bytes after its fields");
       }
@@ -134,7 +134,7 @@ public final class MessageCodec {
     }
   }
 
-  private static Message readMessage(ByteBuf in) throws IOException {
+  private static LedgerMessage readMessage(ByteBuf in) throws IOException {
     byte type = in.readByte();
     return switch (type) {
       case HELLO -> readHello(in);
@@ -163,8 +163,8 @@ public final class MessageCodec {
     out.writeByte(VERSION);
     writeText(out, hello.clusterName());
     writeText(out, hello.siteName());
-    out.writeLong(hello.incarnation().getMostSignificantBits());
-    out.writeLong(hello.incarnation().getLeastSignificantBits());
+    out.writeLong(hello.queueId().getMostSignificantBits());
+    out.writeLong(hello.queueId().getLeastSignificantBits());
     writeText(out, hello.nodeId());
   }
 

@@ -4,14 +4,14 @@ import io.lineal.config.Assignment;
 import java.util.List;
 import java.util.Optional;
 
-/** N2: advances the moves that have started, by what their replicas announce. */
-record MoveProgress(SiteHealth health) {
+/** N2: advances the relocations that have started, by what their replicas announce. */
+record RelocationProgress(SiteHealth health) {
 
-  /** Returns {@code assignment} itself while its move has to wait. */
-  Assignment advanceMove(int partition, Assignment assignment) {
+  /** Returns {@code assignment} itself while its relocation has to wait. */
+  Assignment advanceRelocation(int partition, Assignment assignment) {
     int leader = health.findLeader(partition);
     // A node that sees no leader may itself be the one that is cut off.
-    if (!assignment.isMoving() || leader == SiteView.NO_LEADER) {
+    if (!assignment.isRelocating() || leader == SiteView.NO_LEADER) {
       return assignment;
     }
     int joining = assignment.joiningNode();
@@ -31,14 +31,15 @@ record MoveProgress(SiteHealth health) {
     if (!isBuilt || !(hasFailed(leaving) || health.areReadable(staying, partition))) {
       return assignment;
     }
-    // A leader hands over to a replica that outranks it, which the target of its own move does.
+    // A leader hands over to a replica that outranks it, which the target of its own relocation
+    // does.
     if (leader == leaving) {
       return assignment.withPreferredLeader(staying.getFirst());
     }
     return assignment.withoutNode(leaving);
   }
 
-  /** Returns true if the target of the partition's move does not serve yet. */
+  /** Returns true if the target of the partition's relocation does not serve yet. */
   boolean isCopying(int partition, Assignment assignment) {
     return assignment.joiningNode() != Assignment.NONE
         && !health.getState(assignment.joiningNode(), partition).readable();

@@ -10,7 +10,7 @@ import java.io.IOException;
  * Inserts rows through a window of concurrent writes. Each write is conditional, so an import
  * neither undoes a client's write nor revives a deleted record, and repeating it is harmless.
  */
-public final class Importer {
+public final class BulkImporter {
   /**
    * The settings of one import.
    *
@@ -48,7 +48,7 @@ public final class Importer {
   private long resumeLine;
   private boolean rowsShareLines;
 
-  public Importer(LinealClient client, Settings settings, Listener listener) {
+  public BulkImporter(LinealClient client, Settings settings, Listener listener) {
     this.client = client;
     this.settings = settings;
     this.listener = listener;

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Building blocks of the metadata and repair formats. */
-public final class Encoding {
+public final class MetadataEncoding {
   public interface Encoder<T> {
     void write(DataOutput output, T value) throws IOException;
   }
@@ -27,7 +27,7 @@ public final class Encoding {
     T read(DataInput input) throws IOException;
   }
 
-  private Encoding() {}
+  private MetadataEncoding() {}
 
   public static <T> byte[] encode(int version, T value, Encoder<T> encoder) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -9,18 +9,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Q4: records whose data a queue node's directory holds. It is written once the site's incarnation
- * is known, and before any of that incarnation's entries is copied here.
+ * Q4: records whose data a queue node's directory holds. It is written once the site's queue ID is
+ * known, and before any of that queue's entries is copied here.
  */
-final class IdentityFile {
-  private static final Logger LOG = LoggerFactory.getLogger(IdentityFile.class);
+final class QueueIdentityFile {
+  private static final Logger LOG = LoggerFactory.getLogger(QueueIdentityFile.class);
 
   private final Path directory;
   private final Path file;
   private volatile QueueNodeIdentity identity;
 
   /** Refuses a {@code directory} of another cluster, site or node than {@code configured}. */
-  IdentityFile(Path directory, QueueNodeIdentity configured) throws IOException {
+  QueueIdentityFile(Path directory, QueueNodeIdentity configured) throws IOException {
     this.directory = directory;
     file = directory.resolve("identity");
     identity = configured;
@@ -30,7 +30,7 @@ final class IdentityFile {
   }
 
   private void loadIdentity() throws IOException {
-    byte[] body = Encoding.removeChecksum(Files.readAllBytes(file));
+    byte[] body = MetadataEncoding.removeChecksum(Files.readAllBytes(file));
     if (body != null) {
       QueueNodeIdentity stored = QueueNodeIdentity.read(ByteStreams.newDataInput(body));
       identity.checkMatch(stored, "data directory " + directory);
@@ -52,8 +52,8 @@ final class IdentityFile {
       throw new QueueNodeIdentity.MismatchException(
           "data directory " + directory + " belongs to " + site + "; expected " + identity.site());
     }
-    if (identity.site().incarnation() == null) {
-      DurableFiles.write(file, Encoding.appendChecksum(found.encode()));
+    if (identity.site().queueId() == null) {
+      DurableFiles.write(file, MetadataEncoding.appendChecksum(found.encode()));
       identity = found;
     }
   }

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.Locale;
 
 /** How the text of one row represents bytes. */
-public enum Encoding {
+public enum RowEncoding {
   /** The key, the names and the values are UTF-8. */
   TEXT,
   /** Like {@link #TEXT}, but the key and the values may start with {@link #ESCAPE_PREFIX}. */
@@ -26,8 +26,8 @@ public enum Encoding {
   private static final String EMPTY_BASE64 = "=";
 
   /** Returns the most readable encoding that represents {@code record} exactly. */
-  public static Encoding selectFor(VersionedRecord record) {
-    Encoding encoding = isUtf8(record.getKey().getBytes()) ? TEXT : BASE64;
+  public static RowEncoding selectFor(VersionedRecord record) {
+    RowEncoding encoding = isUtf8(record.getKey().getBytes()) ? TEXT : BASE64;
     for (FieldCursor field = record.createCursor(); field.next(); ) {
       if (!isUtf8(field.copyName())) {
         return BASE64_ALL;
@@ -39,8 +39,8 @@ public enum Encoding {
     return encoding;
   }
 
-  static Encoding parse(String label) {
-    for (Encoding encoding : values()) {
+  static RowEncoding parse(String label) {
+    for (RowEncoding encoding : values()) {
       if (encoding.name().equalsIgnoreCase(label.strip())) {
         return encoding;
       }
@@ -54,7 +54,7 @@ public enum Encoding {
   }
 
   /** Returns the encoding of a row's field names. */
-  Encoding getNameEncoding() {
+  RowEncoding getNameEncoding() {
     return this == BASE64_ALL ? BASE64 : TEXT;
   }
 

@@ -15,7 +15,7 @@ import java.util.Locale;
  * @param words the command name at index 0, then the arguments
  * @param readOptions those of the connection when the command arrived
  */
-record Call(
+record Invocation(
     List<byte[]> words,
     List<Key> keys,
     ReadOptions readOptions,

@@ -17,7 +17,7 @@ import java.util.Map;
  *     own progress is lower has been rolled back.
  * @param ready true if its ZooKeeper peer, with the voters of {@code membership}, is in a quorum
  */
-record NodeStatus(
+record PeerStatus(
     DiskState diskState,
     Map<String, Long> diskIds,
     long progress,
@@ -32,32 +32,32 @@ record NodeStatus(
 
   void write(DataOutput output) throws IOException {
     output.writeUTF(diskState.name());
-    Encoding.writeNumbers(output, diskIds);
+    MetadataEncoding.writeNumbers(output, diskIds);
     output.writeLong(progress);
-    Encoding.writeNumbers(output, observedProgress);
-    Encoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
-    Encoding.writeList(
+    MetadataEncoding.writeNumbers(output, observedProgress);
+    MetadataEncoding.writeList(output, inventory.fencedLedgerIds(), DataOutput::writeLong);
+    MetadataEncoding.writeList(
         output,
         inventory.trimPoints(),
         (out, address) -> {
           out.writeLong(address.ledgerId());
           out.writeLong(address.entryId());
         });
-    Encoding.writeList(output, inventory.entries(), NodeStatus::writeRange);
+    MetadataEncoding.writeList(output, inventory.entries(), PeerStatus::writeRange);
     QueueMembership.write(output, membership);
     output.writeBoolean(ready);
   }
 
-  static NodeStatus read(DataInput input) throws IOException {
-    return new NodeStatus(
+  static PeerStatus read(DataInput input) throws IOException {
+    return new PeerStatus(
         readDiskState(input),
-        Encoding.readNumbers(input),
+        MetadataEncoding.readNumbers(input),
         input.readLong(),
-        Encoding.readNumbers(input),
+        MetadataEncoding.readNumbers(input),
         new Inventory(
-            Encoding.readList(input, DataInput::readLong),
-            Encoding.readList(input, in -> new EntryAddress(in.readLong(), in.readLong())),
-            Encoding.readList(input, NodeStatus::readRange)),
+            MetadataEncoding.readList(input, DataInput::readLong),
+            MetadataEncoding.readList(input, in -> new EntryAddress(in.readLong(), in.readLong())),
+            MetadataEncoding.readList(input, PeerStatus::readRange)),
         QueueMembership.read(input),
         input.readBoolean());
   }
