@@ -1,18 +1,23 @@
 package io.lineal.server;
 
+import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
+import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests of every common kind, from each site of a {@link ScratchCluster}. The compiler omits the
@@ -50,22 +55,35 @@ final class ScratchLoad {
             .toList());
   }
 
-  /** Sends some requests together, waits for the replies, and returns their count. */
+  /** Sends some requests together, and returns the number that had an intended result. */
   int runBatch() {
-    List<CompletableFuture<?>> results = new ArrayList<>();
-    for (int count = random.nextInt(1, MAX_BATCH_SIZE); count > 0; count--) {
+    return runBatch(random.nextInt(1, MAX_BATCH_SIZE));
+  }
+
+  /** The same for {@code requestCount} reads and writes, and one scan. */
+  int runBatch(int requestCount) {
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    for (int index = 0; index < requestCount; index++) {
       Key key = createKey(random.nextInt(KEY_COUNT));
       CompletableFuture<?> result =
           random.nextInt(REQUESTS_PER_WRITE) == 0
               ? drawClient().writeAsync(key, drawWrite())
               : drawClient().getAsync(key, READS.get(random.nextInt(READS.size())));
-      // Failed conditions and missing versions are among the intended results.
-      results.add(result.exceptionally(_ -> null));
+      results.add(result.handle((_, failure) -> isIntendedResult(failure)));
     }
     ScanPosition position = ScanPosition.atSlot(random.nextInt(Slots.COUNT));
-    results.add(drawClient().scanAsync(position, SCAN_LIMIT));
+    results.add(drawClient().scanAsync(position, SCAN_LIMIT).thenApply(_ -> true));
     waitForAll(results);
-    return results.size();
+    return (int) results.stream().filter(CompletableFuture::join).count();
+  }
+
+  /** Any other failure, such as a timeout on a busy machine, must not end the warm-up. */
+  private static boolean isIntendedResult(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause == null
+        || cause instanceof ConditionFailedException
+        || (cause instanceof RefusedException refusal
+            && refusal.getStatus() == Status.VERSION_NOT_FOUND);
   }
 
   private Write drawWrite() {

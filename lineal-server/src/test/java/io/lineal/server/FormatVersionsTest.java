@@ -1,9 +1,11 @@
 package io.lineal.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -11,9 +13,22 @@ final class FormatVersionsTest {
   private final Map<String, Integer> nodeVersions = new HashMap<>(FormatVersions.getVersions());
 
   @Test
-  void acceptsEqualVersions() {
-    assertThatCode(() -> FormatVersions.checkCompatible("west-1", nodeVersions))
-        .doesNotThrowAnyException();
+  void refusesAnOlderAndANewerVersionOfEachFormatAndAcceptsTheSame() {
+    assertThat(nodeVersions).containsKeys("wire_protocol", "log_entry", "store", "queue_segment");
+    FormatVersions.getVersions()
+        .forEach(
+            (name, version) -> {
+              for (int otherVersion : List.of(version - 1, version + 1)) {
+                nodeVersions.put(name, otherVersion);
+                assertThatIllegalStateException()
+                    .isThrownBy(() -> FormatVersions.checkCompatible("west-1", nodeVersions))
+                    .withMessageEndingWith(
+                        "version of %s is %d here and %d there", name, version, otherVersion);
+              }
+              nodeVersions.put(name, version);
+              assertThatCode(() -> FormatVersions.checkCompatible("west-1", nodeVersions))
+                  .doesNotThrowAnyException();
+            });
   }
 
   @Test

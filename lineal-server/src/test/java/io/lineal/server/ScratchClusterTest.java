@@ -24,7 +24,7 @@ class ScratchClusterTest {
     try (ScratchCluster cluster = ScratchCluster.start(config, node, null)) {
       ScratchLoad load = new ScratchLoad(cluster.getClients());
       load.insertRecords();
-      assertThat(load.runBatch()).isPositive();
+      assertThat(load.runBatch(200)).as("200 reads and writes, and one scan").isEqualTo(201);
 
       cluster.getClients().getFirst().update("user", Map.of("name", "Ada"));
       assertThat(cluster.getClients().getLast().get("user", ReadOptions.LATEST).toMap())
