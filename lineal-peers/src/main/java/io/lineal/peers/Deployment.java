@@ -121,7 +121,7 @@ public final class Deployment implements AutoCloseable {
 
   private int findOwnerSite(int port) throws IOException {
     for (Map.Entry<StorageNodeConfig, Process> entry : processes.entrySet()) {
-      if (Sockets.ownsPort(entry.getValue().toHandle(), port)) {
+      if (SocketOwners.ownsPort(entry.getValue().toHandle(), port)) {
         return entry.getKey().site();
       }
     }

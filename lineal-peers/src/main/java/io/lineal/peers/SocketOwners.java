@@ -9,11 +9,11 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Finds out which process owns an IPv4 TCP socket, from Linux's /proc. */
-final class Sockets {
+final class SocketOwners {
   private static final int LOCAL_ADDRESS_COLUMN = 1;
   private static final int INODE_COLUMN = 9;
 
-  private Sockets() {}
+  private SocketOwners() {}
 
   /** Returns true if {@code process} has a socket that is bound to {@code port}. */
   static boolean ownsPort(ProcessHandle process, int port) throws IOException {

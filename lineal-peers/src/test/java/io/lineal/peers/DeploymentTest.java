@@ -54,9 +54,9 @@ class DeploymentTest {
     int port;
     try (ServerSocket listener = openListener(0)) {
       port = listener.getLocalPort();
-      assertThat(Sockets.ownsPort(ProcessHandle.current(), port)).isTrue();
+      assertThat(SocketOwners.ownsPort(ProcessHandle.current(), port)).isTrue();
     }
-    assertThat(Sockets.ownsPort(ProcessHandle.current(), port)).isFalse();
+    assertThat(SocketOwners.ownsPort(ProcessHandle.current(), port)).isFalse();
   }
 
   private static ServerSocket openListener(int port) throws IOException {

@@ -16,10 +16,14 @@ final class BenchContext extends FaultContext {
   /** Fixed, because frequent status requests would disturb the measured nodes. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
+  final MeasuredFault fault;
   final Workload workload;
   final SiteConfig site;
   final Duration duration;
   final Probes probes;
+
+  /** Set before the thread of the measurement starts. */
+  long warmupStartNanos;
 
   BenchContext(
       LocalCluster cluster, FaultLog log, FaultPlan plan, Workload workload, Probes probes) {
@@ -27,7 +31,19 @@ final class BenchContext extends FaultContext {
     this.workload = workload;
     this.probes = probes;
     site = plan.siteName() == null ? config.sites().getLast() : config.getSite(plan.siteName());
+    fault = plan.fault();
     duration = plan.duration();
+  }
+
+  /** Returns the measured period of the traffic. */
+  Interval getLoad() {
+    int startSecond = workload.warmupSeconds();
+    return new Interval(getNanos(startSecond), getNanos(startSecond + workload.durationSeconds()));
+  }
+
+  /** Converts {@code second}, counted from the start of the warm-up, to {@link System#nanoTime}. */
+  long getNanos(int second) {
+    return warmupStartNanos + Duration.ofSeconds(second).toNanos();
   }
 
   /** Returns the site that follows {@code site} in the configuration. */
@@ -36,10 +52,10 @@ final class BenchContext extends FaultContext {
     return sites.get((site.id() + 1) % sites.size());
   }
 
-  /** Polls the status until it meets {@code condition}, and fails if {@code load} ends first. */
-  ClusterStatus waitForStatus(Interval load, String description, Predicate<ClusterStatus> condition)
+  /** Polls the status until it meets {@code condition}, and fails if the load ends first. */
+  ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition)
       throws IOException, InterruptedException {
-    while (load.contains(System.nanoTime())) {
+    while (getLoad().contains(System.nanoTime())) {
       ClusterStatus status = cluster.getStatus();
       if (condition.test(status)) {
         return status;

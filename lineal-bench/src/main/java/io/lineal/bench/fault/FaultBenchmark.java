@@ -1,14 +1,10 @@
 package io.lineal.bench.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lineal.bench.Benchmark;
-import io.lineal.bench.TrafficListener;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.driver.LinealDriver;
 import io.lineal.bench.fault.NodeFailure.Target;
 import io.lineal.bench.fault.SiteCut.Interruption;
-import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.LocalCluster;
@@ -18,13 +14,9 @@ import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 
 /** Runs the benchmark, with its checks and audit, while a measurement injects a fault. */
 public final class FaultBenchmark {
@@ -60,9 +52,8 @@ public final class FaultBenchmark {
       FaultMeasurement measurement =
           createMeasurement(
               new BenchContext(cluster, new FaultLog(this::printProgress), plan, workload, probes));
-      Injector injector = new Injector(measurement, probes);
-      Report load = new Benchmark(driver, workload, 0, progress).run(rate, injector);
-      List<Figure> figures = new ArrayList<>(injector.figures);
+      Report load = new Benchmark(driver, workload, 0, progress).run(rate, measurement);
+      List<Figure> figures = new ArrayList<>(measurement.getFaultFigures());
       figures.addAll(measurement.summarizeLoad(load));
       figures.add(
           Figure.createWithMax(
@@ -110,56 +101,5 @@ public final class FaultBenchmark {
       case RESIZE_STORAGE -> new MembershipChange(context, Role.STORAGE);
       case REPLACE_QUEUE -> new MembershipChange(context, Role.QUEUE);
     };
-  }
-
-  /** Runs the measurement on a thread of its own, for the measured period of the traffic. */
-  private final class Injector implements TrafficListener {
-    private final FaultMeasurement measurement;
-    private final Probes probes;
-    private final FutureTask<List<Figure>> task = new FutureTask<>(this::runMeasurement);
-    private List<Figure> figures = List.of();
-    private long startNanos;
-
-    private Injector(FaultMeasurement measurement, Probes probes) {
-      this.measurement = measurement;
-      this.probes = probes;
-    }
-
-    @Override
-    public void onStart(long warmupStartNanos) {
-      startNanos = warmupStartNanos;
-      Thread.ofPlatform().name("fault").daemon().start(task);
-    }
-
-    @Override
-    public void onTally(int endSecond, int site, Tally tally) {
-      measurement.addTally(createInterval(endSecond - 1, endSecond), site, tally);
-    }
-
-    @Override
-    public void onEnd() throws IOException, InterruptedException {
-      try {
-        figures = task.get();
-      } catch (ExecutionException e) {
-        throw new IOException(
-            "%s failed: %s".formatted(plan.fault(), requireNonNull(e.getCause()).getMessage()), e);
-      }
-      probes.stopProbes();
-    }
-
-    private List<Figure> runMeasurement() throws IOException, InterruptedException {
-      Interval load =
-          createInterval(
-              workload.warmupSeconds(), workload.warmupSeconds() + workload.durationSeconds());
-      measurement.startProbes();
-      Thread.sleep(Duration.ofNanos(load.startNanos() - System.nanoTime()));
-      return measurement.injectFault(load);
-    }
-
-    private Interval createInterval(int startSecond, int endSecond) {
-      return new Interval(
-          startNanos + TimeUnit.SECONDS.toNanos(startSecond),
-          startNanos + TimeUnit.SECONDS.toNanos(endSecond));
-    }
   }
 }

@@ -1,23 +1,59 @@
 package io.lineal.bench.fault;
 
-import io.lineal.bench.generator.Tally;
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.bench.TrafficListener;
 import io.lineal.bench.report.Report;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
-/** Injects one kind of fault while traffic runs, and ends it again before the audit. */
-interface FaultMeasurement {
+/** Injects one kind of fault on a thread of its own, and ends it again before the audit. */
+abstract class FaultMeasurement implements TrafficListener {
+  final BenchContext context;
+  private final FutureTask<List<Figure>> task = new FutureTask<>(this::runMeasurement);
+
+  FaultMeasurement(BenchContext context) {
+    this.context = context;
+  }
+
   /** Starts probes as the warm-up begins, so that their code is warm too. */
-  default void startProbes() {}
+  void startProbes() {}
 
-  /** Runs during {@code load}, the measured period of the traffic. */
-  List<Figure> injectFault(Interval load) throws IOException, InterruptedException;
-
-  /** Receives, on another thread and some seconds late, the results of one second of traffic. */
-  default void addTally(Interval second, int site, Tally tally) {}
+  /** Runs during the measured period of the traffic. */
+  abstract List<Figure> injectFault() throws IOException, InterruptedException;
 
   /** Returns the figures that are known only once the traffic has ended. */
-  default List<Figure> summarizeLoad(Report load) {
+  List<Figure> summarizeLoad(Report load) {
     return List.of();
+  }
+
+  final List<Figure> getFaultFigures() {
+    return task.resultNow();
+  }
+
+  @Override
+  public final void onStart(long warmupStartNanos) {
+    context.warmupStartNanos = warmupStartNanos;
+    Thread.ofPlatform().name("fault").daemon().start(task);
+  }
+
+  @Override
+  public final void onEnd() throws IOException, InterruptedException {
+    try {
+      task.get();
+    } catch (ExecutionException e) {
+      throw new IOException(
+          "%s failed: %s".formatted(context.fault, requireNonNull(e.getCause()).getMessage()), e);
+    }
+    context.probes.stopProbes();
+  }
+
+  private List<Figure> runMeasurement() throws IOException, InterruptedException {
+    startProbes();
+    Thread.sleep(Duration.ofNanos(context.getLoad().startNanos() - System.nanoTime()));
+    return injectFault();
   }
 }

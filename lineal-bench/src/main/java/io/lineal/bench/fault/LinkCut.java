@@ -6,20 +6,19 @@ import java.time.Duration;
 import java.util.List;
 
 /** Cuts the link between a site and the next one, and measures the lag through the relays (X4). */
-final class LinkCut implements FaultMeasurement {
+final class LinkCut extends FaultMeasurement {
   private static final Duration REROUTING_TIME = Duration.ofSeconds(5);
   private static final double MAX_LAG_MILLIS = 1000;
 
-  private final BenchContext context;
   private long maxLagMillis;
 
   LinkCut(BenchContext context) {
-    this.context = context;
+    super(context);
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
-    context.wan.cutLink(context.site.id(), context.getNextSite().id(), () -> observeCut(load));
+  List<Figure> injectFault() throws IOException, InterruptedException {
+    context.wan.cutLink(context.site.id(), context.getNextSite().id(), () -> observeCut());
     return List.of(
         Figure.createWithMax(
             "highest lag of any site after 5 s of the cut, ms",
@@ -27,11 +26,10 @@ final class LinkCut implements FaultMeasurement {
             MAX_LAG_MILLIS));
   }
 
-  private void observeCut(Interval load) throws IOException, InterruptedException {
+  private void observeCut() throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + context.duration.toNanos();
     Thread.sleep(REROUTING_TIME);
     context.waitForStatus(
-        load,
         "the cut did",
         status -> {
           observeLag(status);

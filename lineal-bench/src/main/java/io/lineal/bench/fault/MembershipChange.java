@@ -19,57 +19,53 @@ import org.jspecify.annotations.Nullable;
  * leads ZooKeeper. No request may fail, and while the change lasts the p99 of that site's clients
  * must stay within twice its limit.
  */
-final class MembershipChange implements FaultMeasurement {
+final class MembershipChange extends FaultMeasurement {
   private static final double MAX_P99_TO_LIMIT = 2;
 
-  private final BenchContext context;
   private final Role role;
-  private final List<Probe> writers = new ArrayList<>();
+  private List<Probe> writers = List.of();
   private final Tally changeTally = new Tally();
   private final Tally laterTally = new Tally();
-  private volatile @Nullable Interval load;
   private volatile @Nullable Interval change;
 
   MembershipChange(BenchContext context, Role role) {
-    this.context = context;
+    super(context);
     this.role = role;
   }
 
   @Override
-  public void startProbes() {
-    writers.addAll(context.probes.startAllWriters(context.site.id()));
+  void startProbes() {
+    writers = context.probes.startAllWriters(context.site.id());
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
-    this.load = load;
+  List<Figure> injectFault() throws IOException, InterruptedException {
     int site = context.site.id();
     NodeAdmin admin = new NodeAdmin(context.probes.getClient(site), _ -> {});
     int addedCount = role == Role.STORAGE ? context.site.storageNodes().size() : 1;
-    List<NodeConfig> added = createFaults(admin, load).addNodes(role, addedCount, _ -> {});
+    List<NodeConfig> added = createFaults(admin).addNodes(role, addedCount, _ -> {});
     long addedNanos = System.nanoTime();
-    createFaults(admin, load)
+    createFaults(admin)
         .removeNodes(role == Role.STORAGE ? added : List.of(context.findZooKeeperLeader(site)));
-    Interval period = Interval.endNow(load.startNanos());
+    Interval period = Interval.endNow(context.getLoad().startNanos());
     change = period;
     return List.of(
-        Figure.create("time to add, s", (addedNanos - load.startNanos()) / 1e9),
+        Figure.create("time to add, s", (addedNanos - period.startNanos()) / 1e9),
         Figure.create("time to remove, s", (period.endNanos() - addedNanos) / 1e9),
         Figure.create("longest write gap, ms", Probes.computeLongestGapMillis(writers, period)));
   }
 
   @Override
-  public synchronized void addTally(Interval second, int site, Tally tally) {
-    Interval measured = load;
+  public void onTally(int endSecond, int site, Tally tally) {
+    long nanos = context.getNanos(endSecond - 1);
     Interval ended = change;
-    if (site == context.site.id() && measured != null && measured.contains(second.startNanos())) {
-      (ended == null || ended.contains(second.startNanos()) ? changeTally : laterTally)
-          .addTally(tally);
+    if (site == context.site.id() && context.getLoad().contains(nanos)) {
+      (ended == null || ended.contains(nanos) ? changeTally : laterTally).addTally(tally);
     }
   }
 
   @Override
-  public synchronized List<Figure> summarizeLoad(Report report) {
+  List<Figure> summarizeLoad(Report report) {
     List<Figure> figures = new ArrayList<>();
     figures.add(
         Figure.createWithMax("failed requests", (double) report.getCount(Counter.ERRORS), 0));
@@ -88,9 +84,12 @@ final class MembershipChange implements FaultMeasurement {
     return figures;
   }
 
-  /** A change must end before {@code load} does. */
-  private MembershipFaults createFaults(NodeAdmin admin, Interval load) {
+  /** A change must end before the load does. */
+  private MembershipFaults createFaults(NodeAdmin admin) {
     return new MembershipFaults(
-        context.cluster, context.log, admin, Duration.ofNanos(load.endNanos() - System.nanoTime()));
+        context.cluster,
+        context.log,
+        admin,
+        Duration.ofNanos(context.getLoad().endNanos() - System.nanoTime()));
   }
 }

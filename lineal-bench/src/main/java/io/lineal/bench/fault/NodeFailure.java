@@ -17,7 +17,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** Fails a site's nodes in turn for as long as the load lasts, and measures the write gaps. */
-final class NodeFailure implements FaultMeasurement {
+final class NodeFailure extends FaultMeasurement {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
   private static final Duration MAX_REJOIN_TIME = Duration.ofSeconds(60);
   private static final double MAX_RECOVERY_SECONDS = 30;
@@ -25,13 +25,11 @@ final class NodeFailure implements FaultMeasurement {
   private static final double MAX_GAP_MILLIS = 1000;
   private static final double MAX_DOUBLE_FAILURE_GAP_MILLIS = 3000;
 
-  private final BenchContext context;
   private final Target target;
   private final Kind kind;
   private final List<Interval> rejoins = new ArrayList<>();
   private final List<Probe> writers = new ArrayList<>();
   private final NavigableSet<Double> failureSeconds = new TreeSet<>();
-  private long loadStartNanos;
   private long rejoinNanos;
   private double maxFailureGapMillis;
   private double maxRejoinGapMillis;
@@ -43,26 +41,25 @@ final class NodeFailure implements FaultMeasurement {
   }
 
   NodeFailure(BenchContext context, Target target, Kind kind) {
-    this.context = context;
+    super(context);
     this.target = target;
     this.kind = kind;
   }
 
   @Override
-  public void startProbes() {
+  void startProbes() {
     writers.addAll(context.probes.startAllWriters(context.site.id()));
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
+  List<Figure> injectFault() throws IOException, InterruptedException {
     Thread.sleep(SETTLING_TIME);
-    loadStartNanos = load.startNanos();
-    double healthyMillis = measureGap(load.startNanos());
+    double healthyMillis = measureGap(context.getLoad().startNanos());
     int failureCount = 0;
     long cycleNanos = context.duration.plus(MAX_REJOIN_TIME).toNanos();
     do {
-      measureFailure(selectNodes(failureCount++), load);
-    } while (kind != Kind.WIPE && load.contains(System.nanoTime() + cycleNanos));
+      measureFailure(selectNodes(failureCount++));
+    } while (kind != Kind.WIPE && context.getLoad().contains(System.nanoTime() + cycleNanos));
     double limit =
         target == Target.STORAGE_AND_ZOOKEEPER ? MAX_DOUBLE_FAILURE_GAP_MILLIS : MAX_GAP_MILLIS;
     return List.of(
@@ -73,7 +70,7 @@ final class NodeFailure implements FaultMeasurement {
   }
 
   @Override
-  public List<Figure> summarizeLoad(Report load) {
+  List<Figure> summarizeLoad(Report load) {
     long errorCount = load.errorsByCause().values().stream().mapToLong(Long::longValue).sum();
     return target == Target.QUEUE
         ? List.of(Figure.createWithMax("failed requests", (double) errorCount, 0))
@@ -117,7 +114,7 @@ final class NodeFailure implements FaultMeasurement {
   }
 
   private double getLoadSecond(long nanos) {
-    return (nanos - loadStartNanos) / 1e9;
+    return (nanos - context.getLoad().startNanos()) / 1e9;
   }
 
   private List<NodeConfig> selectNodes(int index) throws IOException {
@@ -129,8 +126,7 @@ final class NodeFailure implements FaultMeasurement {
         : List.of(node);
   }
 
-  private void measureFailure(List<NodeConfig> nodes, Interval load)
-      throws IOException, InterruptedException {
+  private void measureFailure(List<NodeConfig> nodes) throws IOException, InterruptedException {
     String names = nodes.stream().map(NodeConfig::name).toList().toString();
     long failureNanos = System.nanoTime();
     failureSeconds.add(getLoadSecond(failureNanos));
@@ -143,10 +139,10 @@ final class NodeFailure implements FaultMeasurement {
           Thread.sleep(context.duration);
           rejoinNanos = System.nanoTime();
         });
-    context.waitForStatus(load, names + " was ready", ClusterStatus::ready);
+    context.waitForStatus(names + " was ready", ClusterStatus::ready);
     rejoins.add(Interval.endNow(rejoinNanos));
     Thread.sleep(SETTLING_TIME);
-    context.waitForStatus(load, names + " had rejoined", this::isBalanced);
+    context.waitForStatus(names + " had rejoined", this::isBalanced);
     Thread.sleep(SETTLING_TIME);
     double failure =
         Probes.computeLongestGapMillis(writers, new Interval(failureNanos, rejoinNanos));

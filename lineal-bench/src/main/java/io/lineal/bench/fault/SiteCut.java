@@ -17,7 +17,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a site off, heals the cut, and measures until every replica is current again. */
-final class SiteCut implements FaultMeasurement {
+final class SiteCut extends FaultMeasurement {
   private static final Duration HEALTHY_TIME = Duration.ofSeconds(10);
   private static final Duration REFUSAL_DELAY = Duration.ofSeconds(5);
   private static final double MAX_REFUSAL_MILLIS = 100;
@@ -28,7 +28,6 @@ final class SiteCut implements FaultMeasurement {
   // Longer than a copy waits for a source, so that a second cut abandons it.
   private static final Duration INTERRUPTION_TIME = Duration.ofSeconds(8);
 
-  private final BenchContext context;
   private final int site;
   private final Interruption interruption;
   private final SiteObserver observer;
@@ -51,42 +50,44 @@ final class SiteCut implements FaultMeasurement {
   }
 
   SiteCut(BenchContext context, Interruption interruption) {
-    this.context = context;
+    super(context);
     this.site = context.site.id();
     this.interruption = interruption;
     observer = new SiteObserver(context);
   }
 
   @Override
-  public void startProbes() {
+  void startProbes() {
     localWriters = context.probes.startWriters(site, site);
     remoteWriters = context.probes.startRemoteWriters(site);
     session = new CrossSiteSession(context);
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
-    healthyPeriod = new Interval(load.startNanos(), load.startNanos() + HEALTHY_TIME.toNanos());
+  List<Figure> injectFault() throws IOException, InterruptedException {
+    long startNanos = context.getLoad().startNanos();
+    healthyPeriod = new Interval(startNanos, startNanos + HEALTHY_TIME.toNanos());
     Thread.sleep(HEALTHY_TIME);
     List<Figure> figures = new ArrayList<>();
-    context.wan.cutSite(site, () -> figures.addAll(measureCut(load)));
-    figures.addAll(measureCatchUp(load));
+    context.wan.cutSite(site, () -> figures.addAll(measureCut()));
+    figures.addAll(measureCatchUp());
     figures.addAll(observer.summarizePeaks());
     return figures;
   }
 
   @Override
-  public void addTally(Interval second, int clientSite, Tally tally) {
-    if (clientSite != site && healthyPeriod.contains(second.startNanos())) {
+  public void onTally(int endSecond, int clientSite, Tally tally) {
+    long nanos = context.getNanos(endSecond - 1);
+    if (clientSite != site && healthyPeriod.contains(nanos)) {
       healthyTally.addTally(tally);
-    } else if (clientSite != site && catchUpPeriod.contains(second.startNanos())) {
+    } else if (clientSite != site && catchUpPeriod.contains(nanos)) {
       catchUpTally.addTally(tally);
     }
   }
 
   /** The lag has no bound here: it includes the writes that queue behind the site's backlog. */
   @Override
-  public List<Figure> summarizeLoad(Report load) {
+  List<Figure> summarizeLoad(Report load) {
     List<Figure> figures = new ArrayList<>();
     for (LatencyClass latencyClass : LatencyClass.values()) {
       if (interruption == Interruption.NONE && catchUpTally.getCount(latencyClass) > 0) {
@@ -105,11 +106,11 @@ final class SiteCut implements FaultMeasurement {
     return figures;
   }
 
-  private List<Figure> measureCut(Interval load) throws IOException, InterruptedException {
+  private List<Figure> measureCut() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Interval cut = new Interval(startNanos, startNanos + context.duration.toNanos());
     ClusterStatus status =
-        observer.waitForStatus(load, "the cut did", _ -> !cut.contains(System.nanoTime()));
+        observer.waitForStatus("the cut did", _ -> !cut.contains(System.nanoTime()));
     double refusalMillis =
         remoteWriters.stream()
             .flatMap(writer -> writer.streamSamples(cut.skipStart(REFUSAL_DELAY)))
@@ -136,16 +137,15 @@ final class SiteCut implements FaultMeasurement {
     return figures;
   }
 
-  private List<Figure> measureCatchUp(Interval load) throws IOException, InterruptedException {
+  private List<Figure> measureCatchUp() throws IOException, InterruptedException {
     ClusterStatus before = Objects.requireNonNull(statusBeforeHeal);
-    observer.waitForStatus(load, "the sites reconnected", SiteCut::isConnected);
+    observer.waitForStatus("the sites reconnected", SiteCut::isConnected);
     Interval reconnection = Interval.endNow(healNanos);
-    catchUpPeriod = new Interval(reconnection.endNanos(), load.endNanos());
+    catchUpPeriod = new Interval(reconnection.endNanos(), context.getLoad().endNanos());
     if (interruption != Interruption.NONE) {
-      interruptCopy(load);
+      interruptCopy();
     }
-    ClusterStatus after =
-        observer.waitForStatus(load, "the site caught up", BenchContext::isCurrent);
+    ClusterStatus after = observer.waitForStatus("the site caught up", BenchContext::isCurrent);
     catchUpPeriod = Interval.endNow(reconnection.endNanos());
     double seconds = Interval.endNow(healNanos).getMillis() / 1000;
 
@@ -168,9 +168,8 @@ final class SiteCut implements FaultMeasurement {
     return figures;
   }
 
-  private void interruptCopy(Interval load) throws IOException, InterruptedException {
+  private void interruptCopy() throws IOException, InterruptedException {
     observer.waitForStatus(
-        load,
         "a checkpoint copy was under way",
         status -> observer.hasCopied(status, INTERRUPTED_COPY_PROGRESS));
     if (interruption == Interruption.CUT_AGAIN) {

@@ -16,26 +16,25 @@ import java.util.concurrent.ConcurrentHashMap;
  * Cuts a site off and kills all its nodes, then looks for its acknowledged writes at the other
  * sites (T5). The site is restarted afterwards, because the audit needs every replica.
  */
-final class SiteLoss implements FaultMeasurement {
+final class SiteLoss extends FaultMeasurement {
   private static final Duration HEALTHY_TIME = Duration.ofSeconds(10);
   private static final int WRITERS_PER_PARTITION = 16;
 
-  private final BenchContext context;
   private final Map<Key, Long> singleSiteVersions = new ConcurrentHashMap<>();
   private final Map<Key, Long> twoSiteVersions = new ConcurrentHashMap<>();
 
   SiteLoss(BenchContext context) {
-    this.context = context;
+    super(context);
   }
 
   @Override
-  public void startProbes() {
+  void startProbes() {
     startWriters(1, singleSiteVersions);
     startWriters(2, twoSiteVersions);
   }
 
   @Override
-  public List<Figure> injectFault(Interval load) throws IOException, InterruptedException {
+  List<Figure> injectFault() throws IOException, InterruptedException {
     List<NodeConfig> nodes = context.site.listNodes();
     List<Figure> figures = new ArrayList<>();
     Thread.sleep(HEALTHY_TIME);
@@ -48,7 +47,7 @@ final class SiteLoss implements FaultMeasurement {
           figures.addAll(summarizeLosses());
         });
     context.nodes.startNodes(nodes);
-    context.waitForStatus(load, "the site had rejoined", BenchContext::isCurrent);
+    context.waitForStatus("the site had rejoined", BenchContext::isCurrent);
     return figures;
   }
 

@@ -21,10 +21,9 @@ final class SiteObserver {
     this.context = context;
   }
 
-  ClusterStatus waitForStatus(Interval load, String description, Predicate<ClusterStatus> condition)
+  ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition)
       throws IOException, InterruptedException {
     return context.waitForStatus(
-        load,
         description,
         status -> {
           observeStatus(status);

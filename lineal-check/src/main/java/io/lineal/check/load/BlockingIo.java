@@ -9,8 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** Socket operations that the relay and the blocking clients share. */
-final class Sockets {
-  private Sockets() {}
+final class BlockingIo {
+  private BlockingIo() {}
 
   static String readLine(InputStream input) throws IOException {
     ByteArrayOutputStream line = new ByteArrayOutputStream();

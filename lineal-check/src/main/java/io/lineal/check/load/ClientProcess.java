@@ -119,18 +119,8 @@ public final class ClientProcess implements Endpoint, Closeable {
   }
 
   @Override
-  public Call.Protocol getProtocol() {
-    return Call.Protocol.JAVA;
-  }
-
-  @Override
-  public int getSite() {
-    return site;
-  }
-
-  @Override
-  public String getNode() {
-    return "";
+  public Target getTarget() {
+    return new Target(Call.Protocol.JAVA, site, "");
   }
 
   @Override

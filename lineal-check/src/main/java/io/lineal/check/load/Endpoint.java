@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One public interface at one site. Implementations are thread-safe and never repeat a write. */
 interface Endpoint {
+  /** {@code node} names the node that receives the requests, or is empty if that varies. */
+  record Target(Call.Protocol protocol, int site, String node) {}
+
   /** A user's session token, which travels between sites and interfaces. */
   final class Cookie {
     final long sessionId;
@@ -29,10 +32,5 @@ interface Endpoint {
    */
   Response sendRequest(long callId, Request request, Cookie cookie) throws InterruptedException;
 
-  Call.Protocol getProtocol();
-
-  int getSite();
-
-  /** Returns the name of the node that receives the requests, or empty if that varies. */
-  String getNode();
+  Target getTarget();
 }

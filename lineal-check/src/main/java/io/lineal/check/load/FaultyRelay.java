@@ -198,6 +198,6 @@ final class FaultyRelay implements AutoCloseable {
 
   private void closeSocket(Closeable socket) {
     sockets.remove(socket);
-    Sockets.closeQuietly(socket);
+    BlockingIo.closeQuietly(socket);
   }
 }

@@ -103,14 +103,19 @@ public final class HashWorkload {
     HashCall call =
         reply instanceof Response failure
             ? new HashCall(
-                endpoint.getSite(),
+                endpoint.getTarget().site(),
                 words,
                 startNanos,
                 endNanos,
                 failure.outcome(),
                 failure.detail())
             : new HashCall(
-                endpoint.getSite(), words, startNanos, endNanos, Outcome.OK, reply.toString());
+                endpoint.getTarget().site(),
+                words,
+                startNanos,
+                endNanos,
+                Outcome.OK,
+                reply.toString());
     recorder.addHashCall(call);
     return call;
   }

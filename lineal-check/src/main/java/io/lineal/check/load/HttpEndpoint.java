@@ -120,18 +120,8 @@ record HttpEndpoint(Connector connector, HttpClient client, StorageNodeConfig no
   }
 
   @Override
-  public Call.Protocol getProtocol() {
-    return Call.Protocol.HTTP;
-  }
-
-  @Override
-  public int getSite() {
-    return node.site();
-  }
-
-  @Override
-  public String getNode() {
-    return node.name();
+  public Target getTarget() {
+    return new Target(Call.Protocol.HTTP, node.site(), node.name());
   }
 
   private HttpResponse<byte[]> sendWithToken(HttpRequest.Builder request, Cookie cookie)

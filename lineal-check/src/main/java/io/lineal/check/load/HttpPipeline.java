@@ -50,9 +50,11 @@ final class HttpPipeline implements Closeable {
   }
 
   Reply readReply() throws IOException {
-    int status = Integer.parseInt(Sockets.readLine(input).split(" ", 3)[1]);
+    int status = Integer.parseInt(BlockingIo.readLine(input).split(" ", 3)[1]);
     Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (String line = Sockets.readLine(input); !line.isEmpty(); line = Sockets.readLine(input)) {
+    for (String line = BlockingIo.readLine(input);
+        !line.isEmpty();
+        line = BlockingIo.readLine(input)) {
       String[] nameAndValue = line.split(":", 2);
       headers.put(nameAndValue[0], nameAndValue[1].strip());
     }
@@ -63,6 +65,6 @@ final class HttpPipeline implements Closeable {
 
   @Override
   public void close() {
-    Sockets.closeQuietly(socket);
+    BlockingIo.closeQuietly(socket);
   }
 }

@@ -81,18 +81,8 @@ record JavaEndpoint(LinealClient client, Call.Protocol protocol, @Nullable Stora
   }
 
   @Override
-  public Call.Protocol getProtocol() {
-    return protocol;
-  }
-
-  @Override
-  public int getSite() {
-    return client.getSite();
-  }
-
-  @Override
-  public String getNode() {
-    return node == null ? "" : node.name();
+  public Target getTarget() {
+    return new Target(protocol, client.getSite(), node == null ? "" : node.name());
   }
 
   static Response convertRecord(VersionedRecord record) {

@@ -91,18 +91,8 @@ final class RedisEndpoint implements BatchEndpoint, AutoCloseable {
   }
 
   @Override
-  public Call.Protocol getProtocol() {
-    return Call.Protocol.REDIS;
-  }
-
-  @Override
-  public int getSite() {
-    return node.site();
-  }
-
-  @Override
-  public String getNode() {
-    return node.name();
+  public Target getTarget() {
+    return new Target(Call.Protocol.REDIS, node.site(), node.name());
   }
 
   /** Closes the idle connections. A later request opens a new one. */

@@ -56,12 +56,12 @@ final class RespConnection implements Closeable {
 
   @Override
   public void close() {
-    Sockets.closeQuietly(socket);
+    BlockingIo.closeQuietly(socket);
   }
 
   /** Returns a string, a long, a list of those, or an {@link ErrorReply}. */
   Object readReply() throws IOException {
-    String line = Sockets.readLine(input);
+    String line = BlockingIo.readLine(input);
     lastReplyNanos = System.nanoTime();
     String text = line.substring(1);
     return switch (line.charAt(0)) {
@@ -69,7 +69,7 @@ final class RespConnection implements Closeable {
       case '-' -> new ErrorReply(text);
       case ':' -> Long.parseLong(text);
       // The values of this check contain no line break.
-      case '$' -> text.equals("-1") ? HashCall.NIL : Sockets.readLine(input);
+      case '$' -> text.equals("-1") ? HashCall.NIL : BlockingIo.readLine(input);
       case '*' -> readArray(Integer.parseInt(text));
       default -> throw new IllegalStateException("unexpected Redis reply: " + line);
     };

@@ -152,7 +152,8 @@ public final class Workload {
         remaining > 0 && !scheduler.isStopped();
         remaining--) {
       Request request =
-          generator.createRequest(endpoint.getProtocol(), key, recorder.getNewestVersion(key));
+          generator.createRequest(
+              endpoint.getTarget().protocol(), key, recorder.getNewestVersion(key));
       Call call =
           cookie.sessionId == 0
               ? recorder.sendRequest(endpoint, request)
@@ -179,7 +180,7 @@ public final class Workload {
       throws InterruptedException {
     recorder.sendRequest(
         endpoint,
-        endpoint.getProtocol() == Protocol.REDIS
+        endpoint.getTarget().protocol() == Protocol.REDIS
             ? Request.createUpdate(key, List.of("email"), List.of()).withCondition(0)
             : Request.createReplace(key, List.of("email")).withCondition(Request.IF_ABSENT));
     recorder.sendRequest(
@@ -216,7 +217,7 @@ public final class Workload {
       throws InterruptedException {
     String key =
         KeyClass.BACKGROUND.createKey(
-            runId, endpoint.getSite() + "-" + random.nextInt(BACKGROUND_KEYS_PER_SITE));
+            runId, endpoint.getTarget().site() + "-" + random.nextInt(BACKGROUND_KEYS_PER_SITE));
     recorder.sendRequest(
         endpoint,
         switch (random.nextInt(10)) {
