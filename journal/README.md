@@ -27,6 +27,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Pacing a catch-up](catch-up-pacing.md)
 - [Restarting and rebuilding a node whose data exceeds its memory](restart-and-rebuild.md)
 - [Rebuilding a replica on another node](substitute-replicas.md)
+- [The runs behind the figures for failures](failure-runs.md)
 
 ## Sites and nodes
 

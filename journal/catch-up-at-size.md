@@ -88,7 +88,7 @@ would not have stretched that backlog, so I did not build one. The full-size run
 
 ## The full size
 
-181 million messages behind, at 150,000 writes/s (`docs/failures.md` has the command and the figures).
+181 million messages behind, at 150,000 writes/s (`failure-runs.md` has the command and the figures).
 
 | Run | Cap per link | Copy | Outcome |
 | --- | --- | --- | --- |

@@ -83,7 +83,7 @@ link's rate. Replays have no such limit.
 
 ## Latency at 1 Gbit/s
 
-`docs/failures.md` has the runs. The earlier p99 of 71 and 130 ms at the other sites came from the one saturated machine. With
+`failure-runs.md` has the runs. The earlier p99 of 71 and 130 ms at the other sites came from the one saturated machine. With
 a machine for each site, even the unpaced build had 10 and 18 ms during the catch-up, against 13 and 21 ms before the cut.
 So the pacing cannot be credited for that. What remains:
 

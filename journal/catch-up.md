@@ -32,7 +32,7 @@ before the standby was current. I took that for the disk read that each pushed c
 and now skip the changes to slots that are still to come. A site's copy also waits for a standby that is
 copying. At five sites, the wait alone gave 68 and 74 s from the heal, and both changes 51 and 54 s, one run
 each. At three sites every run needed one copy per partition. In all, four five-site runs of earlier builds had
-not caught up after 100 s. The other figures in `docs/failures.md` predate these last two changes.
+not caught up after 100 s. The other figures in `failure-runs.md` predate these last two changes.
 
 ## A site's copy began again at every failover
 
@@ -47,7 +47,7 @@ likely cause is a standby far behind that fenced the log and replayed it while t
   of its own, of 13 s each.
 - A current replica no longer waits for a candidate far behind it (`failover.md`).
 
-I did not repeat the 830 s cut at five sites; one of 240 s (3 million messages) took 38 s. The 10 million messages in `docs/failures.md` are from
+I did not repeat the 830 s cut at five sites; one of 240 s (3 million messages) took 38 s. The 10 million messages in `failure-runs.md` are from
 three sites.
 
 Later, on 32 cores, five sites did converge from 10.7 million messages at 140,000 writes/s, in 24 s (one run).

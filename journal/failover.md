@@ -1,7 +1,7 @@
 # Failover on real processes, under load
 
 `failover-gap.md` timed single failovers on a busy machine. This entry repeats them under the checked
-benchmark load, with `lineal bench --fault`. The final figures are in `docs/failures.md`.
+benchmark load, with `lineal bench --fault`. The final figures are in `failure-runs.md`.
 
 ## Method
 

@@ -86,7 +86,7 @@ stopped after 72,059 records. I had discarded its error message, and imports of 
 
 `a610dbb` with 16 million records at 133,000 operations/s, alone on a 32-core machine. The records were loaded once, in 195 s, and the cluster was restarted before each of
 three runs. Each had 45 s of warm-up, so the caches were not fully warm. Under 0.1% of the CPU time was stolen, but during the first run the host reported 344 s of waits for its CPUs.
-[Failures](../docs/failures.md#a-node-with-16-million-records) has the summary. Times count from the start of the measured period, and the hot set shifts at 15 s and every minute after.
+[The list of runs](failure-runs.md#a-node-with-16-million-records) has the summary. Times count from the start of the measured period, and the hot set shifts at 15 s and every minute after.
 
 | Kill at | Read p99 of each 5 s while the node was down, ms | Ready at | Read p99 from the restart on, ms | Peak server cores | Peak disk writes, MiB/s |
 | --- | --- | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ The figures are from the 5 s with the new nodes' first handovers, in which multi
 I expected more compilation to help, but 10 s was worse, probably because the handovers then come at once after three
 warm-ups on one machine, while their compilers are still busy. A watchdog that sampled any shard which was late by 30 ms
 found no stall on a new leader in the two timelines that I read. What remains is the fence: 45 to 70 ms on a new
-node, against 25 to 40 ms on an old one. [Scaling](../docs/scaling.md#checks) has the results for the whole change.
+node, against 25 to 40 ms on an old one. [The list of runs](failure-runs.md#changing-nodes) has the results for the whole change.
 
 That table has every run of the last build. An earlier build, on hosts that other work shared, failed no request either,
 but missed bounds in three of six runs, each with 4 to 34% of the CPU time taken by the host at times: a resize
