@@ -238,7 +238,11 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /** F10: only a replica that has reached the end of its log knows the current membership. */
+  /**
+   * Passes other sites' memberships to {@code incarnationGuard}, and answers their requests for
+   * this one's (F10). Only a leader or a readable standby answers, because another replica may have
+   * an outdated membership.
+   */
   private void exchangeMembership(Message message, Consumer<byte[]> returnPath) {
     if (message instanceof Message.SiteStatus status) {
       incarnationGuard.handleStatus(status);
@@ -267,7 +271,10 @@ public final class PartitionReplica implements Replica {
             Bytes.EMPTY));
   }
 
-  /** W7: a key that has not been restored yet would read as absent. */
+  /**
+   * Returns true during a restore. Requests are then refused, because a key that has not been
+   * restored yet would read as absent (W7).
+   */
   private boolean isRestoring() {
     return partition.state().isRestoring();
   }
@@ -291,7 +298,10 @@ public final class PartitionReplica implements Replica {
         && !stopped;
   }
 
-  /** A slow leader that stays has no better standby, so its node must go on taking requests. */
+  /**
+   * Counts a leader that is only slow as healthy. It still leads because it has no better standby,
+   * so its node must stay ready and go on taking requests.
+   */
   private boolean isHealthy() {
     return !health.isImpaired() || (role instanceof Leader && health.getImpairment().isSlowness());
   }
@@ -322,7 +332,10 @@ public final class PartitionReplica implements Replica {
     }
   }
 
-  /** B9: imports by reference cannot be fetched again from a site that was taken over. */
+  /**
+   * Requests a checkpoint once the cursor has passed a takeover's lost ranges. A restart from an
+   * earlier one would have to fetch imports by reference from the lost site (B9).
+   */
   private void checkpointTakeover() {
     Membership membership = partition.state().getMembership();
     if (!host.settings().importsByValue()

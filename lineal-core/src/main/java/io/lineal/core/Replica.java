@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * One replica of one partition, as its host drives it. Not thread-safe: every call is made on the
  * thread of its {@link io.lineal.core.spi.Scheduler}.
  *
- * <p>An exception from any call or scheduled task means a broken invariant (X5). The host must stop
- * the replica.
+ * <p>An exception from any call or scheduled task means a broken invariant, such as a gap in a
+ * record's versions (X5). The host must stop the replica.
  */
 public interface Replica {
   /**

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param startId a random number, drawn anew each time the replica starts
  * @param importsByValue true to log imported mutations in full (X1) instead of by reference (B1)
  * @param suspicionTimeout the silence after which a standby fences its leader
- * @param leaseDuration R2; a leader logs it, so the nodes of a site may differ
+ * @param leaseDuration how long a leader answers {@code MONOTONIC} reads after an append (R2). A
+ *     leader logs it, so the nodes of a site may have different values
  * @param appendInterval the longest time that a busy leader spends filling one log entry
  * @param historyBytes the memory for recent entries, which feed standbys, streams and relays
  * @param memoryLimits the memory for requests and for messages in flight

@@ -4,7 +4,7 @@ import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.SiteSet;
 
-/** An operator's order to a site. A replica ignores one that does not apply to its state. */
+/** An operator's command to a site. A replica ignores one that does not apply to its state. */
 public sealed interface SiteCommand {
   /** Moves the mastership of all records to other sites, and takes none until {@link Undrain}. */
   record Drain() implements SiteCommand {}
@@ -19,7 +19,7 @@ public sealed interface SiteCommand {
 
   record FinishRestore() implements SiteCommand {}
 
-  /** A1: lets the new site {@code site} join. Any member takes this order. */
+  /** A1: lets the new site {@code site} join. Any member accepts this command. */
   record Add(int site) implements SiteCommand {}
 
   /** A4: makes the site leave the cluster, if it is drained or has never served. */
@@ -27,10 +27,10 @@ public sealed interface SiteCommand {
 
   /**
    * M9: names the site that orders the inserts under {@code prefix}, or removes the prefix if
-   * {@code homeSite} is {@link InsertRecord#NO_HOME_SITE}. Any site takes this order.
+   * {@code homeSite} is {@link InsertRecord#NO_HOME_SITE}. Any site accepts this command.
    */
   record SetPrefix(KeyPrefix prefix, int homeSite) implements SiteCommand {}
 
-  /** K1: declares {@code lostSites} lost. Any surviving site takes this order. */
+  /** K1: declares {@code lostSites} lost. Any surviving site accepts this command. */
   record Takeover(SiteSet lostSites) implements SiteCommand {}
 }

@@ -8,8 +8,8 @@ import io.lineal.core.format.SiteSet;
 import java.util.List;
 
 /**
- * Where one partition stands in a drain or a rebuild of its site. Only a leader knows that a drain
- * has ended, that the site has lost its log, and the progress.
+ * The state of a site in one partition, which the node status reports as {@code site_condition}.
+ * Only a leader knows that a drain has ended, that the site has lost its log, and the progress.
  *
  * @param insertSite M4: the site that masters the keys that never existed, under no prefix
  * @param progress the completed fraction of a drain or a rebuild

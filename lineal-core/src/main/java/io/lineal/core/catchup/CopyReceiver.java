@@ -169,7 +169,10 @@ public final class CopyReceiver {
     sendRequests();
   }
 
-  /** S3: abandons the copy. What it has delivered is valid without the rest. */
+  /**
+   * Abandons the copy. The records that it has delivered stay valid, because only its end raises
+   * the cursor (S3).
+   */
   public void cancel() {
     copy = null;
     ranges.clear();
@@ -267,14 +270,15 @@ public final class CopyReceiver {
   }
 
   private boolean tryRequestPage(Copy current, Range range) {
-    // A slow source so gets fewer pages, and a page that timed out tends to go to another.
+    // Prefer the source with the fewest bytes in flight, so that a slow one gets fewer pages.
     List<Integer> nodes =
         current.getSourceNodes().stream()
             .sorted(Comparator.comparingLong(this::countInFlightBytes))
             .toList();
     for (int node : nodes) {
       long inFlightBytes = countInFlightBytes(node);
-      // The first page shows whether the records are larger than the pages.
+      // Until the first page has shown how far records exceed the page size, request only one page
+      // from each source.
       int pageBytes =
           hasReceivedPage || inFlightBytes == 0
               ? current.reservePage(node, inFlightBytes, excessBytes)

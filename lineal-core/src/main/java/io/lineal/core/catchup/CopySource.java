@@ -59,8 +59,9 @@ public final class CopySource {
   }
 
   /**
-   * S6: returns {@code record} for another site, or null if its write IDs cannot be sent yet. Only
-   * a move needs them, because the receiver cannot become the master without one (B3).
+   * Returns a copy of {@code record} for another site (S6), or null if its write IDs cannot be sent
+   * yet. They are sent only if its last mutation was a move, since only a move can make the
+   * receiver the master, which has to recognize retries (B3).
    */
   public @Nullable Change createCopy(Key key, byte[] record) {
     boolean isMove = RecordFormat.getOrigin(record, 0) != RecordFormat.getMasterSite(record, 0);
@@ -81,7 +82,9 @@ public final class CopySource {
   }
 
   /**
-   * B8: after a restart, an incomplete replica may have a record from disk without its write IDs.
+   * Returns false if this replica may lack the write IDs of a record. After a restart, an
+   * incomplete replica can have a record on disk whose mutations it has not replayed (B8). That
+   * matters only until those IDs would have expired.
    */
   private boolean hasAllWriteIds() {
     return replica.state().isComplete() || host.hasReached(writeIdExpiryNanos);
@@ -138,7 +141,8 @@ public final class CopySource {
     }
 
     /**
-     * X7: a standby's copy does not wait for spare time, since the log is not trimmed meanwhile.
+     * Starts the next scan of the page. One for another site waits for spare time (X7). One for a
+     * standby does not, because the log is not trimmed until that copy ends.
      */
     private void startScan(ScanPosition from) {
       if (!filePosition.isFinished()) {
@@ -233,7 +237,8 @@ public final class CopySource {
       } else if (isPageDue()) {
         sendPage(next);
       } else {
-        // First in line: pages that all ended together would leave the link idle until then.
+        // Continue this page first. If the pages took turns, all would end together, and the link
+        // would be idle until then.
         waitingScans.addFirst(() -> startScan(next));
       }
     }

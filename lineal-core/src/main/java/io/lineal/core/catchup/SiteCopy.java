@@ -80,8 +80,9 @@ final class SiteCopy implements CopyReceiver.Copy {
   }
 
   /**
-   * W1: returns a vector that covers the {@code after} of every mutation in the target. For each
-   * source, that is in its cursor or in its predecessors.
+   * Returns a vector that covers the previous mutation ({@code after}) of every mutation in {@code
+   * target}, which a feed needs for its start (W1). Each source has that mutation in its cursor or
+   * in its predecessors.
    */
   private SequenceVector computePredecessors() {
     SequenceVector predecessors = target.copy();

@@ -74,9 +74,10 @@ public final class SiteCopyCoordinator {
   }
 
   /**
-   * F8: returns false if the copy could bring a write of another site's replaced incarnation that
-   * its rebuild has not seen. It cannot if {@code target} or {@code base} has reached that site's
-   * new base sequence: the source then hides such writes, or the copy omits them.
+   * Returns false if a copy from {@code base} to {@code target} could bring a lost write of another
+   * site's replaced incarnation (F8). It cannot if either vector has reached that site's new base
+   * sequence. If {@code target} has, the source hides such writes. If {@code base} has, the copy
+   * omits them as already covered.
    */
   public boolean isCopyAllowed(SequenceVector base, SequenceVector target) {
     return isCopyAllowed(base, target, SiteSet.EMPTY);

@@ -95,13 +95,19 @@ final class EndFinder {
     searchesByRequestId.clear();
   }
 
-  /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
+  /**
+   * Returns true if this leader can tell where its site's mutations end. A site that is not
+   * admitted may have a new log, which lacks what the old one ordered (F8).
+   */
   private boolean canConfirmEnd() {
     return lease.isActive()
         && replica.state().getMembership().getMember(host.getSite()).isAdmitted();
   }
 
-  /** R4: the commit of a barrier proves that no successor had ordered anything by now. */
+  /**
+   * Reports this site's end after a barrier, whose commit proves that no later leader had ordered
+   * anything when the end was read (R4).
+   */
   private void confirmOwnEnd(long requestId, Consumer<EndReply> onConfirmed) {
     SequenceVector end = commitLog.getAppended().copy();
     end.raiseTo(replica.state().getProgress().required());

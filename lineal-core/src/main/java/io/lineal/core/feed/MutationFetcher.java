@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * W2: finds an origin's mutations: in this replica's history, or else in the origin's log, which is
- * the only log that has them in full (B1).
+ * the only log that is sure to have their payloads (B1).
  *
  * <p>A callback receives a run that may start before the requested sequence, an empty array if the
  * caller should ask again later, or null if the mutation is no longer available.

@@ -13,7 +13,7 @@ final class ReadProbe {
   private static final int SCAN_COUNT = 64;
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  // Outlasts the delay of a handover, so that one burst is enough for it.
+  // Outlasts the delay in HandoverPolicy, so that one burst is enough for a handover.
   private static final long VALIDITY_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final RecordStore store;

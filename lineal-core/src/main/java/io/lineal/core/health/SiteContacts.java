@@ -18,7 +18,8 @@ public final class SiteContacts {
   private static final long PING_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long TIMEOUT_NANOS = Duration.ofMillis(650).toNanos();
 
-  // Ends before the timeout of a replica that lost the same site up to one ping earlier.
+  // How long an answer makes a site stable. It ends before TIMEOUT_NANOS does at a replica that
+  // lost the same site up to one ping earlier, so a cut of the whole site impairs neither.
   private static final long FRESH_NANOS = Duration.ofMillis(400).toNanos();
 
   // A starting replica needs a status of each site, which comes twice a second, and a connection.
@@ -32,7 +33,10 @@ public final class SiteContacts {
   private final Map<Integer, Integer> leadersBySite = new TreeMap<>();
   private final long[] pongNanos;
 
-  /** On the host's clock: a starved replica must not claim a site for longer. */
+  /**
+   * On the monotonic clock, not the run clock: a starved replica must not report a site as stable
+   * for longer than others do.
+   */
   private final long[] freshUntilNanos;
 
   private final long[] contactStartNanos;

@@ -10,8 +10,9 @@ final class AppendPause {
   private static final long NANOS_PER_ITEM = Duration.ofMillis(1).toNanos() * 2 / 3;
 
   /**
-   * Independent clients spread their requests over the whole pause, so this factor lengthens it.
-   * Clients that each await their previous commit return together, so it does not delay them.
+   * The pause is this multiple of the time over which the last entry's requests arrived.
+   * Independent clients spread their requests over the whole pause, which therefore grows. Clients
+   * that each await their previous commit return together, so they add no pause.
    */
   private static final int SPREAD_FACTOR = 4;
 

@@ -196,7 +196,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   @Override
   public void addImport(Change mutation) {
     boolean critical = mutation.getNextMasterSite() == host.getSite() || mutation.isMultiSite();
-    // A5: a former site cannot send a mutation again.
+    // Log the payload if the origin is a former site, which cannot send it again (A5).
     addImportedChange(
         mutation,
         critical

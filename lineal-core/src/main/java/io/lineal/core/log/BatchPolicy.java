@@ -54,7 +54,11 @@ final class BatchPolicy {
     lastSealNanos = host.getNanos();
   }
 
-  /** The longer wait begins only after the usual one, so a busy leader sets one timer per entry. */
+  /**
+   * Returns when the open entry should be sealed. Unless {@code isAwaited}, the wait is extended to
+   * {@code IMPORT_INTERVAL_NANOS}, but only once the usual one has passed, so that a busy leader
+   * sets one timer per entry.
+   */
   long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
     long intervalNanos = host.settings().appendInterval().toNanos();
     long dueNanos =

@@ -14,7 +14,10 @@ public interface CommitLog {
 
   boolean hasCatchUpCapacity();
 
-  /** S6: a request waits for such a copy, so it need not wait for the share of the imports. */
+  /**
+   * Returns true if a record that a master has attached to its reply may be added (S6). A request
+   * waits for it, so it may exceed the imports' share of the pipeline.
+   */
   boolean hasRecordCopyCapacity();
 
   /** Returns true if everything that was added has been applied. */
@@ -23,7 +26,11 @@ public interface CommitLog {
   /** Adds the next mutation of this site, and runs {@code onApplied} after its commit. */
   void addOwnMutation(Change mutation, Runnable onApplied);
 
-  /** B1, B3, T5: the payload is logged only if this site may have to recover it alone. */
+  /**
+   * Adds another origin's mutation. With imports by reference (B1), its payload is logged only if
+   * this site may have to recover it alone: for a move here (B3), a multi-site write (T5), or a
+   * former origin (A5).
+   */
   void addImport(Change mutation);
 
   void addCopy(Change copy);
@@ -33,7 +40,10 @@ public interface CommitLog {
   /** Runs {@code onApplied} after the commit of an entry that has not been appended yet (R4). */
   void addBarrier(Runnable onApplied);
 
-  /** X7: keeps entries short, because the live writes in one wait until all of it is applied. */
+  /**
+   * Appends the open entry if it has reached the size of a catch-up message. Such entries are kept
+   * short, because the live writes in one wait until all of it is applied (X7).
+   */
   void appendCatchUpEntryIfFull();
 
   /** Stops postponing the imports that have been added, because something waits for them. */

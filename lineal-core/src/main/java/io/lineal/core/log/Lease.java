@@ -5,7 +5,10 @@ import io.lineal.protocol.DeadlineClock;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** R2, F3: when a leader may act, and when it may answer {@code MONOTONIC} reads on its own. */
+/**
+ * Tells when a leader may order writes (F3), and for how long it may answer {@code MONOTONIC} reads
+ * without another commit (R2).
+ */
 public final class Lease {
   // Clocks run within 1% of each other.
   private static final double DRIFT_FACTOR = 1.02;

@@ -13,7 +13,7 @@ public final class SendPacer {
   private final Runnable resume;
   private long quantumBytes;
 
-  /** Creates a pacer that runs {@code resume} in a later task whenever it has ended a turn. */
+  /** Creates a pacer that runs {@code resume} in a later task whenever a quantum is used up. */
   public SendPacer(Scheduler scheduler, Runnable resume) {
     this.scheduler = scheduler;
     this.resume = resume;

@@ -135,7 +135,10 @@ public final class StandbyFeed {
     return throttle.getAllowedBytes();
   }
 
-  /** O3: a standby that is frozen, dead or stalled slows no write. */
+  /**
+   * Returns true if the standby reports progress. Only then may it throttle the leader, so one that
+   * is frozen, dead or stalled slows no write (O3).
+   */
   private boolean isAdvancing() {
     return !isStalled()
         && !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
@@ -144,7 +147,7 @@ public final class StandbyFeed {
 
   private void updateThrottle(StandbyStatus latest, long appliedBytes) {
     throttle.measureLag(latest.appliedPosition(), state.getPosition());
-    // A standby applies no entry before its leader has.
+    // Entries that the leader has not applied are no backlog: the standby may not apply them yet.
     long backlogBytes =
         window.getUnacknowledgedBytes()
             - appender.countUnappliedBytes(pushedPosition)
@@ -226,7 +229,9 @@ public final class StandbyFeed {
     return entry != null ? entry : backlog.pollEntry(position, state.getPosition());
   }
 
-  /** Once the epoch has ended, the state may hold entries of a later one. */
+  /**
+   * Pushes nothing after the end of the epoch, when {@code state} may hold entries of a later one.
+   */
   private void resumePushing() {
     if (!appender.isClosed()) {
       pushEntries();

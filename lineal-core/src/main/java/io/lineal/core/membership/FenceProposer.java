@@ -18,9 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * K1, K2: fences the sites that an operator declares lost, in two phases. A fence is irrevocable,
- * so every survivor first logs a proposal, which is not. Two majorities share a site, and the
- * proposer that it answers second learns of the first proposal from that answer.
+ * Fences the sites that an operator declares lost, in two phases (K1, K2). A fence is irrevocable,
+ * so every survivor first logs a proposal, which can be withdrawn. Two conflicting proposals cannot
+ * both succeed: their majorities share a site, whose status shows the first proposal to the second
+ * proposer.
  */
 final class FenceProposer {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceProposer.class);
@@ -55,7 +56,8 @@ final class FenceProposer {
       return;
     }
     for (Member member : pending.members()) {
-      // An operator cannot know that another site has proposed to fence a lost site again.
+      // Include the lost sites that another site proposes to fence again. The operator cannot know
+      // of that proposal, and so cannot name them.
       sites = sites.union(member.takeover().proposedSites().filter(this::isDeclaredLost));
     }
     refusal = findRefusal(sites);
@@ -160,7 +162,11 @@ final class FenceProposer {
     return survivor.getMembership().getMember(host.getSite()).equals(membership.getOwnMember());
   }
 
-  /** A fence ends the relays (X4), and a survivor that is behind then needs a copy, which scans. */
+  /**
+   * Returns true if all survivors have the same mutations of {@code sites}. That is worth a short
+   * wait: a fence ends the relays (X4), and a survivor that is behind then needs a copy, which
+   * scans the partition.
+   */
   private boolean areCursorsEqual(SiteSet sites) {
     SequenceVector cursor = replica.state().getProgress().cursor();
     return listSurvivors(sites).stream()

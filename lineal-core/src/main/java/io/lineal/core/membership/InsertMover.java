@@ -9,7 +9,10 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import java.util.List;
 
-/** M4, M6, M9: moves each insert record that this site masters to the site that should have it. */
+/**
+ * Moves each insert record that this site masters to its default or home site (M4, M9), or away
+ * from this site while it is drained (M6).
+ */
 final class InsertMover {
   private final ReplicaView replica;
   private final Host host;
@@ -47,7 +50,11 @@ final class InsertMover {
     }
   }
 
-  /** The default record returns to its default site, which keeps inserts spread evenly. */
+  /**
+   * Returns the site that should master {@code record}. The default record goes to its partition's
+   * default site, which keeps inserts spread evenly. One that is being removed goes to the master
+   * of its parent.
+   */
   private int getTargetSite(InsertRecord record) {
     if (record.prefix().isEmpty()) {
       return membership
@@ -62,7 +69,10 @@ final class InsertMover {
     return !record.prefix().isEmpty() && record.homeSite() == InsertRecord.NO_HOME_SITE;
   }
 
-  /** B6: without them, a merge would make the parent's keys wait too. */
+  /**
+   * Returns true if this site has the inserts of the earlier masters of {@code record} (B6). A
+   * merge into the parent before that would make the parent's keys wait for them too.
+   */
   private boolean hasEarlierInserts(InsertRecord record) {
     return replica.state().getProgress().cursor().covers(record.after());
   }

@@ -15,8 +15,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * M6, K8: moves every record that names certain sites. One scan suffices, because it starts when no
- * such record can arrive any more. The moves are ordinary writes.
+ * Moves every record whose header names a source site of the {@link Policy}, for a drain (M6) or
+ * after a takeover (K8). One scan suffices, because it starts only once all sites have stopped
+ * moving records to the source sites, and their last moves have arrived. The moves are ordinary
+ * writes.
  */
 final class MastershipScan {
   private final ReplicaView replica;

@@ -36,7 +36,9 @@ public final class MembershipController implements MembershipView {
     return appender.getMembership();
   }
 
-  /** F3: tells a later leader how long to wait for this one's lease. */
+  /**
+   * Logs {@code leaseNanos}, which tells a later leader how long to wait for this one's lease (F3).
+   */
   public void setLeaseNanos(long leaseNanos) {
     update(pending -> pending.withLeaseNanos(leaseNanos));
   }

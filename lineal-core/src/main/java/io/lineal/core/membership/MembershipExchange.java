@@ -16,14 +16,15 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * F8: logs what the other sites say of themselves, and changes this site's own {@link Member}.
+ * Merges the memberships in the other sites' statuses into this log, and changes the phase of this
+ * site's own {@link Member} (F8).
  *
  * <pre>
  * JOINING    --all have logged this log's ID; F9-->           COPYING
  * COPYING    --it has caught up; A2-->                        SERVING    (SiteAddition)
  * SERVING    --drained and checkpointed elsewhere; A4-->      REMOVED    (SiteRemoval)
- * JOINING    --one has another ID; the operator's order-->    REBUILDING
- * SERVING    --no replica can replay; the operator's order--> EXPORTING  (TrimmedLogRecovery)
+ * JOINING    --one has another log ID; site rebuild-->        REBUILDING
+ * SERVING    --no replica can replay; site rebuild-->         EXPORTING  (TrimmedLogRecovery)
  * EXPORTING  --another site has checkpointed the whole log--> REBUILDING
  * REBUILDING --the records are merged and reissued-->         SERVING    (Rebuilder)
  * SERVING    --one has a later incarnation; F10-->            RETIRED
@@ -58,7 +59,8 @@ final class MembershipExchange {
       return false;
     }
     if (sender.phase() == Phase.JOINING) {
-      // A1: what it knows of other sites may come from a log that they have since replaced.
+      // Take only a joining sender's own entry. Its view of other sites may come from logs that
+      // they have since replaced (A1).
       if (sender.supersedes(known)) {
         membership.update(current -> current.withMember(status.site(), sender));
       }
@@ -68,7 +70,10 @@ final class MembershipExchange {
     return true;
   }
 
-  /** A1: once the cluster has an ID, a further site needs an order, here or at another site. */
+  /**
+   * Returns true if an unknown sender may join. Once the cluster has an ID, that needs {@code site
+   * add}, either here or at a site from which the sender has learned the ID (A1).
+   */
   private boolean mayJoin(SiteStatus status) {
     return membership.getPending().clusterId() == 0
         || admittedSites.contains(status.site())
@@ -95,8 +100,9 @@ final class MembershipExchange {
       }
       case REBUILDING -> {
         if (isReplaced()) {
-          // An earlier attempt took this incarnation number. Two logs must not outbid each other
-          // without end, so the next number takes another order.
+          // Another log of this site already has this incarnation. Return to JOINING until the
+          // operator repeats the command: if both logs took the next incarnation by themselves,
+          // they would replace each other without end.
           membership.setOwnMember(own.withPhase(Phase.JOINING));
         }
       }
@@ -104,7 +110,11 @@ final class MembershipExchange {
     }
   }
 
-  /** F9: the first site names the cluster. Only its first log gets here without an ID. */
+  /**
+   * Ends the phase {@code JOINING} once the cluster has an ID. The site with the lowest ID chooses
+   * that (F9). Only its first log can do so, because a later one learns the ID from the other
+   * sites.
+   */
   private void joinCluster(Member own) {
     if (membership.getPending().clusterId() != 0) {
       if (sites.stream().allMatch(site -> site.getMember().phase() == Phase.JOINING)) {
@@ -119,7 +129,10 @@ final class MembershipExchange {
     membership.setOwnMember(own.withPhase(Phase.COPYING));
   }
 
-  /** A1: discards what a new log has learned only from logs that are no longer current. */
+  /**
+   * Replaces this new log's insert table and lost ranges by those of the sites that have joined.
+   * What it has learned so far may come from logs that are no longer current (A1).
+   */
   private void adoptAgreedState() {
     sites.stream()
         .filter(site -> site.getMember().phase() != Phase.JOINING)
@@ -220,7 +233,7 @@ final class MembershipExchange {
 
   private boolean isTakingOver(RemoteSite site) {
     Succession succession = site.getMembership().getSuccession();
-    // Only the rebuild can withdraw a proposal of this site's lost log.
+    // Ignore a proposal of this site's lost log, which only the rebuild itself can withdraw.
     return !succession.getProposers().without(host.getSite()).isEmpty()
         || !succession.getFencedSites().isEmpty()
         || (getViewAt(site).isDeclaredLost() && !succession.canRejoin(host.getSite()));
@@ -259,7 +272,9 @@ final class MembershipExchange {
   }
 
   /**
-   * T5: a site that knows of {@code incarnation} has a cursor that seems to confirm every write.
+   * Returns true if {@code incarnation} replaces this site's own. The statuses of a site that knows
+   * of it must be ignored: its cursor for this origin is at the new base, and so would seem to
+   * confirm every multi-site write (T5).
    */
   private boolean isRetiredBy(int incarnation) {
     Member own = membership.getOwnMember();
@@ -267,7 +282,11 @@ final class MembershipExchange {
         && own.incarnation() < incarnation;
   }
 
-  /** The log cannot be exported if no site has taken the copy that ended the last rebuild. */
+  /**
+   * Returns true once another site has checkpointed all of this site's mutations. Also returns true
+   * if no site has reached the base of the current incarnation, since none can then import this
+   * log.
+   */
   private boolean isLogExported() {
     int origin = host.getSite();
     long lastSequence = replica.state().getProgress().required().get(origin);
@@ -278,7 +297,10 @@ final class MembershipExchange {
         || importers.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
   }
 
-  /** The other sites take no copies during a rebuild, so one that cannot end does not start. */
+  /**
+   * Starts the next incarnation, but only if the rebuild can finish: the other sites take no copies
+   * until it has.
+   */
   private void startRebuild() {
     if (!sites.isEmpty() && listRebuildBlockers().isEmpty() && hasVersionsLeft()) {
       if (membership.getOwnMember().isNew()) {

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * M9: takes the operator's changes of prefixes to the master of their keys, and reports their
- * progress. It changes only home sites; {@link InsertMover} then moves the records.
+ * Passes an operator's change of a prefix to the site that masters its insert record, and reports
+ * the progress (M9). It changes only home sites; {@link InsertMover} then moves the records.
  */
 final class PrefixEditor {
   private final ReplicaView replica;

@@ -25,7 +25,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** F8: one leader's attempt to rebuild its partition. A later leader starts again. */
+/**
+ * One leader's attempt to rebuild its partition from the other sites (F8). Its progress is not
+ * logged, so a later leader starts again.
+ */
 final class Rebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
 
@@ -43,13 +46,19 @@ final class Rebuilder {
   private final PartitionWalk reissue;
   private Phase phase = Phase.SEALING;
 
-  /** What this attempt's copies cover. The cursor may also count what only this replica has. */
+  /**
+   * The sequences that this attempt's copies cover. The replica's cursor cannot serve for that,
+   * because it may also cover mutations that only this replica has.
+   */
   private SequenceVector merged;
 
   private long lastCommitMillis;
   private long sealedPosition = UNKNOWN_POSITION;
 
-  /** T1: the end of every retry of a write to the old incarnation, whose write IDs are lost. */
+  /**
+   * When the last retry of a write to the old incarnation has expired. The rebuild must not end
+   * sooner, because the IDs that would identify such a retry are lost (T1).
+   */
   private long retryExpiryNanos;
 
   private boolean awaitingCommit;
@@ -127,7 +136,10 @@ final class Rebuilder {
     }
   }
 
-  /** The checkpoint lets this replica restart, even if it has skipped a trimmed log. */
+  /**
+   * Starts copying once every site has logged the new incarnation. It also requests a checkpoint,
+   * without which a replica that has skipped a trimmed log could not restart.
+   */
   private void awaitSeal() {
     if (exchange.listUninformedSites().isEmpty()) {
       unmergedSites.addAll(sites);
@@ -169,7 +181,11 @@ final class Rebuilder {
     }
   }
 
-  /** A5: an incomplete replica may lack a move to this site, and no merge asks a removed origin. */
+  /**
+   * Returns true if {@code source} has every mutation of the removed sites that any log refers to.
+   * An incomplete source may lack a move to this site, and a removed origin cannot supply it in the
+   * merge (A5).
+   */
   private boolean hasRemovedOrigins(RemoteSite source) {
     SequenceVector required = new SequenceVector();
     sites.forEach(site -> required.raiseTo(site.getStatus().recovery().required()));
@@ -201,8 +217,9 @@ final class Rebuilder {
   }
 
   /**
-   * A record that this site masters may have lost versions, so its version is raised. One that has
-   * moved on keeps its version, but it leaves the lost range, which replicas hide.
+   * Logs records again at the base sequence. One that this site masters may have lost versions, so
+   * its version is raised. One that has moved to another master within the lost range keeps its
+   * version, and only needs the new sequence, because replicas hide that range.
    */
   private void reissuePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
     int site = host.getSite();
@@ -240,7 +257,10 @@ final class Rebuilder {
     return reissued;
   }
 
-  /** A multiple of the step, because a lost incarnation may have raised the same version before. */
+  /**
+   * Returns how much to raise the version of a record that names {@code namedSite}. It grows with
+   * the incarnation, because an earlier incarnation, since lost, may have raised the same version.
+   */
   private long getVersionIncrease(int namedSite) {
     return namedSite == host.getSite()
         ? member.incarnation() * Membership.VERSION_STEP
@@ -266,7 +286,10 @@ final class Rebuilder {
         .includeUnreached(membership.getPending().lostRanges());
   }
 
-  /** One entry has the sequence, the range and the phase, so no replica sees only a part. */
+  /**
+   * Logs the base sequence, the lost range and the phase {@code SERVING} in one entry, so that no
+   * replica sees only a part of them.
+   */
   private void finishRebuild() {
     LostRange range = createLostRange();
     SequenceVector base = new SequenceVector();

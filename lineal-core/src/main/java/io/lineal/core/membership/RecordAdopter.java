@@ -61,7 +61,8 @@ final class RecordAdopter implements MastershipScan.Policy {
     if (lastSequence == null) {
       lastSequence = replica.state().getProgress().cursor().get(host.getSite());
     }
-    // The loss of this site would otherwise bring back records that name a site that has rejoined.
+    // Log the end only once every site has the rewritten records. If this site were lost before
+    // that, records could again name a site that has meanwhile rejoined.
     long sequence = lastSequence;
     if (replication.getSites().stream()
         .allMatch(site -> site.hasApplied(host.getSite(), sequence))) {

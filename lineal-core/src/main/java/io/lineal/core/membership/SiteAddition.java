@@ -23,7 +23,9 @@ final class SiteAddition {
   private final List<RemoteSite> sites;
   private @Nullable Target target;
 
-  /** What the other sites had applied shortly before {@code expiryNanos}. */
+  /**
+   * A cursor that the serving sites had reached. It is too old to count after {@code expiryNanos}.
+   */
   private record Target(SequenceVector cursor, long expiryNanos) {}
 
   SiteAddition(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
@@ -50,7 +52,10 @@ final class SiteAddition {
     }
   }
 
-  /** Returns the sites that have records, unless one of them can be compared with. */
+  /**
+   * Returns nothing if a current site is reachable, against whose cursor this one can be measured.
+   * Otherwise returns all sites that have served.
+   */
   List<Integer> listAwaitedSites() {
     if (sites.stream().anyMatch(this::isSource)) {
       return List.of();

@@ -16,7 +16,10 @@ final class SiteRemoval {
   private final List<RemoteSite> sites;
   private @Nullable Departure departure;
 
-  /** One order to leave, and a vector that covers every write that the site has confirmed (T5). */
+  /**
+   * One command to leave, and a vector that covers every multi-site write that this site has
+   * confirmed (T5).
+   */
   private record Departure(Membership membership, SequenceVector confirmed) {}
 
   SiteRemoval(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
@@ -26,7 +29,10 @@ final class SiteRemoval {
     this.sites = sites;
   }
 
-  /** A site that has never served leaves at once, unless it is one of the first insert sites. */
+  /**
+   * Starts the removal of a drained site. A site that has never served is removed at once, unless
+   * it masters an insert record, as the first sites of a cluster do.
+   */
   void handleOrder() {
     Member own = membership.getOwnMember();
     Membership pending = membership.getPending();
@@ -42,7 +48,8 @@ final class SiteRemoval {
   void tick() {
     Member own = membership.getOwnMember();
     Membership committed = membership.getCommitted();
-    // The other sites count this site's confirmations until it has committed the order.
+    // Wait until LEAVING has committed. Until then, the other sites count this site's confirmations
+    // of multi-site writes.
     if (!own.isLeaving()
         || !committed.equals(membership.getPending())
         || committed.getSuccession().isTakeoverPending()) {
@@ -60,13 +67,19 @@ final class SiteRemoval {
     return sites.stream().filter(site -> !isIndependent(site)).map(RemoteSite::getSite).toList();
   }
 
-  /** The log of a site that has lost its disks looks new too, but the others know another one. */
+  /**
+   * Returns true if {@code site} has logged this log of this site. That tells a new site from one
+   * that has lost its disks, whose log looks new too.
+   */
   private boolean hasAccepted(RemoteSite site, Member own) {
     return site.getMember().isServing()
         && site.getMembership().getMember(ownSite).isSameIncarnation(own);
   }
 
-  /** A site that does not serve may be rebuilding, for which it merges this site's records. */
+  /**
+   * Returns true if {@code site} no longer needs this site's disks. It must be serving, because one
+   * that is rebuilding merges this site's records.
+   */
   private boolean isIndependent(RemoteSite site) {
     return departure != null
         && site.isReachable()

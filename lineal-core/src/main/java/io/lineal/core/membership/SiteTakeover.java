@@ -16,7 +16,11 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import org.jspecify.annotations.Nullable;
 
-/** K1 to K8: runs the steps of a takeover that fall to this site. */
+/**
+ * Runs this site's steps of a takeover (K1 to K8): {@link FenceProposer} if it got the command,
+ * {@link StreamFinalizer} if it is the partition's finalizer, and {@link RecordAdopter} if it is
+ * the successor.
+ */
 final class SiteTakeover {
   private final ReplicaView replica;
   private final Host host;

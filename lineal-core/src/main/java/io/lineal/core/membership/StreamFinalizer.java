@@ -154,7 +154,8 @@ final class StreamFinalizer {
   }
 
   /**
-   * The site with the highest cursor comes first, because it often has all that the others hold.
+   * Starts the copy from the next survivor that may hold more than this site. The one with the
+   * highest cursor comes first, because it often has all that the others hold.
    */
   private void mergeNextSite() {
     List<RemoteSite> sources = unmergedSites.stream().filter(this::needsMerge).toList();
@@ -170,7 +171,12 @@ final class StreamFinalizer {
         .ifPresent(site -> copier.startMerge(site, fencedSites, () -> finishCopy(site)));
   }
 
-  /** To raise all records of the fenced sites, this site also needs every move to them. */
+  /**
+   * Returns true if a write of a fenced site is beyond this site's cursor, and either {@code site}
+   * has a copy of it or any log refers to it. In the second case every survivor is merged: {@link
+   * TakeoverReissue} may have to raise all records of the fenced sites, and so needs every move to
+   * them.
+   */
   private boolean needsMerge(RemoteSite site) {
     return !isCovered(required) || !isCovered(site.getStatus().recovery().copied());
   }
@@ -208,7 +214,9 @@ final class StreamFinalizer {
 
   private LostRange createLostRange(int site) {
     long lastSequence = getCursor().get(site);
-    // A time belongs to its site's cursor, which imports by reference can take back in a failover.
+    // A survivor's commit time is valid only for the cursor that it had then. If a failover has
+    // lost imports by reference, that cursor is beyond lastSequence, so use this replica's own
+    // time.
     long millis =
         required.get(site) > lastSequence
             ? replica.state().getLastCommitTimeMillis(site)
@@ -225,7 +233,8 @@ final class StreamFinalizer {
   private void finishIfPossible() {
     SequenceVector lastSequences = new SequenceVector();
     ranges.forEach(range -> lastSequences.set(range.site(), range.lastSequence()));
-    // B9: no origin is left from which imports by reference could be fetched again.
+    // Imports by reference must be checkpointed first, since their origin is lost and a restart
+    // could not fetch them again (B9).
     boolean isDurable =
         host.settings().importsByValue() || replica.getCheckpoint().cursor().covers(lastSequences);
     if (!isDurable) {
@@ -239,7 +248,10 @@ final class StreamFinalizer {
     }
   }
 
-  /** T1: the lost sites' write IDs are gone, so no retry of a surviving write may be left. */
+  /**
+   * Returns true once no client of any survivor can retry a write from before the fence. The lost
+   * sites' write IDs are gone, so the successor would apply such a retry again (T1).
+   */
   private boolean haveRetriesExpired() {
     return replica.state().getFenceTimer().haveRetriesExpired()
         && replication.getSites().stream()

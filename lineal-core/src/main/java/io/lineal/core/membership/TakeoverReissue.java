@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TakeoverReissue {
   /**
-   * Above a record's lost versions, and not a version that a successor's first write could take.
+   * Raises a record above its lost versions. Half a step cannot collide with the successor's first
+   * write, which adds whole steps (K7).
    */
   private static final long VERSION_INCREASE = Membership.VERSION_STEP / 2;
 
@@ -36,7 +37,9 @@ final class TakeoverReissue {
   private final boolean lacksImports;
   private final PartitionWalk walk;
 
-  /** That of the site that was fenced last, which may have inherited the records of the others. */
+  /**
+   * The lost range of the site that was fenced last, which may have inherited the others' records.
+   */
   private final LostRange latestRange;
 
   TakeoverReissue(
@@ -122,7 +125,10 @@ final class TakeoverReissue {
     return membership.getMember(site).takeover().fencedFirstVersion();
   }
 
-  /** Differs from that of the other reissues, so that a later attempt raises no record again. */
+  /**
+   * Returns the sequence of raised records. It differs from that of other reissued records, so that
+   * a later attempt recognizes them and does not raise them again.
+   */
   private long getRaisedSequence() {
     return membership.getMember(latestRange.site()).getFinalSequence();
   }

@@ -32,7 +32,8 @@ public final class Checkpointer {
   private static final double MIN_FLUSH_INTERVALS = 3.7;
   private static final double MAX_FLUSH_INTERVALS = 4;
 
-  // Five intervals of this share of the log leave some for a rising write rate.
+  // The share of the log that one interval may fill. Five intervals then use 90%, which leaves some
+  // for a rising write rate.
   private static final double INTERVAL_LOG_SHARE = 0.18;
 
   // Bounds the bookkeeping while the disk is stalled.
@@ -127,7 +128,10 @@ public final class Checkpointer {
     }
   }
 
-  /** A4: a replay could not fetch that site's imports again once it is removed. */
+  /**
+   * Returns true if a leaving site's mutations are not all checkpointed. Its removal waits for
+   * that, because a restart could not fetch them again afterwards (A4).
+   */
   private boolean isAwaitedByLeavingSite() {
     Membership membership = state.getMembership();
     return IntStream.range(0, membership.members().size())

@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 public final class FenceTimer {
   private final Host host;
 
-  /** Each fence raises it. */
+  /**
+   * The last {@link Membership#getFirstVersion}. Each fence raises it, so a change shows a new one.
+   */
   private long firstVersion;
 
   private long retryExpiryNanos;

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 public abstract class ForwardingStore implements RecordStore {
   protected final RecordStore store;
 
-  /** The innermost store. A call site that sees three classes of stores is not inlined. */
+  /**
+   * The innermost store, to which hot calls go directly. The JIT compiler does not inline a call
+   * site that sees three classes of stores.
+   */
   private final RecordStore base;
 
   protected ForwardingStore(RecordStore store) {

@@ -15,7 +15,10 @@ import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
 
-/** The state machine of a partition: what each committed change does to it (X5, B3, B4, S2). */
+/**
+ * The state machine of a partition. It applies each committed change to the records, skips versions
+ * that are already present (X5, S2), and tracks the cursor (B4) and the write IDs (B3).
+ */
 public final class PartitionState {
   private final Host host;
   private final Records records;
@@ -99,7 +102,9 @@ public final class PartitionState {
   }
 
   /**
-   * K4: the merge after a second fence can bring a lost move before the version that replaced it.
+   * Returns true if the record's last mutation was lost in an earlier takeover of a site that is
+   * fenced again. The merge after that fence can bring such a move before the version that replaced
+   * it, and it must not make this site the master (K4).
    */
   private boolean isLostByEarlierTakeover(byte[] header) {
     int origin = RecordFormat.getOrigin(header, 0);
@@ -177,7 +182,8 @@ public final class PartitionState {
     appliedBytes += change.getLength();
     boolean inSequence = change.isMutation() && cursor.isReadyFor(change);
     if (change.isMutation() && change.getOrigin() == host.getSite()) {
-      // B3: an incomplete replica has the base of its own mutations, though not their `after`.
+      // Apply this site's own mutation even if the cursor lacks its predecessor. The move here was
+      // logged in full, so an incomplete replica has the record that it changes (B3).
       checkOwnSequence(change);
       if (!inSequence && !predecessors.covers(change.getAfterOrigin(), change.getAfterSequence())) {
         predecessors = predecessors.copy(); // Earlier progress shares it.
@@ -277,9 +283,9 @@ public final class PartitionState {
   }
 
   /**
-   * T1. Only a master answers retries, and a move brings it the key's recent writes (B3). So
-   * another site's mutation matters only if it is a move, which a copy from here may have to stand
-   * in for.
+   * Remembers the write IDs in {@code change} (T1). Only a master answers retries, and a move
+   * brings it the key's recent writes (B3). So another site's mutation is remembered only if it is
+   * a move, because a copy from this replica may reach the new master in place of that move.
    */
   private void rememberWrites(Change change, Key key) {
     for (int index = 0; index < change.getRecentWriteCount(); index++) {
@@ -300,7 +306,10 @@ public final class PartitionState {
     }
   }
 
-  /** S3, B4: the copy omitted what its base covers, so a replica below the base gains no cursor. */
+  /**
+   * Raises the cursor to the copy's target (S3). The copy omitted the records that its base covers,
+   * so an incomplete replica whose cursor is below that base keeps its cursor (B4).
+   */
   void applyCopyEnd(Change copyEnd) {
     List<SequenceVector> vectors = copyEnd.getCopyVectors();
     if (cursor.covers(vectors.getFirst())) {
@@ -348,7 +357,10 @@ public final class PartitionState {
     lostRecords.update(progress);
   }
 
-  /** K6: a successor waits until it has the last versions that the lost sites wrote. */
+  /**
+   * Returns the lost sites whose records this site masters. There are none until the cursor has
+   * passed the lost ranges, and so has the last versions that those sites wrote (K6).
+   */
   private SiteSet findInheritedSites() {
     Membership membership = getMembership();
     return !membership.lostRanges().isEmpty() && membership.hasPassedLostRanges(progress.cursor())

@@ -40,7 +40,10 @@ final class BulkFlow {
     }
   }
 
-  /** A record is never split, so one of n windows is followed by a pause of n round trips. */
+  /**
+   * Returns true during the pause after an oversized message. A record is never split, so a message
+   * of n times the window is followed by a pause of n round trips.
+   */
   private boolean isPaused() {
     return lastMessageBytes > window.getBytes()
         && clockNanos.getAsLong() - lastMessageNanos

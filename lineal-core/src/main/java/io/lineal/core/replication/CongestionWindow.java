@@ -81,12 +81,18 @@ final class CongestionWindow {
     return minRoundTripNanos == NO_SAMPLE ? 0 : minRoundTripNanos + ACKNOWLEDGEMENT_NANOS;
   }
 
-  /** Only a window that limits a flow, or nearly does, has shown that the link can carry it. */
+  /**
+   * Allows the window to grow in this interval. Only a window that a flow has nearly filled has
+   * shown that the link can carry it.
+   */
   void markUsed() {
     used = true;
   }
 
-  /** A record larger than the window queues by itself, so only a longer delay shows an excess. */
+  /**
+   * Doubles the current interval, because a flow pauses after a record larger than the window. Such
+   * a record delays probes by itself, so only a longer delay shows that the window is too large.
+   */
   void markPaused() {
     used = true;
     paused = true;

@@ -14,13 +14,19 @@ import java.time.Duration;
  * @param minOffset the lowest offset that is kept, counting each entry's overhead
  */
 record FeedRetention(long minCreatedMillis, long minOffset) {
-  /** Checkpoints keep about this much of a busy log anyway, so feeds add nothing to its peak. */
+  /**
+   * Feeds get this fraction of the retention. Checkpoints keep about as much of a busy log anyway,
+   * so feeds add nothing to its peak size.
+   */
   private static final int RETENTION_DIVISOR = 3;
 
   /** Bounds the entry count, on which the memory and the recovery of a queue node depend. */
   private static final int ENTRY_OVERHEAD_BYTES = 1024;
 
-  /** An idle log is searched again only when its bounds change. */
+  /**
+   * Rounds {@code minCreatedMillis}, because {@link LogTrimmer} searches the log at each change of
+   * it.
+   */
   private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
 
   static FeedRetention compute(ReplicaView replica) {

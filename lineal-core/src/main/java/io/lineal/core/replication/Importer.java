@@ -108,8 +108,8 @@ final class Importer {
   }
 
   /**
-   * Appends the live mutations that have arrived, in turns, because each stream may unblock the
-   * others. X7: a backlog or a copy is left to the background.
+   * Appends the live mutations that have arrived. The streams take turns, because a mutation may
+   * wait for one of another origin (X3). A backlog or a copy is left to a background task (X7).
    */
   void importChanges() {
     copier.cancelCopyIfDisallowed();
@@ -156,18 +156,26 @@ final class Importer {
     return lease.isActive() && !isCheckpointBehind() && !isJoining();
   }
 
-  /** A1: until all sites have logged this one, they could seal an origin without it. */
+  /**
+   * Returns true until all sites have logged this site's log. It imports nothing meanwhile, because
+   * they could end an origin's stream without asking what this site holds (A1).
+   */
   private boolean isJoining() {
     return membership.getPending().getMember(host.getSite()).phase() == Member.Phase.JOINING;
   }
 
-  /** X7: outrunning a standby would leave the site without one, until that had copied too. */
+  /**
+   * Returns true if catch-up work may be appended. It waits for a backlogged standby, which would
+   * otherwise fall out of the history, and be unable to lead until it had taken a copy (X7).
+   */
   private boolean hasCatchUpCapacity() {
     return mayImport() && commitLog.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
   }
 
   /**
-   * K4: the other sites may be unable to import, and so to free this log, until a takeover ends.
+   * Returns true if a copy must wait until the nearly full log is trimmed. It does not wait during
+   * a takeover, because the other sites may be unable to import, and so to free this log, until the
+   * takeover's merge has ended (K4).
    */
   private boolean isCopyPaused() {
     return trimmer.isNearlyFull()
@@ -191,7 +199,10 @@ final class Importer {
     return copier;
   }
 
-  /** X6: a fast copy must not fill the log, which would refuse client writes. */
+  /**
+   * Returns true if so much of the log awaits a checkpoint that imports must pause. A fast copy
+   * would otherwise fill the log, which then refuses client writes (X6).
+   */
   private boolean isCheckpointBehind() {
     long uncheckpointedBytes =
         replica.state().getProgress().loggedBytes() - replica.getCheckpoint().loggedBytes();
@@ -213,7 +224,10 @@ final class Importer {
     importChanges();
   }
 
-  /** X4: prefers the origin, and otherwise stays with a relay while it has anything to give. */
+  /**
+   * Subscribes {@code stream} at its origin if that is reachable. Otherwise it uses a relay, and
+   * changes that only when it is unreachable or lacks the next mutation (X4).
+   */
   private void selectSource(InboundStream stream) {
     RemoteSite origin = stream.getOrigin();
     RemoteSite source = stream.getSource();
@@ -237,8 +251,9 @@ final class Importer {
   }
 
   /**
-   * Returns the site whose cursor a copy should reach. F8: a recovering site takes only the copies
-   * of its rebuild, because a replica may skip the entries that hold the pages of another one.
+   * Returns the site whose cursor a copy should reach, if one is needed. A recovering site takes
+   * only the copies of its rebuild, because a replica that cannot replay its trimmed log skips the
+   * entries that hold the pages of any other copy (F8).
    */
   private Optional<RemoteSite> findCopySource() {
     if (membership.getPending().getMember(host.getSite()).isRecovering() || isJoining()) {
@@ -254,7 +269,10 @@ final class Importer {
         .findFirst();
   }
 
-  /** S1: the source has trimmed the next mutation, or no reachable site has its {@code after}. */
+  /**
+   * Returns true if {@code stream} cannot continue by replay: its source has trimmed the next
+   * mutation, or no reachable site has the mutation that this one follows (S1).
+   */
   private boolean needsCopy(InboundStream stream) {
     RemoteSite source = stream.getSource();
     if (!source.isReachable()

@@ -122,7 +122,10 @@ final class InboundStream {
     }
   }
 
-  /** F8: the cursor of a site that exports its log does not tell what the log has. */
+  /**
+   * Returns true if {@code source} may have mutations that have not arrived. A site in the phase
+   * {@code EXPORTING} always may, because its log can hold more than its cursor covers (F8).
+   */
   private boolean mayHaveMore() {
     return source.hasApplied(origin.getSite(), receivedSequence + 1)
         || source.getMember().phase() == Member.Phase.EXPORTING;
@@ -148,14 +151,15 @@ final class InboundStream {
     } else if (batch.lastSequence() > receivedSequence) {
       batches.add(mutations);
       receivedSequence = batch.lastSequence();
-      // O4: on a slow link, large records arrive seconds apart. A restart would discard the next.
+      // Adapt the timeout to the gaps between batches. On a slow link, large records arrive seconds
+      // apart, and a restart would discard the one in flight (O4).
       stallTimeoutNanos =
           Math.clamp(
               STALL_TIMEOUT_FACTOR * waitNanos, MIN_STALL_TIMEOUT_NANOS, MAX_STALL_TIMEOUT_NANOS);
     }
   }
 
-  /** X7: like {@link #importMutations}, but a stream that is behind takes only its live share. */
+  /** X7: like {@link #importMutations}, but a stream that is behind takes only its live quota. */
   boolean importLiveMutations(int maxBytes) {
     return importMutations(maxBytes, behind ? liveQuota.getLastLiveSequence() : Long.MAX_VALUE);
   }

@@ -48,7 +48,7 @@ public final class IncarnationGuard {
 
   /** Returns false while the replica's site is, or may just have been, replaced. */
   public boolean mayAnswer() {
-    // After a pause, requests can run before the first tick.
+    // Test the deadline here too, because after a pause a request can run before tick.
     return !awaitingAnswer
         && host.scheduler().getInputNanos() - pauseDeadlineNanos < 0
         && !isReplaced();
@@ -71,7 +71,7 @@ public final class IncarnationGuard {
   }
 
   public void tick() {
-    // With two readings, a pause between them would go unnoticed.
+    // Read the clock once, or a pause between two readings would go unnoticed.
     long nowNanos = host.getDeadlineClockNanos();
     if (nowNanos - pauseDeadlineNanos >= 0) {
       pauseCount++;
@@ -89,7 +89,10 @@ public final class IncarnationGuard {
     }
   }
 
-  /** After a pause, a status may have waited in a socket since before the rebuild. */
+  /**
+   * Learns this site's incarnation from {@code status}. After a pause, that does not end the wait
+   * for an answer, because the status may have waited in a socket since before a rebuild.
+   */
   public void handleStatus(Message.SiteStatus status) {
     handleMembership(status.membership(), /* isCurrent= */ pauseCount == 0 || !awaitingAnswer);
   }

@@ -4,8 +4,8 @@ import io.lineal.core.partition.Host;
 import java.time.Duration;
 
 /**
- * X7: the part of a lagging stream that counts as live traffic: as many mutations as its origin
- * commits. Pacing the rest therefore never makes the lag grow.
+ * The part of a lagging stream that counts as live traffic: as many mutations as its origin commits
+ * meanwhile. Only the rest is paced as catch-up work, so pacing never makes the lag grow (X7).
  */
 final class LiveTrafficQuota {
   // What the stream has not taken by the end of an interval joins the backlog.

@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * S4, S5, B9: trims the log. An entry is always kept until the leader and one other site have
- * checkpointed it, and unless the log is nearly full, the standbys that make progress. Within the
- * retention, it is also kept for every other site and standby, and for feeds (W2).
+ * Trims the log. An entry is always kept until the leader and one other site have checkpointed it.
+ * Unless the log is nearly full, it is also kept for the standbys that make progress (S4, B9).
+ * Within the retention, it is kept for every other site and standby (S5), and for feeds (W2).
  */
 final class LogTrimmer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogTrimmer.class);
@@ -125,7 +125,8 @@ final class LogTrimmer {
     // F8: during a rebuild, the log has none of this site's mutations that the others could import.
     boolean isRebuilding = membership.getMember(host.getSite()).phase() == Member.Phase.REBUILDING;
     long requiredSequence = isRebuilding ? Long.MAX_VALUE : durableSequence.orElse(Long.MAX_VALUE);
-    // S7: a standby's checkpoint can already be a whole retention old when it stops.
+    // Use the extended retention for a silent standby, so that it can replay instead of copying
+    // (S7). Its checkpoint can already be a whole retention old when it stops.
     boolean awaitsStandby =
         !replica.store().isFullyCached()
             && !standbys.getFeeds().stream().allMatch(StandbyFeed::isLive);
@@ -148,8 +149,9 @@ final class LogTrimmer {
   }
 
   /**
-   * A3: a new site can be removed at once, and its first copy may take hours. So the log waits for
-   * one only if there is no other site, and it is cut off.
+   * Returns the sites of which one must checkpoint an entry before it is trimmed. A new site can be
+   * removed at once, and its first copy may take hours (A3). So it counts only if there is no
+   * established site, and no site is reachable.
    */
   private List<RemoteSite> listCheckpointingSites(Membership membership) {
     List<RemoteSite> established =
@@ -163,7 +165,10 @@ final class LogTrimmer {
     return site.getStatus().checkpointed().get(host.getSite());
   }
 
-  /** S2: the replay that follows a copy needs the log too, or another copy would follow. */
+  /**
+   * Returns true if {@code site} takes a copy or replays a backlog. The extended retention lasts
+   * through the replay after a copy, which would otherwise end in another copy (S2).
+   */
   private boolean isCatchingUp(RemoteSite site) {
     return site.isReachable()
         && (site.getStatus().catchingUp() || !site.hasApplied(host.getSite(), previousSequence));

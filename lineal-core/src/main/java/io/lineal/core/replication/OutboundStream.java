@@ -127,7 +127,7 @@ final class OutboundStream {
         reportUnavailable();
       }
     }
-    // The end of a turn alone delays a mutation by no more than one task.
+    // A closed pacer alone is no backlog, since it delays a mutation by only one task.
     backlogged = hasUnsentMutations() && (pacer.isOpen() || !isWindowOpen());
   }
 
@@ -141,7 +141,8 @@ final class OutboundStream {
   }
 
   private long getLastSequence() {
-    // F8: the log has this site's mutations even if the replica has lost its records.
+    // For this site, use required: the log has its mutations even if the replica has lost the
+    // records, and its cursor is lower (F8).
     Progress progress = state.getProgress();
     return (origin == host.getSite() ? progress.required() : progress.cursor()).get(origin);
   }
@@ -181,14 +182,14 @@ final class OutboundStream {
     nextSequence = endSequence;
   }
 
-  /** S1: makes the subscriber take a copy. */
+  /** Sends an empty batch, which tells the subscriber to take a copy (S1). */
   private void reportUnavailable() {
     subscriber.send(
         new StreamBatch(origin, subscriberEpoch, subscriptionId, nextSequence - 1, Bytes.EMPTY));
     closed = true;
   }
 
-  /** X7: a replay from the queue is catch-up work, except for its live share. */
+  /** X7: a replay from the queue is catch-up work, except for its live quota. */
   private void startLogRead() {
     readingLog = true;
     if (nextSequence <= liveQuota.getLastLiveSequence()) {

@@ -23,7 +23,10 @@ final class OutboundStreams {
     this.subscriber = subscriber;
   }
 
-  /** A3: a site reports that it is catching up until it serves, so no record moves to a new one. */
+  /**
+   * Returns true if this site's mutations would reach the subscriber late. A new site reports
+   * {@code catchingUp} until it serves, which keeps records from moving to it (A3).
+   */
   boolean isLagging() {
     OutboundStream stream = streamsByOrigin.get(replica.host().getSite());
     return stream == null || stream.isLagging() || subscriber.getStatus().catchingUp();

@@ -86,7 +86,10 @@ public final class RemoteSite implements SourceSite {
     return status.cursor().covers(origin, sequence);
   }
 
-  /** T5: returns false if a rebuild could not rely on what the site has applied. */
+  /**
+   * Returns true if the site counts for a multi-site write (T5). One that is new, leaving or
+   * inactive does not, because its data may be gone when a rebuild needs it.
+   */
   public boolean confirmsWrites() {
     return !getMember().isNew() && !getMember().isLeaving() && getMember().isActive();
   }
@@ -130,7 +133,7 @@ public final class RemoteSite implements SourceSite {
     host.send(leaderNode, message);
   }
 
-  /** O1: see {@link Host#hasCallCapacity}. The site's leader must be known. */
+  /** Like {@link Host#hasCallCapacity}, for the site's leader, which must be known. */
   public boolean hasCallCapacity(int byteCount) {
     return host.hasCallCapacity(leaderNode, byteCount);
   }

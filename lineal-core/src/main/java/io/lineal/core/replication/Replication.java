@@ -22,9 +22,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** One leader's dealings with the other sites, driven by the statuses that leaders exchange. */
+/** One leader's replication to and from the other sites, driven by the leaders' statuses. */
 public final class Replication {
-  /** K1: twice the time that requests allow for a failover at another site. */
+  /**
+   * How long a site must be silent before it can be fenced (K1). It is twice the reachability
+   * timeout of {@link RemoteSite}, which outlasts a failover at that site.
+   */
   private static final long MIN_FENCE_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ReplicaView replica;
@@ -77,8 +80,9 @@ public final class Replication {
   }
 
   /**
-   * C3: only a failed append ends a leadership. Without this one, a leader that has lost the queue
-   * and takes no writes would block replay and trimming indefinitely.
+   * Appends a barrier after a failed read of the log. Only a failed append ends a leadership (C3),
+   * so a leader that has lost the queue and takes no writes would otherwise block replay and
+   * trimming indefinitely.
    */
   private static void probeLog(CommitLog commitLog, Lease lease) {
     if (lease.isActive()) {
@@ -197,7 +201,8 @@ public final class Replication {
     sites.forEach(site -> lagMetersBySite.get(site.getSite()).tick());
     for (RemoteSite site : remoteSites.getOrigins()) {
       Member member = membership.getPending().getMember(site.getSite());
-      // A1: a status would admit a site that only this one's configuration has listed.
+      // Send no status to a removed site, or to an unknown one that is not active. A status has the
+      // cluster's ID, with which the receiver could join without site add (A1).
       if (member.phase() == Member.Phase.REMOVED || !(member.isKnown() || sites.contains(site))) {
         streamsBySite.get(site.getSite()).close();
       } else {
@@ -293,7 +298,11 @@ public final class Replication {
         .reduce(replica.getCheckpoint().cursor().get(origin), Math::min);
   }
 
-  /** One site's checkpoint is enough for trimming, and an expedited one is expensive. */
+  /**
+   * Returns true if {@code candidate} is the site to ask for a checkpoint: the reachable one that
+   * has the most of this site's checkpointed mutations. Only one is asked, because that is enough
+   * for trimming, and an expedited checkpoint is expensive.
+   */
   private boolean isFirstCurrentSite(RemoteSite candidate) {
     long sequence = replica.getCheckpoint().cursor().get(host.getSite());
     return sites.stream()

@@ -7,7 +7,8 @@ import java.time.Duration;
 /** O4: times the statuses that two leaders exchange, which travel the path of their requests. */
 final class RoundTripMeter {
   /**
-   * The other leader adds the time for which it held a probe, so its clock's drift must not count.
+   * A probe that was held for longer is not echoed. The holding time is added to the echo, so the
+   * drift between the two clocks would distort the round trip.
    */
   private static final long MAX_HOLD_NANOS = Duration.ofMillis(200).toNanos();
 

@@ -49,7 +49,10 @@ public final class WatermarkClock {
     return !host.hasReached(requestExpiryNanos);
   }
 
-  /** F8: a site that does not serve may have a new log, which lacks what the old one ordered. */
+  /**
+   * Confirms a reading by a barrier, if one is due. A site that is not admitted confirms none,
+   * because it may have a new log, which lacks what the old one ordered (F8).
+   */
   void tick() {
     if (isRequested()
         && host.hasReached(nextBarrierNanos)

@@ -52,7 +52,10 @@ final class Call extends IntrusiveList.Node<Call> {
   /** T3: the attempts of this write, ordered here or forwarded, that may commit or have. */
   int unresolvedAttempts;
 
-  /** M3: the highest version that another site is known to have, and the master that it names. */
+  /**
+   * The highest version that another site is known to have. {@code routeSite} is the master that
+   * this version names (M3).
+   */
   long routeVersion = Long.MIN_VALUE;
 
   int routeSite = NO_SITE;

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * their clients. A long one refuses them, well before their deadline.
  */
 final class CallQueue {
-  /** Below the time after which another site forwards a write again. */
+  /** Is below the reply timeout of {@link Forwarder}, so a waiting write is not forwarded again. */
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Host host;

@@ -13,7 +13,10 @@ import java.util.List;
  * tick, and cost only their two links (journal/leader-state-owners.md).
  */
 final class CallSchedule {
-  /** Bounds the time for which a move that awaits its new master misses a change of its record. */
+  /**
+   * A call in {@link CallState#AWAITING_NEW_MASTER} does not watch its key, so it is routed at this
+   * interval to notice a change of its record.
+   */
   private static final long MOVE_RECHECK_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Host host;

@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * before another site's write had reached its sender (journal/contended-keys.md).
  */
 final class ContendedKeys {
-  /** A user's fifth write must be local, so the fourth has to move the record. */
+  /** The fourth write moves the record, so that a user's fifth write at a new site is local. */
   private static final int SEQUENTIAL_WRITES_TO_MOVE = 4;
 
   private static final long RETENTION_NANOS = Duration.ofSeconds(10).toNanos();
@@ -26,7 +26,7 @@ final class ContendedKeys {
   private static final class Contention {
     private final long expiryNanos;
 
-    /** The writes of the last writer, of which each was sent after the previous had returned. */
+    /** Counts the last writer site's writes that were each sent after the previous had returned. */
     private int sequentialCount;
 
     private long lastSequentialVersion;

@@ -38,7 +38,10 @@ record ForwardResponder(
                 forward.senderEpoch(), requestId, status, affectedCount, result, copy));
   }
 
-  /** S6. Without a copy the sender waits for its stream, and then asks again. */
+  /**
+   * Returns a copy of the record for the sender, whose stream lags (S6), or an empty array if none
+   * can be sent now. The sender then waits for its stream, and asks again.
+   */
   private byte[] createCopy() {
     Key key = forward.request().key();
     long handle = replica.store().find(key);

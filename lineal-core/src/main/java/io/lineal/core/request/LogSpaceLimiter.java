@@ -11,7 +11,8 @@ final class LogSpaceLimiter {
   private static final long HORIZON_NANOS = Duration.ofSeconds(8).toNanos();
   private static final long MAX_TICK_NANOS = Duration.ofMillis(100).toNanos();
 
-  // A log that cannot be trimmed still fills, so that its writes get QUEUE_FULL.
+  // These minimums let a log that cannot be trimmed fill up, so that its writes get QUEUE_FULL
+  // instead of an ever lower rate.
   private static final int MIN_SPREAD_DIVISOR = 32;
   private static final long MIN_SPREAD_BYTES = 512 << 10;
 

@@ -9,8 +9,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * M4, M5, M7: decides when a write takes its record to the writer's site. Safety does not depend on
- * it.
+ * Decides when a write moves its record to the writer's site: at an insert (M4), or after
+ * consecutive writes from there (M5, M7). Safety does not depend on that decision.
  */
 final class MovePolicy {
   private static final int CONSECUTIVE_WRITES_TO_MOVE = 3;

@@ -79,7 +79,10 @@ final class RecordExpirer {
     }
   }
 
-  /** The condition protects a later expiry time that was ordered before this one had passed. */
+  /**
+   * Deletes the record only at {@code version}, since a write that extends its expiry time may be
+   * ordered but not committed yet.
+   */
   private void submitDelete(Key key, long version) {
     WriteRequest delete =
         new WriteRequest(

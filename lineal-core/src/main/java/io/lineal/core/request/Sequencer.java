@@ -25,7 +25,11 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Orders the writes to records that this site masters (C2, C5, C6, M1, M2, T1, T5). */
+/**
+ * Orders the writes to records that this site masters. It recognizes a retry by its write ID (T1),
+ * evaluates the condition on the newest ordered version (C2, C6), assigns the next version and
+ * master (C5, M1), and acknowledges once enough sites have committed (T5).
+ */
 final class Sequencer {
   // Bounds the search for a pending duplicate, and the write IDs of a move.
   private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
@@ -155,7 +159,10 @@ final class Sequencer {
         : host.expiryClock().isExpired(pending);
   }
 
-  /** M5: an explicit move waits for a lagging site, which also paces bulk loads. */
+  /**
+   * Returns false, and lets {@code call} wait, if {@code write} names a new master whose stream
+   * lags (M5). That also paces bulk loads.
+   */
   private boolean admitOrAwaitNewMaster(Call call, WriteRequest write) {
     if (!movesExplicitly(write) || !delaysMoves(write.masterSite())) {
       return true;
@@ -211,7 +218,10 @@ final class Sequencer {
         != replication.getMembership().getCommitted().insertTable().findRecord(key).version();
   }
 
-  /** C6: a write that takes no version is a linearizable read of the committed record. */
+  /**
+   * Answers a write that takes no version, such as a failed condition. Like a {@code LATEST} read,
+   * it waits for a barrier and is then evaluated on the committed record (C6).
+   */
   private void rejectWrite(Call call, WriteRequest write, long handle) {
     if (call.getProgress() == Confirmation.BY_BARRIER
         && !followsExpiry(call, handle, /* pending= */ null)) {
@@ -229,10 +239,12 @@ final class Sequencer {
       Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
     boolean movesExplicitly = movesExplicitly(write);
     if (host.isExpired(write.deadlineNanos())) {
-      // T1: during a pause since the router's check, the write's ID may have expired.
+      // Test the deadline again: during a pause since the router's test, the ID of an earlier
+      // attempt may have expired, and the write would be applied twice (T1).
       calls.failExpired(call);
     } else if (!replication.getMembership().getPending().getMember(host.getSite()).isServing()) {
-      calls.fail(call, Status.NOT_LEADER); // F10: the site's retirement has not committed yet.
+      // The site's retirement is pending, although it has not committed yet (F10).
+      calls.fail(call, Status.NOT_LEADER);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
@@ -300,7 +312,10 @@ final class Sequencer {
     commitLog.addOwnMutation(mutation, () -> handleCommit(call, write, result, heldBytes));
   }
 
-  /** C5, K7: an insert, or the first write to an inherited record, passes every lost version. */
+  /**
+   * Returns the version after {@code previous}. An insert, and the first write to an inherited
+   * record, skip every version that a lost site may have used (C5, K7).
+   */
   private long computeNextVersion(byte[] previous) {
     Membership membership = replication.getMembership().getPending();
     if (isInsert(previous)) {
@@ -340,8 +355,9 @@ final class Sequencer {
             effect.result(),
             host.scheduler().getWallMillis(),
             multiSite);
-    // B3, T5: a site that logs a mutation in full must be able to apply it without the earlier
-    // ones. A delta has no expiry time (E1).
+    // A move or a multi-site write has the whole record, because a site that logs it in full must
+    // be able to apply it without the earlier mutations (B3, T5). So has a write with an expiry
+    // time, which a delta cannot carry (E1).
     boolean isDelta =
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
@@ -371,7 +387,11 @@ final class Sequencer {
     }
   }
 
-  /** T1. The current record's last mutation stands in for the write's own, which precedes it. */
+  /**
+   * Answers a retry with the result of {@code original} (T1). That write's sequence is not
+   * remembered, so the site count is tested on the record's last mutation, which is that write or
+   * follows it.
+   */
   private void acknowledgeDuplicate(
       Call call, WriteRequest write, RecentWrite original, byte[] current) {
     byte[] header = current.clone();

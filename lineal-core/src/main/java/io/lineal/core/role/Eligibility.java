@@ -5,7 +5,7 @@ import io.lineal.core.partition.Host;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** What a replica remembers across roles about its fitness to serve and to lead. */
+/** The state that decides whether a replica may serve and lead. It outlives the replica's roles. */
 public final class Eligibility {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(3).toNanos();
@@ -37,7 +37,10 @@ public final class Eligibility {
     return epoch;
   }
 
-  /** F4: returns true once this process has all that any earlier one could have served. */
+  /**
+   * Returns true once this replica has applied everything that it could have served before its
+   * restart, so that no read goes backwards (F4).
+   */
   public boolean isReadable() {
     return readable;
   }
@@ -67,10 +70,12 @@ public final class Eligibility {
   }
 
   /**
-   * Keeps a healthy leader from handing over again and again to a node that cannot reach the queue.
+   * Makes this replica unpromotable for a while. Otherwise a healthy leader would hand over again
+   * and again to a replica that cannot open the log.
    */
   void recordFailedHandover() {
-    // The first penalty is short, because an impaired leader cannot leave meanwhile either.
+    // The first penalty is short, because an impaired leader cannot hand over to this replica
+    // during it either.
     handoverPenaltyNanos =
         Math.clamp(
             2 * handoverPenaltyNanos, MIN_HANDOVER_PENALTY_NANOS, MAX_HANDOVER_PENALTY_NANOS);
@@ -82,8 +87,9 @@ public final class Eligibility {
   }
 
   /**
-   * H3: delays the return of the leadership, twice as long after each relapse. Some faults show
-   * only under a leader's load.
+   * Delays the return of the leadership to this replica after it has given it up as impaired (H3).
+   * The delay doubles while its leaderships are short, because some faults show only under a
+   * leader's load.
    */
   void startProbation(long leadershipNanos) {
     probationNanos =

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** H2: decides when an impaired leader gives up its epoch, and to whom. */
 final class EvacuationPolicy {
-  // A fault that both replicas share reaches them, and leaves them, at slightly different times.
+  // How long a standby must be healthier than its leader. A fault that both share starts and ends
+  // at slightly different times for each, which must not cause a failover.
   private static final long COMPARISON_NANOS = Duration.ofMillis(300).toNanos();
   private static final long STABLE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long OVERLOAD_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
@@ -42,7 +43,9 @@ final class EvacuationPolicy {
       overloadEndNanos = 0;
     }
     if (health.getImpairment() == Impairment.SITES_UNREACHABLE) {
-      return standbys.findSuccessor(this::reachesMoreSites); // That is a comparison already.
+      // SITES_UNREACHABLE already results from a sustained comparison, so no further wait is
+      // needed.
+      return standbys.findSuccessor(this::reachesMoreSites);
     }
     Integer successor = mustLeave(health.getImpairment()) ? standbys.findHealthySuccessor() : null;
     return standbyAdvantage.update(successor != null) ? successor : null;
@@ -62,8 +65,9 @@ final class EvacuationPolicy {
   }
 
   /**
-   * If two leaders in a row are slow, the cause is the load, which a handover takes along. A disk
-   * that reads far less than its predecessor did is slow by itself.
+   * Returns true if another replica would do better. Until {@code overloadEndNanos}, slowness does
+   * not count: the previous leader was slow too, so the cause is the load, which would follow a
+   * handover. The exception is a disk that reads far less than the previous leader's did.
    */
   private boolean mustLeave(Impairment impairment) {
     return impairment.isSlowness()

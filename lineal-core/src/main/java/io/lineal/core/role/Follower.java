@@ -103,8 +103,9 @@ final class Follower {
       pushRestartCount++;
     }
     boolean isBeyondHistory = getReceivedPosition() + 1 < heartbeat.firstRetainedPosition();
-    // After a pause, the heartbeat that starts a copy can be so old that no push follows its
-    // target.
+    // A copy that has consumed no page starts again if its target is beyond the leader's history.
+    // After a pause, the heartbeat that started it can be so old that the leader cannot push the
+    // entries after that target.
     if (copy != null && (copy.hasConsumedPage || !isBeyondHistory)) {
       copy.offerTarget(heartbeat.applied());
       return;
@@ -130,7 +131,7 @@ final class Follower {
         && heartbeat.readyPosition() >= 0) {
       if (!context.eligibility().isReadable()
           && partition.checkpointer().getCheckpoint().position() == 0) {
-        // N2: the replica that this one replaces is kept until the first checkpoint here.
+        // A relocation keeps the old replica until the new one has a checkpoint (N2).
         partition.checkpointer().requestCheckpoint();
       }
       context.eligibility().markReadable();
@@ -265,13 +266,17 @@ final class Follower {
       while (target.position() + entries.size() < next.position()) {
         entries.add(uncommitted.removeFirst());
       }
-      target = next; // Before an acknowledgement can report it.
+      // Set before the entries are submitted, because acknowledgeEntry reports its position.
+      target = next;
       for (LogEntry entry : entries) {
         applier.submitAhead(selectChanges(entry, reachedSlot), () -> acknowledgeEntry(entry));
       }
     }
 
-    /** Omits what a later page brings anyway, which would cost a disk read after a restart. */
+    /**
+     * Returns the changes of {@code entry} up to {@code reachedSlot}. A later page brings the other
+     * records anyway, and applying their changes would cost a disk read each after a restart.
+     */
     private static ChangeReader selectChanges(LogEntry entry, int reachedSlot) {
       ByteSink selected = new ByteSink(0);
       for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
@@ -303,7 +308,10 @@ final class Follower {
       return epoch;
     }
 
-    /** Key order costs a disk read per record, and file order a pass over all records. */
+    /**
+     * Only an empty replica copies in file order (S8). That reads all of the leader's records
+     * sequentially, whereas key order costs a disk read for each changed record.
+     */
     @Override
     public FilePosition getFirstFilePosition() {
       return partition.state().getPosition() == 0 ? FilePosition.START : FilePosition.NONE;
@@ -332,7 +340,8 @@ final class Follower {
 
     @Override
     public void finish() {
-      // Until this checkpoint, the site may have only one durable copy of what the log has trimmed.
+      // Requests a checkpoint, because until then only the leader's disk may have the records whose
+      // entries the log has trimmed.
       applier.submitLocalCopyEnd(target, partition.checkpointer()::requestCheckpoint);
       copy = null;
       sendStatus();

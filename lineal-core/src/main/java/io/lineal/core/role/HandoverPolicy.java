@@ -34,7 +34,7 @@ final class HandoverPolicy {
   /** Returns the standby that should lead now, or null. Runs once per tick. */
   @Nullable Integer selectSuccessor() {
     long missingCount = replica.state().getProgress().countMissingImports();
-    // B5: that standby can serve records for which this replica would have to wait.
+    // A standby that lacks fewer imports can serve records for which this leader must wait (B7).
     Integer moreComplete = standbys.findSuccessor(feed -> isEligible(feed, missingCount - 1));
     if (moreComplete != null) {
       return moreComplete;
@@ -52,7 +52,11 @@ final class HandoverPolicy {
         : null;
   }
 
-  /** H3. A standby below the recovered position has not seen all that this replica lacks. */
+  /**
+   * Returns true if the standby is healthy and lacks at most {@code maxMissingImportCount} imports.
+   * Its count is comparable only from {@code recoveredPosition} on, because before that it has not
+   * seen all entries whose imports this leader lacks.
+   */
   private boolean isEligible(StandbyFeed feed, long maxMissingImportCount) {
     return feed.isHealthy()
         && feed.findMissingImportCount(recoveredPosition).orElse(Long.MAX_VALUE)

@@ -100,7 +100,8 @@ public final class Leader implements Role, Appender.Listener {
         writer.getEpoch(),
         writer.getRecoveredPosition());
     writer.setListener(appender);
-    // The predecessor's lease stays in the log until it has expired.
+    // Until endLeaseWait, log the longer of the two leases: if this leader fails, the next must
+    // still wait for the predecessor's (F3).
     membership.setLeaseNanos(
         Math.max(lease.getDurationNanos(), membership.getPending().leaseNanos()));
     replication.initializeSites(context.statusInbox(), siteLifecycle::acceptStatus);
@@ -201,7 +202,10 @@ public final class Leader implements Role, Appender.Listener {
     return router.isChangeAwaited() || !partition.state().isServingAllKeys();
   }
 
-  /** C3: the outcome of the uncommitted entries is left to the next epoch's recovery. */
+  /**
+   * Resigns after a failed append. The next epoch's recovery decides whether the uncommitted
+   * entries are part of the log (C3).
+   */
   @Override
   public void onFailed(Exception cause) {
     if (phase != LeaderPhase.CLOSED) {
@@ -221,7 +225,10 @@ public final class Leader implements Role, Appender.Listener {
     }
   }
 
-  /** H2: unlike a handover, this does not wait for the entries in progress, which may never end. */
+  /**
+   * Gives the epoch to {@code nextLeader} at once (H2). Unlike a handover, this does not wait for
+   * the entries in progress, which an impaired replica may never apply.
+   */
   private void evacuateTo(int nextLeader) {
     Impairment cause = context.health().getImpairment();
     LOGGER.warn(

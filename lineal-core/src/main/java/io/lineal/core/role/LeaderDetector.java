@@ -26,10 +26,12 @@ final class LeaderDetector {
   private final RunClock clock;
   private final long timeoutNanos;
 
-  /** When the silence began. It lies in the future while a longer wait applies. */
+  /**
+   * When the leader was last heard, on the run clock. A value in the future extends the timeout.
+   */
   private long contactNanos;
 
-  /** Since when the queue has answered the probes of this silence. */
+  /** When the queue first answered a tail probe during the current silence. */
   private long firstTailNanos;
 
   private long queueLossNanos;
@@ -59,7 +61,10 @@ final class LeaderDetector {
     handleLeader(node);
   }
 
-  /** A candidate is silent while it first runs a leader's code, which is slow in a cold JVM. */
+  /**
+   * Extends the timeout for {@code node}, which is about to lead. It sends nothing while it first
+   * runs a leader's code, which is slow in a cold JVM.
+   */
   void handleCandidate(int node) {
     long previousNanos = contactNanos;
     handleLeader(node);
@@ -129,7 +134,11 @@ final class LeaderDetector {
         && (watchedNode == NO_NODE || hasWatchedTail(limitNanos));
   }
 
-  /** A standby that does not hear the queue either may itself be the one that is cut off. */
+  /**
+   * Returns true once the queue has been observed for long enough to show that the log does not
+   * grow. A standby that hears neither its leader nor the queue may itself be the one that is cut
+   * off.
+   */
   private boolean hasWatchedTail(long limitNanos) {
     return clock.getNanosSince(queueLossNanos) >= limitNanos
         && (tail == UNKNOWN_TAIL

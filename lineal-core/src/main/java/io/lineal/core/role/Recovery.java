@@ -106,7 +106,8 @@ public final class Recovery implements Role {
     }
     for (byte[] bytes : entries) {
       LogEntry logged = LogEntry.parse(bytes);
-      // B2: the pushed encoding of the same entry also has the payloads of its imports.
+      // Prefer the pushed entry of the same epoch, which also has the payloads of imports by
+      // reference (B2).
       LogEntry pushed = pushedEntries.get(applier.getSubmittedPosition() + 1);
       applier.submitEntry(
           pushed != null && pushed.epoch() == logged.epoch() ? pushed : logged, () -> {});
@@ -127,7 +128,8 @@ public final class Recovery implements Role {
   private void becomeLeader() {
     if (!closed) {
       promoted = true;
-      // F3: the fenced leader may have another failover.lease than this node.
+      // Wait for the logged lease, since the fenced leader's failover.lease may differ from this
+      // node's (F3).
       long leaseNanos =
           skipsLeaseWait ? 0 : context.partition().state().getMembership().leaseNanos();
       long activationNanos = fenceNanos + Lease.getFailoverWaitNanos(leaseNanos);

@@ -137,7 +137,9 @@ public final class Standby implements Role {
     }
   }
 
-  /** Gives a successor that is starved the time to read its handover. */
+  /**
+   * Extends the suspicion timeout, so that a starved {@code node} has time to read its handover.
+   */
   void awaitSuccessor(int node) {
     detector.handleCandidate(node);
   }
@@ -153,7 +155,10 @@ public final class Standby implements Role {
     return logTrimmed;
   }
 
-  /** F8: gives up waiting for a replica that can replay the log. */
+  /**
+   * Stops waiting for a replica that can replay the trimmed log. The next opening of the log starts
+   * a {@link TrimmedLogRecovery}, provided that other sites exist to rebuild from (F8).
+   */
   public void handleRebuildCommand() {
     rebuildRequested =
         logTrimmed && !host.getPossibleSites(context.partition().state().getMembership()).isEmpty();
@@ -208,7 +213,7 @@ public final class Standby implements Role {
   /** Returns how many other standbys should try to lead before this one. */
   private long getRank() {
     List<Integer> nodes = host.getLocalNodes();
-    // Two nodes are this replica and its leader. The healthy ones among the others go first.
+    // An impaired standby ranks after all other standbys: every node but itself and the leader.
     long healthyCount = context.health().isImpaired() ? Math.max(nodes.size() - 2, 0) : 0;
     return healthyCount
         + nodes.stream()
@@ -235,7 +240,10 @@ public final class Standby implements Role {
     return context.partition().applier().getSubmittedPosition();
   }
 
-  /** Fencing a candidate that is impaired or far behind is faster than waiting for its replay. */
+  /**
+   * Returns true if this standby should let the sender of {@code candidacy} lead. If only that one
+   * is impaired, or it is far behind, fencing it is faster than waiting for its replay (F2).
+   */
   private boolean defersTo(Candidacy candidacy) {
     return candidacy.impaired() == context.health().isImpaired()
         ? getPosition() - candidacy.position() <= MAX_CANDIDATE_LAG_ENTRIES
@@ -243,8 +251,8 @@ public final class Standby implements Role {
   }
 
   /**
-   * A replica that cannot open the log must not keep the others from trying, so it retries
-   * silently.
+   * Asks the other standbys to wait, unless the last opening failed: a replica that cannot open the
+   * log must not keep the others from trying.
    */
   private void announceCandidacy() {
     if (!failedToOpen) {

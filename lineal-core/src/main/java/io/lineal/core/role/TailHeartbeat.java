@@ -14,7 +14,8 @@ import java.time.Duration;
 final class TailHeartbeat {
   private static final long MIN_SILENCE_NANOS = 2 * RunClock.TICK_NANOS;
 
-  // Empty entries do not count towards the log's limit, so a dead standby must not cause them long.
+  // Ends the empty entries for a dead standby. They do not count towards the log's size limit, so
+  // nothing else bounds them.
   private static final long MAX_SILENCE_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -51,7 +52,10 @@ final class TailHeartbeat {
     }
   }
 
-  /** A leader that only the queue can reach is to be replaced. */
+  /**
+   * Returns true if a client or another site reaches this leader. Otherwise it appends nothing, so
+   * that its standby replaces it.
+   */
   private boolean isReached() {
     return health.getSiteContacts().getReachedSites() != 0
         || health.getClock().getNanosSince(requestNanos) < REQUEST_TIMEOUT_NANOS;

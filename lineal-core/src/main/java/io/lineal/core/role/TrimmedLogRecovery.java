@@ -108,7 +108,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
         new Message.Candidacy(writer.getRecoveredPosition(), /* impaired= */ false));
   }
 
-  /** A later epoch needs no message: it makes the append fail. */
+  /** Ignores all messages. If another replica starts a later epoch, the append fails. */
   @Override
   public void handleMessage(int node, Message message) {}
 
