@@ -31,10 +31,12 @@
     <module>lineal-store</module>
     <module>lineal-frontend</module>
     <module>lineal-server</module>
+    <module>lineal-admin</module>
     <module>lineal-cluster</module>
     <module>lineal-bench</module>
     <module>lineal-check</module>
     <module>lineal-cli</module>
+    <module>lineal-tools</module>
     <module>lineal-simulator</module>
     <module>lineal-peers</module>
     <module>lineal-ycsb</module>
@@ -44,6 +46,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- The format of the archives. bin/lineal sets it to "dir". -->
+    <distribution.format>tar.gz</distribution.format>
   </properties>
 
   <dependencyManagement>
@@ -166,6 +170,11 @@
       </dependency>
       <dependency>
         <groupId>io.lineal</groupId>
+        <artifactId>lineal-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
         <artifactId>lineal-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -177,6 +186,16 @@
       <dependency>
         <groupId>io.lineal</groupId>
         <artifactId>lineal-check</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.lineal</groupId>
+        <artifactId>lineal-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -219,6 +238,34 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.8.0</version>
+          <configuration>
+            <descriptors>
+              <descriptor>src/assembly/distribution.xml</descriptor>
+            </descriptors>
+            <formats>
+              <format>${distribution.format}</format>
+            </formats>
+            <outputDirectory>${project.build.directory}/distribution</outputDirectory>
+            <appendAssemblyId>false</appendAssemblyId>
+            <attach>false</attach>
+            <tarLongFileMode>posix</tarLongFileMode>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>single</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

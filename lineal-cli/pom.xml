@@ -8,11 +8,6 @@
   </parent>
   <artifactId>lineal-cli</artifactId>
 
-  <properties>
-    <!-- bin/lineal sets it to "dir". -->
-    <distribution.format>tar.gz</distribution.format>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
@@ -25,14 +20,6 @@
     <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-transfer</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-check</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -53,23 +40,11 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-cluster</artifactId>
+      <artifactId>lineal-admin</artifactId>
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
       <artifactId>lineal-verify</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>redis.clients</groupId>
-      <artifactId>jedis</artifactId>
-      <version>8.0.2</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.lettuce</groupId>
-      <artifactId>lettuce-core</artifactId>
-      <version>7.9.0.RELEASE</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 
@@ -86,40 +61,66 @@
         </configuration>
       </plugin>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- These tests mostly wait for their clusters, so one class runs for every 10 cores. A
-               class that needs fixed ports takes its own, above the range that Ports searches. -->
-          <forkCount>0.1C</forkCount>
-          <environmentVariables>
-            <LINEAL_NO_PINNING>1</LINEAL_NO_PINNING>
-          </environmentVariables>
-        </configuration>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.6.3</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <bannedDependencies>
+                  <message>The server archive must not depend on the test tools.</message>
+                  <excludes>
+                    <exclude>io.lineal:lineal-bench</exclude>
+                    <exclude>io.lineal:lineal-check</exclude>
+                    <exclude>io.lineal:lineal-cluster</exclude>
+                  </excludes>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <!-- These libraries publish no jar for Linux on aarch64, only one for all platforms. -->
+              <target>
+                <delete dir="${project.build.directory}/linux-jars"/>
+                <macrodef name="copyForLinux">
+                  <attribute name="artifact"/>
+                  <attribute name="nativeFiles"/>
+                  <sequential>
+                    <local name="name"/>
+                    <basename property="name" file="${@{artifact}:jar}" suffix=".jar"/>
+                    <zip destfile="${project.build.directory}/linux-jars/${name}-linux.jar">
+                      <zipfileset src="${@{artifact}:jar}" excludes="**/*.so,**/*.a,**/*.dll,**/*.dylib,**/*.jnilib"/>
+                      <zipfileset src="${@{artifact}:jar}" includes="@{nativeFiles}"/>
+                    </zip>
+                  </sequential>
+                </macrodef>
+                <copyForLinux artifact="org.rocksdb:rocksdbjni" nativeFiles="*-linux64.so,*-linux-aarch64.so"/>
+                <copyForLinux artifact="org.xerial.snappy:snappy-java" nativeFiles="**/Linux/x86_64/*,**/Linux/aarch64/*"/>
+                <copyForLinux artifact="at.yawk.lz4:lz4-java" nativeFiles="**/linux/amd64/*,**/linux/aarch64/*"/>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
         <configuration>
-          <descriptors>
-            <descriptor>src/assembly/distribution.xml</descriptor>
-          </descriptors>
-          <formats>
-            <format>${distribution.format}</format>
-          </formats>
           <finalName>lineal-${project.version}</finalName>
-          <outputDirectory>${project.build.directory}/distribution</outputDirectory>
-          <appendAssemblyId>false</appendAssemblyId>
-          <attach>false</attach>
-          <tarLongFileMode>posix</tarLongFileMode>
         </configuration>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

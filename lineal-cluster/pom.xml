@@ -11,15 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-status</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-config</artifactId>
+      <artifactId>lineal-admin</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -28,10 +20,6 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-server</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -12,8 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-cli</artifactId>
-      <version>${project.version}</version>
+      <artifactId>lineal-tools</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -11,8 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-cli</artifactId>
-      <version>${project.version}</version>
+      <artifactId>lineal-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>org.mongodb</groupId>

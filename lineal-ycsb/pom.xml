@@ -20,8 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.lineal</groupId>
-      <artifactId>lineal-cli</artifactId>
-      <version>${project.version}</version>
+      <artifactId>lineal-tools</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,36 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
-  <fileSets>
-    <fileSet>
-      <directory>${project.basedir}/..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>bin/lineal</include>
-      </includes>
-      <fileMode>0755</fileMode>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE</include>
-        <include>README.md</include>
-        <include>bin/common.sh</include>
-        <include>deploy/**</include>
-        <include>docs/**</include>
-        <include>examples/*/README.md</include>
-        <include>examples/*/pom.xml</include>
-        <include>examples/*/src/**</include>
-        <include>journal/**</include>
-        <include>workloads/**</include>
-      </includes>
-    </fileSet>
-  </fileSets>
-  <dependencySets>
-    <dependencySet>
-      <outputDirectory>lib</outputDirectory>
-    </dependencySet>
-  </dependencySets>
+  <componentDescriptors>
+    <componentDescriptor>server-files.xml</componentDescriptor>
+  </componentDescriptors>
 </assembly>

@@ -1,5 +1,6 @@
 package io.lineal.bench;
 
+import io.lineal.admin.Polling;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.generator.Traffic;
 import io.lineal.bench.report.Findings;
@@ -12,7 +13,6 @@ import io.lineal.bench.verify.InitialScan;
 import io.lineal.bench.verify.Violations;
 import io.lineal.bench.workload.KeyOwnership;
 import io.lineal.bench.workload.Workload;
-import io.lineal.cluster.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.lineal.bench;
 
+import io.lineal.admin.Polling;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.generator.Traffic;
@@ -8,7 +9,6 @@ import io.lineal.bench.report.Observation;
 import io.lineal.bench.report.ProgressDisplay;
 import io.lineal.bench.report.RunRecord;
 import io.lineal.bench.workload.Workload;
-import io.lineal.cluster.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.admin.Json;
 import io.lineal.bench.FakeStore.Bug;
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.report.Report;
@@ -12,7 +13,6 @@ import io.lineal.bench.verify.Violations.Kind;
 import io.lineal.bench.verify.Violations.Violation;
 import io.lineal.bench.workload.OperationType;
 import io.lineal.bench.workload.Workload;
-import io.lineal.cluster.Json;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.lineal.check;
 
+import io.lineal.admin.Json;
 import io.lineal.check.fault.CheckContext;
 import io.lineal.check.fault.Scenario;
 import io.lineal.check.fault.StatusMonitor;
@@ -17,15 +18,14 @@ import io.lineal.check.verify.AccessCheck;
 import io.lineal.check.verify.Violation;
 import io.lineal.client.LinealException;
 import io.lineal.cluster.ClusterOptions;
-import io.lineal.cluster.Json;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Machine;
 import io.lineal.cluster.fault.Concurrently;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.server.process.Machine;
 import io.lineal.verify.PartitionReport;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.lineal.check;
 
+import io.lineal.admin.Json;
 import io.lineal.check.fault.Scenario;
 import io.lineal.check.sandbox.Sandbox;
 import io.lineal.check.sandbox.SandboxProcess;
 import io.lineal.cluster.ClusterOptions;
-import io.lineal.cluster.Json;
 import io.lineal.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;

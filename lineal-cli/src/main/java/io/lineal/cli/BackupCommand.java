@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.backup.Backup;
 import io.lineal.backup.Manifest;
 import io.lineal.client.LinealClient;
+import io.lineal.server.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Parameters;
     name = "backup",
     description =
         "Back up a running cluster: in full to a new directory, or incrementally to one that has a backup.")
-final class BackupCommand extends ClientCommand {
+final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
   /** The times are null if the increment can be restored only to its end. */
   record Report(
       String increment,
@@ -31,6 +32,11 @@ final class BackupCommand extends ClientCommand {
 
   @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
   private Path backupDirectory;
+
+  @Override
+  public List<String> getJvmOptions() {
+    return JvmOptions.forTransfer();
+  }
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {

@@ -1,12 +1,12 @@
 package io.lineal.cli;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.lineal.admin.Json;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
-import io.lineal.cluster.Json;
 import io.lineal.config.Address;
 import java.io.IOException;
 import java.io.PrintWriter;

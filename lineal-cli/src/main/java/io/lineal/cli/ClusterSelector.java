@@ -1,8 +1,8 @@
 package io.lineal.cli;
 
+import io.lineal.admin.ClientCredentials;
+import io.lineal.admin.LocalClusterFiles;
 import io.lineal.client.LinealClient;
-import io.lineal.cluster.ClientCredentials;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
@@ -137,13 +137,23 @@ final class ClusterSelector {
     return siteName;
   }
 
-  Optional<LocalCluster> attachLocalCluster() throws IOException {
-    return directory == null ? Optional.empty() : Optional.of(LocalCluster.attach(directory));
+  Optional<LocalClusterEditor> attachLocalCluster() throws IOException {
+    if (directory == null) {
+      return Optional.empty();
+    }
+    ToolProvider tools =
+        ToolProvider.findProvider()
+            .orElseThrow(
+                () ->
+                    new ParameterException(
+                        spec.commandLine(),
+                        ToolProvider.describeAbsence("Changing the nodes of a local cluster")));
+    return Optional.of(tools.attachLocalCluster(directory));
   }
 
   Optional<ClusterConfig> readConfig() throws IOException {
     return directory != null
-        ? Optional.of(LocalCluster.readConfig(directory))
+        ? Optional.of(LocalClusterFiles.readConfig(directory))
         : Optional.ofNullable(configFile).map(ClusterConfig::read);
   }
 

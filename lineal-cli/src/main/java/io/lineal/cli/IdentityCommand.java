@@ -1,6 +1,6 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.Json;
+import io.lineal.admin.Json;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.WriteRequest;

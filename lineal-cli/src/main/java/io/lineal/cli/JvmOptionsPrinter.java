@@ -1,9 +1,9 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.JvmOptions;
-import io.lineal.cluster.JvmOverrides;
-import io.lineal.cluster.Machine;
 import io.lineal.config.ConfigException;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.JvmOverrides;
+import io.lineal.server.process.Machine;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -28,21 +28,8 @@ public final class JvmOptionsPrinter {
               .subcommand();
       CommandLine parser = command.commandSpec().commandLine();
       boolean runs = !parser.isUsageHelpRequested() && !parser.isVersionHelpRequested();
-      if (runs && parser.getCommand() instanceof ServerCommand server) {
-        return server.getJvmOptions();
-      }
-      if (runs
-          && (parser.getCommand() instanceof TransferCommand
-              || parser.getCommand() instanceof WatchCommand
-              || parser.getCommand() instanceof BackupCommand
-              || parser.getCommand() instanceof RestoreCommand)) {
-        return JvmOptions.forTransfer();
-      }
-      if (runs
-          && (parser.getCommand() instanceof BenchCommand
-              || parser.getCommand() instanceof CheckCommand
-              || parser.getCommand() instanceof DemoCommand)) {
-        return JvmOptions.forGenerator(Machine.detect(), !command.hasMatchedOption("--config"));
+      if (runs && parser.getCommand() instanceof JvmOptionsProvider provider) {
+        return provider.getJvmOptions();
       }
     } catch (ParameterException | ConfigException reportedByTheCommand) {
       // The command meets the same error, and reports it with the right exit code.

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,8 +36,6 @@ import picocli.CommandLine.TypeConversionException;
 public final class Lineal {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          DemoCommand.class,
-          ClusterCommand.class,
           ServerCommand.class,
           NodeCommand.class,
           PreflightCommand.class,
@@ -54,13 +53,10 @@ public final class Lineal {
           BackupCommand.class,
           RestoreCommand.class,
           VerifyCommand.class,
-          BenchCommand.class,
-          CheckCommand.class,
           SiteCommand.class,
           PrefixCommand.class,
           CertsCommand.class,
-          IdentityCommand.class,
-          CommandLine.HelpCommand.class);
+          IdentityCommand.class);
 
   private Lineal() {}
 
@@ -114,15 +110,29 @@ public final class Lineal {
    */
   static CommandSpec createRootCommand(String... arguments) {
     String name = arguments.length == 0 ? "" : arguments[0];
-    List<Class<?>> named =
-        SUBCOMMANDS.stream()
-            .filter(type -> type != CommandLine.HelpCommand.class)
-            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
-            .limit(1)
-            .toList();
     CommandLine root = new CommandLine(new Lineal());
-    (named.isEmpty() ? SUBCOMMANDS : named).forEach(root::addSubcommand);
-    return root.getCommandSpec();
+    Optional<Class<?>> named =
+        findCommand(SUBCOMMANDS, name).or(() -> findCommand(listToolCommands(), name));
+    if (named.isPresent()) {
+      return root.addSubcommand(named.get()).getCommandSpec();
+    }
+    List<Class<?>> toolCommands = listToolCommands();
+    toolCommands.forEach(root::addSubcommand);
+    if (toolCommands.isEmpty()) {
+      AbsentToolCommand.NAMES.forEach(tool -> root.addSubcommand(tool, new AbsentToolCommand()));
+    }
+    SUBCOMMANDS.forEach(root::addSubcommand);
+    return root.addSubcommand(CommandLine.HelpCommand.class).getCommandSpec();
+  }
+
+  private static List<Class<?>> listToolCommands() {
+    return ToolProvider.findProvider().map(ToolProvider::listCommands).orElse(List.of());
+  }
+
+  private static Optional<Class<?>> findCommand(List<Class<?>> commands, String name) {
+    return commands.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+        .findFirst();
   }
 
   static CommandLine createCommandLine() {
@@ -140,7 +150,7 @@ public final class Lineal {
   }
 
   /** Adapts a parser, so that its refusal is a usage error. */
-  static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
+  public static <T> ITypeConverter<T> createConverter(Function<String, T> parser) {
     return text -> {
       try {
         return parser.apply(text);

@@ -1,7 +1,7 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.Json;
-import io.lineal.cluster.NodeAdmin;
+import io.lineal.admin.Json;
+import io.lineal.admin.NodeAdmin;
 import io.lineal.config.QueueNodeConfig;
 import io.lineal.status.MembershipReport;
 import java.io.IOException;

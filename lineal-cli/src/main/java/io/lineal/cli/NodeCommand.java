@@ -1,10 +1,8 @@
 package io.lineal.cli;
 
+import io.lineal.admin.NodeAdmin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
-import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.NodeAdmin;
-import io.lineal.cluster.Role;
 import io.lineal.config.Address;
 import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
@@ -127,12 +125,12 @@ final class NodeCommand {
           List<String> names)
       throws IOException {
     List<NodeConfig> nodes = findNodes(cluster, names);
+    Optional<LocalClusterEditor> local = cluster.attachLocalCluster();
     runChange(
         cluster,
         readSeeds(cluster, nodes),
         printer,
         admin -> admin.removeNodes(nodes, wait.timeout));
-    Optional<LocalCluster> local = cluster.attachLocalCluster();
     if (local.isPresent()) {
       for (NodeConfig node : nodes) {
         local.get().deleteNode(node);
@@ -144,7 +142,7 @@ final class NodeCommand {
       throws IOException {
     Checks.checkRange("--storage-nodes", newNodes.storageCount, 0, MAX_NEW_NODE_COUNT);
     Checks.checkRange("--queue-nodes", newNodes.queueCount, 0, MAX_NEW_NODE_COUNT);
-    LocalCluster local =
+    LocalClusterEditor local =
         cluster
             .attachLocalCluster()
             .orElseThrow(
@@ -156,7 +154,10 @@ final class NodeCommand {
     try (LinealClient client = cluster.connect(cluster.readSeeds())) {
       NodeAdmin admin = new NodeAdmin(client, _ -> {});
       for (int index = 0; index < newNodes.storageCount + newNodes.queueCount; index++) {
-        nodes.add(local.addNode(admin, index < newNodes.storageCount ? Role.STORAGE : Role.QUEUE));
+        nodes.add(
+            index < newNodes.storageCount
+                ? local.addStorageNode(admin)
+                : local.addQueueNode(admin));
       }
     } catch (LinealException e) {
       throw new IOException(e.getMessage(), e);

@@ -1,8 +1,8 @@
 package io.lineal.cli;
 
+import io.lineal.admin.PrefixAdmin;
+import io.lineal.admin.PrefixAdmin.PrefixReport;
 import io.lineal.client.LinealClient;
-import io.lineal.cluster.PrefixAdmin;
-import io.lineal.cluster.PrefixAdmin.PrefixReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

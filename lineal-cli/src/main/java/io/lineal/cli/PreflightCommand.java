@@ -1,7 +1,7 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.Polling;
-import io.lineal.cluster.Preflight;
+import io.lineal.admin.Polling;
+import io.lineal.admin.Preflight;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;

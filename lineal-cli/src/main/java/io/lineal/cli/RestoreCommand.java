@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.backup.Restore;
 import io.lineal.backup.RestorePoint;
 import io.lineal.client.LinealClient;
+import io.lineal.server.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description =
         "Restore a backup into an empty cluster that was created with a higher restore.generation.")
-final class RestoreCommand extends ClientCommand {
+final class RestoreCommand extends ClientCommand implements JvmOptionsProvider {
   @Parameters(paramLabel = "BACKUP", description = "The backup's directory.")
   private Path backupDirectory;
 
@@ -51,6 +52,11 @@ final class RestoreCommand extends ClientCommand {
       defaultValue = "${sys:java.io.tmpdir}",
       description = "Needs room for the backup of eight partitions. Default: ${DEFAULT-VALUE}.")
   private Path temporaryDirectory;
+
+  @Override
+  public List<String> getJvmOptions() {
+    return JvmOptions.forTransfer();
+  }
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {

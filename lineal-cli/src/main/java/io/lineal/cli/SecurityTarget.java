@@ -2,7 +2,7 @@ package io.lineal.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.cluster.LocalCluster;
+import io.lineal.admin.LocalClusterFiles;
 import io.lineal.config.ClusterConfig;
 import io.lineal.security.SecurityAdmin;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class SecurityTarget {
           spec.commandLine(), "Specify exactly one of --directory and --config");
     }
     return directory != null
-        ? LocalCluster.readConfig(directory)
+        ? LocalClusterFiles.readConfig(directory)
         : ClusterConfig.read(requireNonNull(configFile));
   }
 

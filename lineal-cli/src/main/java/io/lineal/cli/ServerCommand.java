@@ -1,9 +1,6 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.JvmOptions;
-import io.lineal.cluster.Machine;
-import io.lineal.cluster.Ports;
-import io.lineal.cluster.ShardPinner;
+import io.lineal.admin.ListenPorts;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
@@ -16,6 +13,9 @@ import io.lineal.queue.QueueNodeSettings;
 import io.lineal.security.SecurityLoader;
 import io.lineal.server.QueueAddresses;
 import io.lineal.server.StorageNode;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.Machine;
+import io.lineal.server.process.ShardPinner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +29,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 @Command(name = "server", description = "Runs one storage node or queue node in the foreground.")
-final class ServerCommand implements Callable<Integer> {
+final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
   @Option(
       names = "--config",
       required = true,
@@ -68,7 +68,7 @@ final class ServerCommand implements Callable<Integer> {
     HostResolver.shortenJvmCache();
     ClusterConfig config = readConfig();
     NodeConfig node = config.getNode(nodeName);
-    Ports.checkAvailable(node.name(), node.getListenAddresses());
+    ListenPorts.checkAvailable(node.name(), node.getListenAddresses());
     PrivateFiles.prepareDirectory(node.dataDirectory());
     switch (node) {
       case StorageNodeConfig _ -> runStorageNode(config, node.name());
@@ -77,7 +77,8 @@ final class ServerCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  List<String> getJvmOptions() {
+  @Override
+  public List<String> getJvmOptions() {
     ClusterConfig config = readConfig();
     return JvmOptions.forNode(config, config.getNode(nodeName), Machine.detect());
   }

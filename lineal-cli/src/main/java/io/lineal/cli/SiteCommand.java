@@ -1,11 +1,11 @@
 package io.lineal.cli;
 
+import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport;
+import io.lineal.admin.SiteReport.Loss;
+import io.lineal.admin.SiteReport.PartitionReport;
+import io.lineal.admin.TakeoverReport;
 import io.lineal.client.LinealClient;
-import io.lineal.cluster.SiteAdmin;
-import io.lineal.cluster.SiteReport;
-import io.lineal.cluster.SiteReport.Loss;
-import io.lineal.cluster.SiteReport.PartitionReport;
-import io.lineal.cluster.TakeoverReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

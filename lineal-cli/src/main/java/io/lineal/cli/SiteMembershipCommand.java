@@ -1,10 +1,9 @@
 package io.lineal.cli;
 
+import io.lineal.admin.Json;
+import io.lineal.admin.SiteMembershipAdmin;
+import io.lineal.admin.SiteReport.State;
 import io.lineal.client.LinealException;
-import io.lineal.cluster.Json;
-import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.SiteMembershipAdmin;
-import io.lineal.cluster.SiteReport.State;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -42,9 +41,9 @@ abstract class SiteMembershipCommand implements Callable<Integer> {
           "Adds a site under load, and waits until it has all records. With --directory, also creates and starts its nodes.")
   static final class Add extends SiteMembershipCommand {
     @Override
-    void changeSites(String name, @Nullable LocalCluster local) throws IOException {
-      if (local != null && local.getConfig().findSite(name).isEmpty()) {
-        var _ = local.createSite(name);
+    void changeSites(String name, @Nullable LocalClusterEditor local) throws IOException {
+      if (local != null) {
+        local.createSiteIfAbsent(name);
       }
       SiteMembershipAdmin admin = createAdmin();
       State state = admin.addSite(name).partitions().getFirst().state();
@@ -58,7 +57,7 @@ abstract class SiteMembershipCommand implements Callable<Integer> {
           "Drains a site under load, and removes it for good. With --directory, also stops its nodes and deletes their data.")
   static final class Remove extends SiteMembershipCommand {
     @Override
-    void changeSites(String name, @Nullable LocalCluster local) throws IOException {
+    void changeSites(String name, @Nullable LocalClusterEditor local) throws IOException {
       SiteMembershipAdmin admin = createAdmin();
       admin.removeSite(name);
       if (local != null) {
@@ -68,7 +67,7 @@ abstract class SiteMembershipCommand implements Callable<Integer> {
     }
   }
 
-  abstract void changeSites(String name, @Nullable LocalCluster local) throws IOException;
+  abstract void changeSites(String name, @Nullable LocalClusterEditor local) throws IOException;
 
   @Override
   public final Integer call() throws IOException {

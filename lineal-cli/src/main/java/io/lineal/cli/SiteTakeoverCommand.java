@@ -1,9 +1,9 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.Json;
-import io.lineal.cluster.SiteReport.Loss;
-import io.lineal.cluster.TakeoverAdmin;
-import io.lineal.cluster.TakeoverReport;
+import io.lineal.admin.Json;
+import io.lineal.admin.SiteReport.Loss;
+import io.lineal.admin.TakeoverAdmin;
+import io.lineal.admin.TakeoverReport;
 import io.lineal.core.TakeoverCondition;
 import java.io.IOException;
 import java.io.PrintWriter;

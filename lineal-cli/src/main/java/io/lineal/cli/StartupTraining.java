@@ -1,6 +1,6 @@
 package io.lineal.cli;
 
-import io.lineal.cluster.Json;
+import io.lineal.admin.Json;
 import io.lineal.config.ClusterConfig;
 import java.io.IOException;
 import java.net.InetAddress;

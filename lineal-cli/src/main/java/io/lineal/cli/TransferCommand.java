@@ -1,12 +1,14 @@
 package io.lineal.cli;
 
+import io.lineal.server.process.JvmOptions;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The file and format that import and export share. */
-abstract class TransferCommand extends ClientCommand {
+abstract class TransferCommand extends ClientCommand implements JvmOptionsProvider {
   enum Format {
     JSONL,
     CSV,
@@ -48,5 +50,10 @@ abstract class TransferCommand extends ClientCommand {
       return delimiter;
     }
     return getFormat() == Format.TSV ? '\t' : ',';
+  }
+
+  @Override
+  public List<String> getJvmOptions() {
+    return JvmOptions.forTransfer();
   }
 }

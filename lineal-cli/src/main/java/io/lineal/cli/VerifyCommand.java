@@ -1,10 +1,10 @@
 package io.lineal.cli;
 
+import io.lineal.admin.Json;
+import io.lineal.admin.SiteConnections;
+import io.lineal.admin.SiteConnections.Members;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
-import io.lineal.cluster.Json;
-import io.lineal.cluster.SiteConnections;
-import io.lineal.cluster.SiteConnections.Members;
 import io.lineal.config.SiteConfig;
 import io.lineal.verify.PartitionReport;
 import io.lineal.verify.Repairer;

@@ -8,6 +8,7 @@ import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.files.DurableFiles;
+import io.lineal.server.process.JvmOptions;
 import io.lineal.transfer.EventPrinter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "watch",
     description = "Print the writes of all sites as JSON Lines, in version order per key.")
-final class WatchCommand extends ClientCommand {
+final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
   private static final long SAVE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration MAX_SITE_DELAY = Duration.ofMinutes(1);
   private static final Path STANDARD_OUTPUT = Path.of("/dev/stdout");
@@ -51,6 +52,11 @@ final class WatchCommand extends ClientCommand {
 
   private String savedPosition = "";
   private long savedNanos;
+
+  @Override
+  public List<String> getJvmOptions() {
+    return JvmOptions.forTransfer();
+  }
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {

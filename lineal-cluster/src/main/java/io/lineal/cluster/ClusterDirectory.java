@@ -3,6 +3,8 @@ package io.lineal.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lineal.admin.LocalClusterFiles;
+import io.lineal.admin.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Units;
 import io.lineal.files.DurableFiles;
@@ -19,7 +21,6 @@ import java.time.Duration;
  * @param root a real path, because it identifies the cluster's processes
  */
 record ClusterDirectory(Path root) {
-  private static final String CONFIG_FILE_NAME = "cluster.toml";
   private static final String NEXT_SITE_ID_FILE_NAME = "next-site-id";
 
   /** Outlasts other commands that each start one node. */
@@ -30,16 +31,11 @@ record ClusterDirectory(Path root) {
   }
 
   static ClusterDirectory open(Path path) throws IOException {
-    if (!Files.exists(path.resolve(CONFIG_FILE_NAME))) {
-      throw new IOException(
-          "%s holds no cluster (%s is missing); create one with 'lineal cluster start'"
-              .formatted(path, CONFIG_FILE_NAME));
-    }
-    return new ClusterDirectory(path.toRealPath());
+    return new ClusterDirectory(LocalClusterFiles.resolveRoot(path));
   }
 
   Path getConfigFile() {
-    return root.resolve(CONFIG_FILE_NAME);
+    return root.resolve(LocalClusterFiles.CONFIG_FILE_NAME);
   }
 
   ClusterConfig readConfig() {

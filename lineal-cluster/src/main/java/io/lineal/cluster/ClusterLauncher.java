@@ -1,7 +1,11 @@
 package io.lineal.cluster;
 
+import io.lineal.admin.ListenPorts;
+import io.lineal.admin.NodeProbe;
+import io.lineal.admin.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.security.SecurityAdmin;
+import io.lineal.server.process.Machine;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +82,7 @@ final class ClusterLauncher {
             .filter(spec -> !running.contains(spec.name()))
             .toList();
     for (ProcessSpec spec : missing) {
-      Ports.checkAvailable(spec.name(), spec.addresses());
+      ListenPorts.checkAvailable(spec.name(), spec.addresses());
     }
     return missing;
   }
@@ -124,7 +128,7 @@ final class ClusterLauncher {
         if (processes.findProcess(spec.name()).isPresent()) {
           throw new IOException(spec.name() + " is already running");
         }
-        Ports.checkAvailable(spec.name(), spec.addresses());
+        ListenPorts.checkAvailable(spec.name(), spec.addresses());
         processes.startProcess(spec);
       }
     }

@@ -11,6 +11,8 @@ import io.lineal.config.Settings;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.config.Units;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.Machine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

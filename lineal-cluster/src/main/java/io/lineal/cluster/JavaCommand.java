@@ -1,5 +1,7 @@
 package io.lineal.cluster;
 
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.JvmOverrides;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;

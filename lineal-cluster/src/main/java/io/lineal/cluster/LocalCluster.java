@@ -1,5 +1,9 @@
 package io.lineal.cluster;
 
+import io.lineal.admin.ListenPorts;
+import io.lineal.admin.NodeAdmin;
+import io.lineal.admin.NodeProbe;
+import io.lineal.admin.Preflight;
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.Address;
 import io.lineal.config.Checks;
@@ -118,10 +122,6 @@ public final class LocalCluster implements AutoCloseable {
     return options.directory() == null && options.basePort() == null;
   }
 
-  public static ClusterConfig readConfig(Path path) throws IOException {
-    return ClusterDirectory.open(path).readConfig();
-  }
-
   public ClusterConfig getConfig() {
     return config;
   }
@@ -196,7 +196,7 @@ public final class LocalCluster implements AutoCloseable {
     try (Closeable _ = directory.acquireLock()) {
       ClusterConfig current = directory.readConfig();
       node = ClusterPlanner.planNode(current, site, role, directory);
-      Ports.checkAvailable(node.name(), node.getAllAddresses());
+      ListenPorts.checkAvailable(node.name(), node.getAllAddresses());
       ClusterConfig changed = current.withSite(current.getSite(site).withNode(node));
       createMissingCertificates(changed);
       var _ = admin.addNode(node);
@@ -231,7 +231,7 @@ public final class LocalCluster implements AutoCloseable {
               current, directory.findNextSiteId(current), Checks.checkName(name), directory);
       ClusterConfig changed = current.withSite(site);
       for (NodeConfig node : site.listNodes()) {
-        Ports.checkAvailable(node.name(), node.getAllAddresses());
+        ListenPorts.checkAvailable(node.name(), node.getAllAddresses());
       }
       WanControl wan = getWan();
       createMissingCertificates(changed);

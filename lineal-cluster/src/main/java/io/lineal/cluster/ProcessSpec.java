@@ -5,6 +5,8 @@ import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,7 +48,7 @@ record ProcessSpec(
                         Role.PROXY,
                         List.of(address, WanProxy.getControlAddress(address)),
                         cpuPlan.cpus(),
-                        JvmOptions.forProxy(machine),
+                        JvmOptions.forProxy(machine, WanProxy.MAX_DIRECT_BYTES),
                         Stream.concat(
                                 Stream.of(
                                     WanProxy.class.getName(),

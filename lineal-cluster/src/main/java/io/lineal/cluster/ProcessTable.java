@@ -2,6 +2,7 @@ package io.lineal.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lineal.admin.Polling;
 import io.lineal.files.PrivateFiles;
 import java.io.File;
 import java.io.IOException;

@@ -2,6 +2,7 @@ package io.lineal.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.lineal.admin.NodeProbe;
 import io.lineal.cluster.wan.LinkStatus;
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.config.ClusterConfig;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.server.process.Machine;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

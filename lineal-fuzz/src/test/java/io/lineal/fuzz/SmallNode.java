@@ -2,10 +2,10 @@ package io.lineal.fuzz;
 
 import io.lineal.cli.Lineal;
 import io.lineal.cluster.ClusterOptions;
-import io.lineal.cluster.JvmOptions;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Machine;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.server.process.JvmOptions;
+import io.lineal.server.process.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

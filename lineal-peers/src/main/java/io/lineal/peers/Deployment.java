@@ -1,11 +1,11 @@
 package io.lineal.peers;
 
+import io.lineal.admin.ListenPorts;
+import io.lineal.admin.Polling;
 import io.lineal.bench.driver.ResourceSample;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Polling;
-import io.lineal.cluster.Ports;
 import io.lineal.cluster.ProcessStatistics;
 import io.lineal.cluster.wan.WanControl;
 import io.lineal.cluster.wan.WanProxy;
@@ -73,7 +73,7 @@ public final class Deployment implements AutoCloseable {
   /** Runs {@code command} in the data directory of {@code server}, and waits until it listens. */
   public void startServer(StorageNodeConfig server, ProcessBuilder command)
       throws IOException, InterruptedException {
-    Ports.checkAvailable(server.name(), List.of(server.getNativeAddress()));
+    ListenPorts.checkAvailable(server.name(), List.of(server.getNativeAddress()));
     Path log = Files.createDirectories(server.dataDirectory()).resolve("output.log");
     Process process =
         command

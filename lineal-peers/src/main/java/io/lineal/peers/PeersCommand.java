@@ -1,16 +1,16 @@
 package io.lineal.peers;
 
+import io.lineal.admin.Json;
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.driver.Driver;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.report.TextReport;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cli.Lineal;
-import io.lineal.cli.WorkloadOptions;
 import io.lineal.cluster.ClusterOptions;
-import io.lineal.cluster.Json;
 import io.lineal.peers.mongodb.MongoPeer;
 import io.lineal.peers.valkey.ValkeyPeer;
+import io.lineal.tools.WorkloadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

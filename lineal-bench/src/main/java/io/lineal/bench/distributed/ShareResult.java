@@ -1,12 +1,12 @@
 package io.lineal.bench.distributed;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.lineal.admin.Json;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Findings;
 import io.lineal.bench.report.Report.GeneratorUse;
 import io.lineal.bench.workload.Share;
 import io.lineal.bench.workload.Workload;
-import io.lineal.cluster.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.lineal.bench.distributed;
 
+import io.lineal.admin.Polling;
 import io.lineal.bench.driver.Connection;
 import io.lineal.bench.driver.Driver;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
-import io.lineal.cluster.Polling;
 import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.time.Duration;

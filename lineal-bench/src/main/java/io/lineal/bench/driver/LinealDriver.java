@@ -1,15 +1,15 @@
 package io.lineal.bench.driver;
 
+import io.lineal.admin.ClientCredentials;
+import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport;
 import io.lineal.bench.workload.Share;
 import io.lineal.client.Admin;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
-import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.CpuPlan;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.SiteAdmin;
-import io.lineal.cluster.SiteReport;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.ReplicaStatus;

@@ -1,10 +1,10 @@
 package io.lineal.bench.fault;
 
+import io.lineal.admin.NodeAdmin;
 import io.lineal.bench.generator.Counter;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
-import io.lineal.cluster.NodeAdmin;
 import io.lineal.cluster.Role;
 import io.lineal.cluster.fault.MembershipFaults;
 import io.lineal.config.NodeConfig;

@@ -1,8 +1,8 @@
 package io.lineal.bench.fault;
 
+import io.lineal.admin.ClientCredentials;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
-import io.lineal.cluster.ClientCredentials;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;

@@ -2,13 +2,13 @@ package io.lineal.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.admin.Json;
 import io.lineal.bench.driver.NodeMemory;
 import io.lineal.bench.driver.StorageSample;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.verify.Audit;
 import io.lineal.bench.workload.WorkloadFile;
-import io.lineal.cluster.Json;
 import io.lineal.core.StoreStatistics;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.lineal.check.fault;
 
-import io.lineal.cluster.NodeAdmin;
+import io.lineal.admin.NodeAdmin;
 import io.lineal.cluster.Role;
 import io.lineal.cluster.fault.MembershipFaults;
 import io.lineal.cluster.fault.MembershipFaults.Interruption;

@@ -1,7 +1,7 @@
 package io.lineal.check.fault;
 
+import io.lineal.admin.PrefixAdmin;
 import io.lineal.check.history.KeyClass;
-import io.lineal.cluster.PrefixAdmin;
 import io.lineal.cluster.fault.Concurrently;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.NodeFaults;

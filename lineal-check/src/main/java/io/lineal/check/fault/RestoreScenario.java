@@ -1,5 +1,6 @@
 package io.lineal.check.fault;
 
+import io.lineal.admin.ClientCredentials;
 import io.lineal.backup.Backup;
 import io.lineal.backup.Restore;
 import io.lineal.backup.RestorePoint;
@@ -8,7 +9,6 @@ import io.lineal.check.load.RestoreCalls;
 import io.lineal.check.verify.RestoreCheck;
 import io.lineal.client.LinealClient;
 import io.lineal.client.VersionedRecord;
-import io.lineal.cluster.ClientCredentials;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.fault.Concurrently;

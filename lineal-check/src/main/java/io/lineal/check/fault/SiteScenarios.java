@@ -1,7 +1,7 @@
 package io.lineal.check.fault;
 
-import io.lineal.cluster.SiteAdmin;
-import io.lineal.cluster.SiteReport;
+import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;

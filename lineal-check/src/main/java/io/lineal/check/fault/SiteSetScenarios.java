@@ -1,6 +1,6 @@
 package io.lineal.check.fault;
 
-import io.lineal.cluster.SiteMembershipAdmin;
+import io.lineal.admin.SiteMembershipAdmin;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.SiteConfig;

@@ -1,11 +1,11 @@
 package io.lineal.check.fault;
 
+import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport;
+import io.lineal.admin.TakeoverAdmin;
+import io.lineal.admin.TakeoverReport;
 import io.lineal.check.history.LostRange;
 import io.lineal.check.load.Recorder;
-import io.lineal.cluster.SiteAdmin;
-import io.lineal.cluster.SiteReport;
-import io.lineal.cluster.TakeoverAdmin;
-import io.lineal.cluster.TakeoverReport;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;

@@ -1,7 +1,7 @@
 package io.lineal.check.fault;
 
+import io.lineal.admin.Json;
 import io.lineal.check.load.Endpoints;
-import io.lineal.cluster.Json;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;

@@ -1,9 +1,9 @@
 package io.lineal.check.load;
 
+import io.lineal.admin.Polling;
 import io.lineal.check.history.Call.Protocol;
 import io.lineal.check.history.Request;
 import io.lineal.check.verify.AccessCheck;
-import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.StorageNodeConfig;

@@ -1,8 +1,8 @@
 package io.lineal.check.load;
 
+import io.lineal.admin.ClientCredentials;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
-import io.lineal.cluster.ClientCredentials;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.security.CertificateAuthority;

@@ -1,6 +1,6 @@
 package io.lineal.check.sandbox;
 
-import io.lineal.cluster.Polling;
+import io.lineal.admin.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

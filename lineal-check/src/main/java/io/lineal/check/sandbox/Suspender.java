@@ -3,7 +3,7 @@ package io.lineal.check.sandbox;
 import static io.lineal.check.sandbox.Programs.runProgram;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.lineal.cluster.Polling;
+import io.lineal.admin.Polling;
 import io.lineal.cluster.fault.Concurrently.Step;
 import java.io.IOException;
 import java.io.InputStream;

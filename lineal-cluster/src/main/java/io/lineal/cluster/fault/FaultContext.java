@@ -1,7 +1,7 @@
 package io.lineal.cluster.fault;
 
+import io.lineal.admin.Polling;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Polling;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;

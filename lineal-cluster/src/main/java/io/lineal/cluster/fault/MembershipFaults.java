@@ -1,7 +1,7 @@
 package io.lineal.cluster.fault;
 
+import io.lineal.admin.NodeAdmin;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.NodeAdmin;
 import io.lineal.cluster.Role;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.NodeConfig;

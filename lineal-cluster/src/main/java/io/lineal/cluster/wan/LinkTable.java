@@ -1,6 +1,6 @@
 package io.lineal.cluster.wan;
 
-import io.lineal.cluster.Json;
+import io.lineal.admin.Json;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.files.DurableFiles;

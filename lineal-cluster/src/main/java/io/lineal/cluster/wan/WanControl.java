@@ -3,7 +3,7 @@ package io.lineal.cluster.wan;
 import static io.lineal.cluster.wan.LinkChange.ANY_SITE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lineal.cluster.Json;
+import io.lineal.admin.Json;
 import io.lineal.config.Address;
 import java.io.IOException;
 import java.net.Proxy;

@@ -2,12 +2,12 @@ package io.lineal.cluster.wan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lineal.cluster.Json;
-import io.lineal.cluster.ThreadScheduling;
+import io.lineal.admin.Json;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.Units;
+import io.lineal.server.process.ThreadScheduling;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.ServerSocketChannel;

@@ -2,8 +2,8 @@ package io.lineal.peers.mongodb;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import io.lineal.admin.Polling;
 import io.lineal.client.VersionedRecord;
-import io.lineal.cluster.Polling;
 import io.lineal.config.Address;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.peers.Deployment;

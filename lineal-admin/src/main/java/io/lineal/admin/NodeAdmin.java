@@ -1,0 +1,168 @@
+package io.lineal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.client.Admin;
+import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.protocol.Status;
+import io.lineal.server.QueueAddresses;
+import io.lineal.status.MembershipReport;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the members of the site to which {@code client} is connected. A command is repeated at
+ * other nodes until one answers; a refusal is an {@link IllegalStateException}.
+ *
+ * @param progress receives a line whenever something has moved during a wait
+ */
+public record NodeAdmin(LinealClient client, Consumer<String> progress) {
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
+
+  public MembershipReport listNodes() throws IOException {
+    return runCommand("list-nodes");
+  }
+
+  /** Makes {@code node} a member, or ends its drain. */
+  public MembershipReport addNode(NodeConfig node) throws IOException {
+    return switch (node) {
+      case StorageNodeConfig storage ->
+          runCommand(
+              "add-storage-node",
+              storage.id(),
+              storage.name(),
+              storage.host(),
+              storage.nativePort(),
+              storage.httpPort(),
+              storage.respPort(),
+              storage.respPortCount(),
+              storage.dataDirectory());
+      case QueueNodeConfig queue ->
+          runCommand(
+              "add-queue-node",
+              queue.host(),
+              queue.bookiePort(),
+              queue.zookeeperPort(),
+              queue.quorumPort(),
+              queue.electionPort(),
+              queue.repairPort());
+    };
+  }
+
+  public MembershipReport drainNode(NodeConfig node) throws IOException {
+    return runCommand("drain-" + getRoleName(node) + "-node", getMemberName(node));
+  }
+
+  /** Drains those of {@code nodes} that are members, waits for that, and removes them. */
+  public MembershipReport removeNodes(List<? extends NodeConfig> nodes, Duration timeout)
+      throws IOException {
+    MembershipReport report = listNodes();
+    List<? extends NodeConfig> members =
+        nodes.stream().filter(node -> report.isMember(getMemberName(node))).toList();
+    for (NodeConfig node : members) {
+      var _ = drainNode(node);
+    }
+    var _ = waitUntilSettled(members, timeout);
+    for (NodeConfig node : members) {
+      var _ = runCommand("remove-" + getRoleName(node) + "-node", getMemberName(node));
+    }
+    return listNodes();
+  }
+
+  /** Waits until each of {@code nodes} is empty if it drains, or else has its share. */
+  public MembershipReport waitUntilSettled(List<? extends NodeConfig> nodes, Duration timeout)
+      throws IOException {
+    AtomicReference<@Nullable MembershipReport> last = new AtomicReference<>();
+    Polling.Condition isSettled =
+        () -> {
+          MembershipReport report = listNodes();
+          MembershipReport previous = last.getAndSet(report);
+          if (previous == null || !previous.formatSummary().equals(report.formatSummary())) {
+            progress.accept(report.formatSummary());
+          }
+          return nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled);
+        };
+    if (!Polling.waitUntil(timeout, isSettled)) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the change has not ended after %d s, and goes on: %s",
+              timeout.toSeconds(),
+              requireNonNull(last.get()).formatSummary()));
+    }
+    return requireNonNull(last.get());
+  }
+
+  /** Lets this site learn the nodes of {@code site}. */
+  void registerSite(SiteConfig site) throws IOException {
+    var _ = runCommand("register-site", site.id(), site.name());
+  }
+
+  /** Makes this site forget the name and the nodes of {@code site}, which must have left. */
+  void unregisterSite(SiteConfig site) throws IOException {
+    var _ = runCommand("unregister-site", site.id());
+  }
+
+  /** Returns the name by which a {@link MembershipReport} knows {@code node}. */
+  public static String getMemberName(NodeConfig node) {
+    return node instanceof QueueNodeConfig queue
+        ? QueueAddresses.convertNode(queue).getBookieId()
+        : node.name();
+  }
+
+  private static String getRoleName(NodeConfig node) {
+    return node instanceof QueueNodeConfig ? "queue" : "storage";
+  }
+
+  private MembershipReport runCommand(Object... words) throws IOException {
+    List<String> command = Stream.of(words).map(String::valueOf).toList();
+    AtomicInteger attemptCount = new AtomicInteger();
+    AtomicReference<@Nullable String> reply = new AtomicReference<>();
+    Polling.Condition isAnswered =
+        () -> {
+          reply.set(tryCommand(command, attemptCount.getAndIncrement()));
+          return reply.get() != null;
+        };
+    if (!Polling.waitUntil(COMMAND_TIMEOUT, isAnswered)) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "%s got no answer in %d s; it needs a storage node and a majority of ZooKeeper's voters",
+              words[0],
+              COMMAND_TIMEOUT.toSeconds()));
+    }
+    return Json.parse(
+        requireNonNull(reply.get()).getBytes(StandardCharsets.UTF_8), MembershipReport.class);
+  }
+
+  /** Asks the leaders in turn, because they are up and are members. */
+  private @Nullable String tryCommand(List<String> command, int attempt) {
+    Admin admin = client.getAdmin();
+    int leader = admin.getLeader(attempt % admin.getPartitionCount());
+    try {
+      return admin.runCommandAsync(leader, command).join();
+    } catch (IllegalArgumentException noLeader) {
+      return null;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RefusedException refusal
+          && (refusal.getStatus() == Status.INVALID || refusal.getStatus() == Status.FORBIDDEN)) {
+        throw new IllegalStateException(refusal.getMessage(), e);
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.lineal.admin;
+
+import io.lineal.admin.SiteReport.Loss;
+import io.lineal.admin.SiteReport.PartitionReport;
+import io.lineal.admin.SiteReport.State;
+import io.lineal.client.LinealClient;
+import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCondition;
+import io.lineal.protocol.SiteNames;
+import io.lineal.status.NodeStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drains and rebuilds the site of a client. An order is repeated until every partition has logged
+ * it, and the site then carries it out by itself.
+ */
+public final class SiteAdmin {
+  private final LinealClient client;
+  private final SiteNodes nodes;
+  private final Duration timeout;
+  private final Consumer<String> onProgress;
+  private @Nullable SiteReport lastReport;
+
+  /** Creates an instance that is only for {@link #fetchReport}. */
+  public SiteAdmin(LinealClient client) {
+    this(client, Duration.ZERO, _ -> {});
+  }
+
+  /** {@code onProgress} gets a summary of the site whenever it changes during a wait. */
+  public SiteAdmin(LinealClient client, Duration timeout, Consumer<String> onProgress) {
+    this.client = client;
+    this.nodes = new SiteNodes(client.getAdmin());
+    this.timeout = timeout;
+    this.onProgress = onProgress;
+  }
+
+  /** Returns once the site masters nothing, and every other site knows the new masters. */
+  public SiteReport drainSite() throws IOException {
+    requireOtherSite();
+    return runOrder("drain-site", State.SERVING::equals, State.DRAINED::equals);
+  }
+
+  public SiteReport undrainSite() throws IOException {
+    return runOrder(
+        "undrain-site",
+        state -> state.isServing() && state != State.SERVING,
+        State.SERVING::equals);
+  }
+
+  /** Rebuilds the partitions that are {@code LOST}, and returns once all partitions serve. */
+  public SiteReport rebuildSite() throws IOException {
+    requireOtherSite();
+    return runOrder("rebuild-site", State.LOST::equals, State::isServing);
+  }
+
+  public SiteReport fetchReport() throws IOException {
+    List<ReplicaStatus> replicas =
+        nodes.fetchStatuses(this::hasAllLeaders).stream()
+            .flatMap(NodeStatus::streamReplicas)
+            .toList();
+    List<SiteCondition> conditions =
+        replicas.stream().filter(ReplicaStatus::leader).map(ReplicaStatus::siteCondition).toList();
+    List<Integer> activeSites =
+        conditions.stream()
+            .flatMap(condition -> condition.activeSites().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return new SiteReport(
+        client.getSiteName(client.getSite()),
+        IntStream.range(0, client.getAdmin().getPartitionCount())
+            .mapToObj(partition -> describePartition(partition, replicas))
+            .toList(),
+        activeSites,
+        conditions.stream()
+            .flatMap(condition -> condition.inactiveSites().stream())
+            .filter(site -> !activeSites.contains(site))
+            .distinct()
+            .sorted()
+            .toList());
+  }
+
+  private boolean hasAllLeaders(List<NodeStatus> statuses) {
+    return statuses.stream()
+            .flatMap(NodeStatus::streamReplicas)
+            .filter(ReplicaStatus::leader)
+            .map(ReplicaStatus::partition)
+            .distinct()
+            .count()
+        == client.getAdmin().getPartitionCount();
+  }
+
+  private void requireOtherSite() throws IOException {
+    if (SiteNames.countSites(client.getSiteNames()) == 1) {
+      throw new IOException("the cluster has no other site");
+    }
+  }
+
+  private SiteReport runOrder(String command, Predicate<State> needsOrder, Predicate<State> isDone)
+      throws IOException {
+    boolean finished =
+        Polling.waitUntil(timeout, () -> advanceCommand(command, needsOrder, isDone));
+    SiteReport report = Optional.ofNullable(lastReport).orElseThrow();
+    if (!finished) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "not finished after %d s, and the order stays in effect; %s",
+              timeout.toSeconds(),
+              report.summarize()));
+    }
+    return report;
+  }
+
+  private boolean advanceCommand(
+      String command, Predicate<State> needsOrder, Predicate<State> isDone) throws IOException {
+    SiteReport report = fetchReport();
+    if (lastReport == null || !lastReport.summarize().equals(report.summarize())) {
+      onProgress.accept(report.summarize());
+    }
+    lastReport = report;
+    List<State> states = report.partitions().stream().map(PartitionReport::state).toList();
+    if (states.contains(State.RETIRED)) {
+      throw new IOException(
+          "the disks of %s are from before its last rebuild or takeover".formatted(report.site()));
+    }
+    if (states.contains(State.EXHAUSTED)) {
+      throw new IOException(
+          "%s cannot be rebuilt: earlier rebuilds have used up the versions of this restore.generation; back up another site, and restore into a new cluster"
+              .formatted(report.site()));
+    }
+    if (states.stream().anyMatch(needsOrder)) {
+      nodes.sendCommand(List.of(command));
+    }
+    return states.stream().allMatch(isDone);
+  }
+
+  /** A replica that cannot replay the log reports the loss, which matters if nobody leads. */
+  private PartitionReport describePartition(int partition, List<ReplicaStatus> replicas) {
+    return replicas.stream()
+        .filter(replica -> replica.partition() == partition)
+        .filter(
+            replica ->
+                replica.leader() || replica.siteCondition().state() == SiteCondition.State.LOST)
+        .max(Comparator.comparing(ReplicaStatus::leader).thenComparingLong(ReplicaStatus::epoch))
+        .map(replica -> describeCondition(partition, replica.siteCondition()))
+        .orElse(PartitionReport.createLeaderless(partition));
+  }
+
+  private PartitionReport describeCondition(int partition, SiteCondition condition) {
+    State state = State.valueOf(condition.state().name());
+    return new PartitionReport(
+        partition,
+        state,
+        state.isServing() ? client.getSiteName(condition.insertSite()) : null,
+        condition.progress(),
+        condition.awaitedSites().stream().map(client::getSiteName).toList(),
+        condition.lostRanges().stream()
+            .map(range -> Loss.create(range.lastSequence(), range.lastCommitMillis()))
+            .toList(),
+        condition.takeover().heardSites().stream().map(client::getSiteName).toList(),
+        TakeoverReport.createReports(condition.takeover(), partition, client::getSiteName),
+        TakeoverRefusals.describeRefusal(condition.takeover().refusal(), client::getSiteName));
+  }
+}

@@ -1,0 +1,215 @@
+package io.lineal.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.lineal.admin.SiteConnections.Members;
+import io.lineal.admin.SiteReport.PartitionReport;
+import io.lineal.admin.SiteReport.State;
+import io.lineal.client.LinealClient;
+import io.lineal.client.RefusedException;
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
+import io.lineal.config.SiteConfig;
+import io.lineal.protocol.SiteNames;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds and removes sites. Every step is idempotent, so an interrupted call can be repeated.
+ *
+ * @param config lists every site of the cluster, and the one to add
+ * @param onProgress gets a summary of the site whenever it changes
+ */
+public record SiteMembershipAdmin(
+    ClusterConfig config, SiteConnector connector, Duration timeout, Consumer<String> onProgress) {
+  private static final Set<State> REMOVABLE_STATES =
+      Set.of(State.JOINING, State.COPYING, State.DRAINED, State.LEAVING, State.REMOVED);
+  private static final List<State> LOST_STATES =
+      List.of(State.LOST, State.EXHAUSTED, State.RETIRED);
+
+  private interface Step {
+    /**
+     * Sends the orders that {@code report} calls for, and returns true at the end of the change.
+     */
+    boolean advance(SiteReport report) throws IOException;
+  }
+
+  /** Adds a site whose nodes run on empty disks, and returns once it serves. */
+  public SiteReport addSite(String name) throws IOException {
+    SiteConfig site = config.getSite(name);
+    try (SiteConnections connections = new SiteConnections(connector)) {
+      Members members = connections.fetchMembers(listSitesExcept(site));
+      if (members.former().contains(site.id())) {
+        throw new IOException(
+            "the ID of %s is that of a former site; give it an unused id, and empty data directories"
+                .formatted(site.name()));
+      }
+      List<LinealClient> others = connectToOthers(connections, members, site);
+      LinealClient client = connectTo(connections, site, "start its nodes first");
+      for (LinealClient other : others) {
+        if (!SiteNames.hasSite(client.getSiteNames(), other.getSite())) {
+          throw new IOException(
+              "%s was first started with a configuration that lacks %s; empty its data directories"
+                  .formatted(site.name(), other.getSiteName(other.getSite())));
+        }
+      }
+      for (LinealClient other : others) {
+        new NodeAdmin(other, onProgress).registerSite(site);
+      }
+      return runChange(
+          client,
+          report -> {
+            if (report.hasPartitionIn(State.REMOVED)) {
+              throw new IOException(
+                  "%s is partly removed; finish that with `site remove`".formatted(site.name()));
+            }
+            if (report.hasPartitionIn(State.JOINING)) {
+              new SiteNodes(others.getFirst().getAdmin())
+                  .sendCommand(List.of("add-site", Integer.toString(site.id())));
+            }
+            return report.isServing();
+          });
+    }
+  }
+
+  /** Drains a site, and returns once it has left and every other site has forgotten its nodes. */
+  public void removeSite(String name) throws IOException {
+    SiteConfig site = config.getSite(name);
+    try (SiteConnections connections = new SiteConnections(connector)) {
+      Members members = connections.fetchMembers(listSitesExcept(site));
+      List<LinealClient> others = connectToOthers(connections, members, site);
+      if (!members.former().contains(site.id()) && !hasLeft(site, others)) {
+        checkRemainingSites(others);
+        LinealClient client =
+            connectTo(connections, site, "start it, or run `site takeover` first if it is lost");
+        var _ =
+            runChange(
+                client,
+                report -> {
+                  orderRemoval(client, report);
+                  return hasLeft(site, others);
+                });
+      }
+      for (LinealClient other : others) {
+        new NodeAdmin(other, onProgress).unregisterSite(site);
+      }
+    }
+  }
+
+  /** No partition leaves before all are drained, so that {@code undrain} can cancel until then. */
+  private static void orderRemoval(LinealClient client, SiteReport report) {
+    if (report.hasPartitionIn(State.SERVING)) {
+      new SiteNodes(client.getAdmin()).sendCommand(List.of("drain-site"));
+    } else if (report.partitions().stream()
+            .map(PartitionReport::state)
+            .allMatch(REMOVABLE_STATES::contains)
+        && Stream.of(State.JOINING, State.COPYING, State.DRAINED)
+            .anyMatch(report::hasPartitionIn)) {
+      new SiteNodes(client.getAdmin()).sendCommand(List.of("remove-site"));
+    }
+  }
+
+  private void checkRemainingSites(List<LinealClient> others) throws IOException {
+    config
+        .settings()
+        .consistency()
+        .checkSiteCount("without the site, writes.default_sites", others.size());
+    for (LinealClient other : others) {
+      SiteReport report = new SiteAdmin(other).fetchReport();
+      if (report.hasPartitionIn(State.SERVING) || report.hasPartitionIn(State.LEADERLESS)) {
+        return;
+      }
+    }
+    throw new IOException("no other site can master records; undrain one first");
+  }
+
+  private static boolean hasLeft(SiteConfig site, List<LinealClient> others) throws IOException {
+    for (LinealClient other : others) {
+      SiteReport report = new SiteAdmin(other).fetchReport();
+      if (report.hasPartitionIn(State.LEADERLESS) || report.activeSiteIds().contains(site.id())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<SiteConfig> listSitesExcept(SiteConfig site) throws IOException {
+    if (config.sites().size() == 1) {
+      throw new IOException("the configuration has no other site than " + site.name());
+    }
+    return config.sites().stream().filter(other -> !other.equals(site)).toList();
+  }
+
+  private List<LinealClient> connectToOthers(
+      SiteConnections connections, Members members, SiteConfig site) throws IOException {
+    List<SiteConfig> sites =
+        members.active().isEmpty()
+            ? listSitesExcept(site)
+            : members.active().stream().filter(id -> id != site.id()).map(config::getSite).toList();
+    if (sites.isEmpty()) {
+      throw new IOException("the cluster has no other site than " + site.name());
+    }
+    List<LinealClient> clients = new ArrayList<>();
+    for (SiteConfig other : sites) {
+      clients.add(connectTo(connections, other, "all other sites must be up"));
+    }
+    return clients;
+  }
+
+  private LinealClient connectTo(SiteConnections connections, SiteConfig site, String remedy)
+      throws IOException {
+    LinealClient client;
+    try {
+      client = connections.getClient(site);
+    } catch (RefusedException e) {
+      throw new IOException(
+          "cannot connect to %s (%s); %s".formatted(site.name(), e.getMessage(), remedy), e);
+    }
+    Optional<String> conflict =
+        SiteNames.findConflict(config.getSiteNames(), client.getSiteNames(), site.name());
+    if (conflict.isPresent()) {
+      throw new ConfigException(conflict.get());
+    }
+    if (client.getSite() != site.id()) {
+      throw new ConfigException(
+          "the configured addresses of %s are those of %s"
+              .formatted(site.name(), client.getSiteName(client.getSite())));
+    }
+    return client;
+  }
+
+  private SiteReport runChange(LinealClient client, Step step) throws IOException {
+    AtomicReference<@Nullable SiteReport> last = new AtomicReference<>();
+    Polling.Condition isFinished =
+        () -> {
+          SiteReport report = new SiteAdmin(client).fetchReport();
+          SiteReport previous = last.getAndSet(report);
+          if (previous == null || !previous.summarize().equals(report.summarize())) {
+            onProgress.accept(report.summarize());
+          }
+          if (LOST_STATES.stream().anyMatch(report::hasPartitionIn)) {
+            throw new IOException(
+                report.summarize() + "; the site needs a rebuild or a takeover first");
+          }
+          return step.advance(report);
+        };
+    if (!Polling.waitUntil(timeout, isFinished)) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "not finished after %d s; run the command again; %s",
+              timeout.toSeconds(),
+              requireNonNull(last.get()).summarize()));
+    }
+    return requireNonNull(last.get());
+  }
+}

@@ -1,0 +1,123 @@
+package io.lineal.admin;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a site's partitions. Its JSON form is the output of the {@code site} commands.
+ *
+ * @param activeSiteIds the sites that take part in any partition
+ * @param formerSiteIds the sites that have left every partition
+ */
+public record SiteReport(
+    String site,
+    List<PartitionReport> partitions,
+    List<Integer> activeSiteIds,
+    List<Integer> formerSiteIds) {
+
+  /** The states of a replica's {@code site_condition}, and one for a partition with no leader. */
+  public enum State {
+    JOINING,
+    COPYING,
+    SERVING,
+    DRAINING,
+    DRAINED,
+    LEAVING,
+    REMOVED,
+    RESTORING,
+    LOST,
+    EXHAUSTED,
+    EXPORTING,
+    REBUILDING,
+    RETIRED,
+    LEADERLESS;
+
+    boolean isServing() {
+      return this == SERVING || this == DRAINING || this == DRAINED || this == LEAVING;
+    }
+  }
+
+  /**
+   * One partition, as its leader describes it.
+   *
+   * @param insertSite the site that masters the keys that never existed; null if not known
+   * @param progress the completed fraction of a drain or a rebuild
+   * @param awaitedSites the other sites without which the state does not advance
+   * @param losses one for each rebuild, oldest first
+   * @param heardSites the other sites that were in contact too recently to be taken over
+   * @param takeoverRefusal why the last order to take sites over was refused; null if it was not
+   */
+  public record PartitionReport(
+      int partition,
+      State state,
+      @Nullable String insertSite,
+      double progress,
+      List<String> awaitedSites,
+      List<Loss> losses,
+      List<String> heardSites,
+      List<TakeoverReport> takeovers,
+      @Nullable String takeoverRefusal) {
+    static PartitionReport createLeaderless(int partition) {
+      return new PartitionReport(
+          partition, State.LEADERLESS, null, 0, List.of(), List.of(), List.of(), List.of(), null);
+    }
+  }
+
+  /**
+   * The writes that a rebuild or a takeover may have lost: those that the site committed after both
+   * bounds.
+   *
+   * @param afterTime on the lost site's clock; null if no such time is known
+   */
+  public record Loss(long afterSequence, @Nullable String afterTime) {
+    public static Loss create(long lastSequence, long lastCommitMillis) {
+      return new Loss(
+          lastSequence,
+          lastCommitMillis == 0 ? null : Instant.ofEpochMilli(lastCommitMillis).toString());
+    }
+  }
+
+  public boolean hasPartitionIn(State state) {
+    return partitions.stream().anyMatch(partition -> partition.state == state);
+  }
+
+  /** Returns true if every partition answers requests. */
+  @JsonIgnore
+  public boolean isServing() {
+    return partitions.stream().allMatch(partition -> partition.state.isServing());
+  }
+
+  /** Returns one line, such as {@code us-west: 1 SERVING, 3 REBUILDING (40%)}. */
+  public String summarize() {
+    Map<State, List<PartitionReport>> groups =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(PartitionReport::state, TreeMap::new, Collectors.toList()));
+    List<String> awaitedSites =
+        partitions.stream()
+            .flatMap(partition -> partition.awaitedSites.stream())
+            .distinct()
+            .sorted(Comparator.naturalOrder())
+            .toList();
+    return site
+        + ": "
+        + groups.values().stream().map(SiteReport::summarizeGroup).collect(Collectors.joining(", "))
+        + (awaitedSites.isEmpty() ? "" : "; waiting for " + String.join(", ", awaitedSites));
+  }
+
+  private static String summarizeGroup(List<PartitionReport> group) {
+    State state = group.getFirst().state;
+    double progress = group.stream().mapToDouble(PartitionReport::progress).average().orElseThrow();
+    return String.format(Locale.ROOT, "%d %s", group.size(), state)
+        + (state == State.COPYING || state == State.DRAINING || state == State.REBUILDING
+            ? String.format(Locale.ROOT, " (%d%%)", (int) (100 * progress))
+            : "");
+  }
+}

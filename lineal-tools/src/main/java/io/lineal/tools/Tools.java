@@ -1,0 +1,53 @@
+package io.lineal.tools;
+
+import io.lineal.admin.NodeAdmin;
+import io.lineal.cli.LocalClusterEditor;
+import io.lineal.cli.ToolProvider;
+import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.Role;
+import io.lineal.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Adds the local cluster, the benchmark and the fault check to the {@code lineal} command. */
+public final class Tools implements ToolProvider {
+  @Override
+  public List<Class<?>> listCommands() {
+    return List.of(DemoCommand.class, ClusterCommand.class, BenchCommand.class, CheckCommand.class);
+  }
+
+  @Override
+  public LocalClusterEditor attachLocalCluster(Path directory) throws IOException {
+    return new Editor(LocalCluster.attach(directory));
+  }
+
+  private record Editor(LocalCluster cluster) implements LocalClusterEditor {
+    @Override
+    public NodeConfig addStorageNode(NodeAdmin admin) throws IOException {
+      return cluster.addNode(admin, Role.STORAGE);
+    }
+
+    @Override
+    public NodeConfig addQueueNode(NodeAdmin admin) throws IOException {
+      return cluster.addNode(admin, Role.QUEUE);
+    }
+
+    @Override
+    public void deleteNode(NodeConfig node) throws IOException {
+      cluster.deleteNode(node);
+    }
+
+    @Override
+    public void createSiteIfAbsent(String name) throws IOException {
+      if (cluster.getConfig().findSite(name).isEmpty()) {
+        var _ = cluster.createSite(name);
+      }
+    }
+
+    @Override
+    public void deleteSite(String name) throws IOException {
+      cluster.deleteSite(name);
+    }
+  }
+}
