@@ -49,7 +49,10 @@ record RestoreNote(Path file, int generation, long clusterId) {
     return !Files.readAllLines(file).getLast().startsWith(APPLIED_PREFIX);
   }
 
-  /** Repeating a finished restore would undo the inserts and deletes that clients made since. */
+  /**
+   * Throws if the restore cannot be resumed at {@code point}. A finished one never can, because
+   * repeating it would undo the inserts and deletes that clients have made since.
+   */
   void checkResumable(RestorePoint point) throws IOException {
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
     if (lines.contains(FINISHED_LINE)) {

@@ -49,7 +49,10 @@ final class TimeRange {
         || minEntryMillis < previousUntilMillis - MAX_SKEW_MILLIS;
   }
 
-  /** Never after the end, so that a clock that was ahead does not affect later increments. */
+  /**
+   * Returns the start of the range. It is never after the end, so that a clock that was ahead does
+   * not affect later increments.
+   */
   long getFromMillis() {
     return hasClockStep() ? getEndMillis() : Math.min(fromMillis, getEndMillis());
   }

@@ -101,7 +101,10 @@ public final class BoundedFeed {
         : position.findSitesBehind(PartitionPosition.parse(ends.get(partition).position()));
   }
 
-  /** A later end covers an earlier one, so a site that was silent at first may still answer. */
+  /**
+   * Fetches the ends again for the partitions at which a site did not answer. A later end covers an
+   * earlier one, so it can replace it.
+   */
   private void retryUnknownEnds() throws InterruptedException {
     if (System.nanoTime() - retryNanos < 0
         || isOverdue()

@@ -83,8 +83,9 @@ final class ConnectionSelector {
   }
 
   /**
-   * Every node pushes its view after a change, and a route depends on all views. Computing every
-   * route each time would cost partitions times nodes squared (journal/scale-out.md).
+   * Stores the topology that {@code source} has sent. Every node pushes its view after a change,
+   * and a route depends on all views, so computing every route each time would cost partitions
+   * times nodes squared (journal/scale-out.md).
    */
   void updateView(Connection source, Topology view) {
     Topology previous = views.put(source, view);
@@ -116,7 +117,10 @@ final class ConnectionSelector {
     routes = newRoutes;
   }
 
-  /** The last view may be that of a removed node, in which no replica is readable. */
+  /**
+   * Forgets the view of {@code source}. If {@code topology} was that view, another one replaces it,
+   * since it may be that of a removed node, in which no replica is readable.
+   */
   void removeView(Connection source) {
     if (views.remove(source) != null) {
       updateServingState();
@@ -146,7 +150,11 @@ final class ConnectionSelector {
     return null;
   }
 
-  /** A standby relieves a leader that has a hot key or a slow machine (journal/scale-out.md). */
+  /**
+   * Returns the index in {@code readers} to try first: the standby's if {@code call} allows it and
+   * its backlog is shorter. That relieves a leader with a hot key or a slow machine
+   * (journal/scale-out.md).
+   */
   private static int selectFirstReader(ClientCall<?> call, List<Connection> readers) {
     boolean prefersStandby =
         call.isStandbyAllowed()
@@ -155,7 +163,10 @@ final class ConnectionSelector {
     return prefersStandby ? 1 : 0;
   }
 
-  /** A node that does not know its cluster's ID yet admits clients only to shard 0. */
+  /**
+   * Returns the shard for a call to one node. A status request goes to shard 0, the only one to
+   * which a node admits clients before it knows its cluster's ID.
+   */
   private int getShard(ClientCall<?> call) {
     return call instanceof StatusCall
         ? 0
@@ -223,7 +234,10 @@ final class ConnectionSelector {
     }
   }
 
-  /** F10: a retired node's view lists replaced addresses, and leaders of another log's epochs. */
+  /**
+   * Returns the views that have a readable replica, or all if none has. A retired node has none,
+   * and its view lists replaced addresses and the epochs of a replaced log (F10).
+   */
   private Collection<Topology> selectViews() {
     List<Topology> serving = views.values().stream().filter(Topology::hasReadableReplica).toList();
     return serving.isEmpty() ? views.values() : serving;

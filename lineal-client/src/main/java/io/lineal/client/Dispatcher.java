@@ -228,7 +228,10 @@ final class Dispatcher {
         });
   }
 
-  /** A refusal here costs the overloaded server nothing (journal/overload.md). */
+  /**
+   * Returns true if the server's backlog would use too much of the remaining timeout of {@code
+   * call}. Refusing it in the client costs the overloaded server nothing (journal/overload.md).
+   */
   private boolean isBacklogTooLong(ClientCall<?> call) {
     long backlogNanos = call.node == ClientCall.ROUTED ? selector.getBacklogNanos(call) : 0;
     return backlogNanos >= MIN_BACKLOG_NANOS
@@ -295,7 +298,10 @@ final class Dispatcher {
     scheduleTick();
   }
 
-  /** The tick outlasts the call that set it, so a client that gets replies sets one per timeout. */
+  /**
+   * Schedules the tick for the earliest due call. The tick is not cancelled when that call ends, so
+   * a client that gets its replies sets only one timer per timeout.
+   */
   private void scheduleTick() {
     long dueNanos = calls.getEarliestDueNanos();
     if (calls.isEmpty() || (tick != null && tickNanos - dueNanos <= 0)) {

@@ -21,7 +21,10 @@ final class ServerClock {
   private Reading latest;
   private @Nullable Reading latestJump;
 
-  /** {@code previous} is of an earlier connection, whose bound may be of another process. */
+  /**
+   * {@code previous} is the clock of an earlier connection, if any. Its {@code tightest} reading is
+   * not kept, because the server may have restarted since.
+   */
   ServerClock(Reading first, @Nullable ServerClock previous) {
     tightest = first;
     latest = previous == null ? first : previous.latest;

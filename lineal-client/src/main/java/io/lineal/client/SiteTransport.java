@@ -147,7 +147,8 @@ final class SiteTransport implements Connection.Listener {
   }
 
   /**
-   * F9: a client stays with its first cluster, even if another one takes the name and addresses.
+   * Adopts the first cluster ID that arrives, and throws for any other. A cluster that is created
+   * again can have the same name and addresses (F9).
    */
   private void checkClusterId(long receivedId) {
     if (!clusterId.isDone()) {

@@ -118,7 +118,10 @@ final class WriteCall extends ClientCall<WriteResult> {
     return previous != null;
   }
 
-  /** T4: in one queue, all users of a counter would share one increment per round trip. */
+  /**
+   * Returns true if this write waits for earlier ones to its key (T4). An increment without a
+   * session does not, or all users of a counter would share one increment per round trip.
+   */
   boolean isOrdered() {
     return session != null || !write.isIncrement();
   }

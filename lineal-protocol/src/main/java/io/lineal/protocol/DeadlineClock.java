@@ -85,7 +85,10 @@ public final class DeadlineClock {
     return state.offsetNanos;
   }
 
-  /** A thread that is preempted between its two readings would mistake the delay for a jump. */
+  /**
+   * Returns the offset of the wall clock from the monotonic clock. A slow sample is repeated,
+   * because a preemption between the two readings would look like a jump.
+   */
   private long sampleWallOffset() {
     while (true) {
       long startNanos = monotonicNanos.getAsLong();

@@ -100,7 +100,10 @@ public final class FieldCursor {
     return compareName(other.bytes, other.nameOffset, other.nameLength);
   }
 
-  /** Most names differ or end in their first 8 bytes, for which a library call is slow. */
+  /**
+   * Compares the current field's name with {@code name}. The first 8 bytes are compared as one
+   * word: most names differ or end there, and a library call is slow for so few.
+   */
   public int compareName(byte[] name, int offset, int length) {
     int count = Math.min(Long.BYTES, Math.min(nameLength, length));
     long start = Bytes.getPartialLong(bytes, nameOffset, count);

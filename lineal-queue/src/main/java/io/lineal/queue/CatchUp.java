@@ -155,7 +155,10 @@ final class CatchUp {
     }
   }
 
-  /** Without this check, two processes that restart on exit would supersede each other in turn. */
+  /**
+   * Returns true if a process with a later disk answers at this node's address. Without this check,
+   * two processes that restart on exit would supersede each other in turn.
+   */
   private boolean isLaterDiskRunning() {
     try {
       RepairClient client = new RepairClient(settings.getAddress(), getSite(), settings.tls());
@@ -205,7 +208,10 @@ final class CatchUp {
     return states;
   }
 
-  /** The rule must hold in each quorum that this node belongs to: the voters and its ensembles. */
+  /**
+   * Applies {@link CatchUpRule} to each quorum that this node belongs to: the voters and its
+   * ensembles.
+   */
   private boolean mayServe(QueueMetadata metadata, Map<String, DiskState> states) {
     List<String> voters =
         membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList();

@@ -78,7 +78,10 @@ final class DiskRegistry {
     this.listener = listener;
   }
 
-  /** The random low half orders two disks that replace the same one at the same time. */
+  /**
+   * Gives this node's disk an ID above {@code highestKnownId} and its current one. The random low
+   * 32 bits order two disks that replace the same one at the same time.
+   */
   synchronized void renewOwnId(long highestKnownId) throws IOException {
     long diskNumber = (Math.max(highestKnownId, getOwnId()) >> Integer.SIZE) + 1;
     long ownId = (diskNumber << Integer.SIZE) | Integer.toUnsignedLong(RANDOM.nextInt());

@@ -14,7 +14,8 @@ record Ensemble(long membershipVersion, List<String> bookieIds) {
   static final Ensemble NONE = new Ensemble(-1, List.of());
 
   /**
-   * Q1: a writer with an old membership must not relocate a log back to a node that was drained.
+   * Returns true if a log on {@code other} should be relocated to this ensemble. Only a later
+   * membership counts, or a writer with an old one could return the log to a drained node (Q1).
    */
   boolean supersedes(Ensemble other) {
     return membershipVersion > other.membershipVersion && !bookieIds.equals(other.bookieIds);

@@ -82,7 +82,10 @@ final class Maintenance implements Closeable {
     }
   }
 
-  /** Q5: no vote of a superseded disk counts, so its node stops rather than appear to be ready. */
+  /**
+   * Throws if a peer knows a later disk of this node. No vote of a superseded disk counts, so the
+   * node must stop rather than appear to be ready (Q5).
+   */
   private void checkOwnDisk(Map<QueueNodeAddress, PeerStatus> statuses) throws IOException {
     String bookieId = self.getBookieId();
     long ownId = Objects.requireNonNull(statuses.get(self)).getDiskId(bookieId);

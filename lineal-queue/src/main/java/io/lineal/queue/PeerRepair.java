@@ -83,7 +83,10 @@ final class PeerRepair implements Closeable {
     poller.close();
   }
 
-  /** The previous round's inventory leaves out the entries that are still on their way here. */
+  /**
+   * Copies the missing entries that {@code peer} had in the previous round. Its current inventory
+   * would include entries that their writer is still sending to this node.
+   */
   private void copyMissing(RepairClient peer, @Nullable PeerStatus previous, IntPredicate isHeld)
       throws IOException, InterruptedException {
     long copiedCount =

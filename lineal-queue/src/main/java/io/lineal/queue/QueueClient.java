@@ -113,8 +113,9 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   }
 
   /**
-   * Q6: once the site's record exists, {@link CatchUp} treats an empty disk as a lost one. Two
-   * nodes of one ensemble that had never served would then be a lost majority, and never serve.
+   * Throws unless every configured queue node is ready (Q6). Once the site's record exists, {@link
+   * CatchUp} treats an empty disk as a lost one. Two nodes of one ensemble that had never served
+   * would then be a lost majority, and never serve.
    */
   private void checkAllNodesReady() throws IOException {
     for (QueueNodeAddress node : configuredNodes) {
@@ -173,7 +174,8 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   }
 
   /**
-   * Nothing moves a warm-up log off the nodes that are removed, so each set of nodes has its own.
+   * Derives the warm-up log's partition number from the set of queue nodes. That log is never
+   * relocated, so a changed set needs a new one.
    */
   private PartitionLedgers createWarmUpLog(SiteRecord joinedSite) {
     int partition = WARM_UP_PARTITION + Math.floorMod(listNodes().hashCode(), WARM_UP_PARTITION);

@@ -62,7 +62,10 @@ record QueuePlanner(
     return unfinished ? membership : membership.markStable();
   }
 
-  /** Q3: a voter that missed two changes could form a second quorum with a removed one. */
+  /**
+   * Returns true if a majority of the voters, and every ready one, has the current list of voters.
+   * A voter that missed two changes could form a second quorum with a removed one (Q3).
+   */
   private boolean areVotersSettled() {
     List<QueueMember> voters = membership.listVoters();
     List<QueueMember> lagging = voters.stream().filter(voter -> !hasCurrentVoters(voter)).toList();
@@ -124,7 +127,10 @@ record QueuePlanner(
                 .thenComparingInt(Relocation::countDifference));
   }
 
-  /** Q2: the nodes that stay must be a majority that has every closed ledger. */
+  /**
+   * Returns the possible relocations of a log from {@code source}. There are none unless the nodes
+   * that stay are a majority that has every closed ledger (Q2).
+   */
   private Stream<Relocation> streamRelocations(
       int partition, QueueMember source, Map<QueueMember, Integer> logCounts, int hostLimit) {
     List<QueueMember> holders = membership.listHolders(partition);

@@ -99,7 +99,8 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
   }
 
   /**
-   * Q5: all peers of a quorum agree on every disk, so none counts a disk that it has superseded.
+   * Exchanges the disk IDs with a peer, and throws if they differ. All peers of a quorum so agree
+   * on every disk, and none counts the vote of a superseded one (Q5).
    */
   private void verifyDiskIds(Socket socket, DataInputStream input) throws IOException {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();

@@ -121,7 +121,10 @@ final class IdentityFile {
                 expiry.orElse(null)));
   }
 
-  /** An empty list reads as "no key", but an identity without prefixes has all keys. */
+  /**
+   * Refuses an empty {@code key_prefixes}. An operator would mean no key by it, but an identity
+   * without prefixes may use all keys.
+   */
   private static List<String> checkNotEmpty(List<String> prefixes) {
     if (prefixes.isEmpty()) {
       throw new IllegalArgumentException("key_prefixes is empty; omit it to allow all keys");

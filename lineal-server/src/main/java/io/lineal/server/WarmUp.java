@@ -83,7 +83,10 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  /** Once the node leads, real requests need the CPU, and warm the same code. */
+  /**
+   * Returns false once the node leads a partition. Real requests then need the CPU, and compile the
+   * same code.
+   */
   private boolean isNeeded(SiteMonitor monitor) {
     return !closed && !monitor.getView().leaders().contains(self.id());
   }

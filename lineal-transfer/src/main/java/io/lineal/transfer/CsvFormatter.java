@@ -81,7 +81,10 @@ public final class CsvFormatter implements RowFormatter {
     return needsEscape(text) ? RowEncoding.ESCAPE_PREFIX + text : text;
   }
 
-  /** An empty cell would be an absent field. A spreadsheet may trim a cell before it parses it. */
+  /**
+   * Returns true if {@code text} would be imported as an absent field, lose its escape prefix, or
+   * run as a formula. Leading spaces do not prevent that, since a spreadsheet may trim a cell.
+   */
   private static boolean needsEscape(String text) {
     return text.isBlank()
         || text.startsWith(RowEncoding.ESCAPE_PREFIX)

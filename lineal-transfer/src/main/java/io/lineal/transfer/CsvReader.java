@@ -127,7 +127,10 @@ public final class CsvReader implements RowReader {
     }
   }
 
-  /** An import cannot overwrite, so rows that lost their quotes should not be inserted first. */
+  /**
+   * Checks the quotes in the start of the file before any row is imported. By default an import
+   * only inserts, so a second run could not correct rows that had lost their quotes.
+   */
   private void checkQuotesOfPrefix() throws IOException {
     for (List<String> cells = readCellsOfPrefix(); cells != null; cells = readCellsOfPrefix()) {
       checkQuotes(cells);
@@ -143,8 +146,9 @@ public final class CsvReader implements RowReader {
   }
 
   /**
-   * A value that starts with a quote and a later one that ends with a quote make one valid cell of
-   * all rows between them. The first and the last line of that cell then complete whole rows.
+   * Throws if quotes may have joined rows. A value that starts with a quote and a later one that
+   * ends with a quote make one valid cell of all rows between them. The sign is that the first and
+   * the last line of that cell complete whole rows.
    */
   private void checkQuotes(List<String> cells) throws IOException {
     if (dialect.quotes() != Quotes.AUTO || exact) {

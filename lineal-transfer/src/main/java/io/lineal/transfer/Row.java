@@ -99,7 +99,10 @@ public record Row(
         && first.replace(' ', '_').equalsIgnoreCase(second.replace(' ', '_'));
   }
 
-  /** Such a key looks like the intended one, but no read finds its record. */
+  /**
+   * Refuses a key that starts or ends with an invisible character. It looks like the intended key,
+   * but no read of that one would find the record.
+   */
   void checkKeyIsTrimmed() {
     if (!key.isEmpty()
         && (isInvisible(key.charAt(0)) || isInvisible(key.charAt(key.length() - 1)))) {

@@ -70,7 +70,7 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
                     : CompletableFuture.completedFuture(RecordDigest.of(record.getEncoding())));
   }
 
-  /** A read hides an expired record, but a scan of digests does not. */
+  /** Finds the digest of {@code key} by a scan, because a read hides an expired record. */
   private CompletableFuture<RecordDigest> scanForDigest(Key key, ScanPosition position) {
     return scanDigests(position)
         .thenCompose(

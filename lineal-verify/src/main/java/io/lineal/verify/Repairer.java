@@ -27,7 +27,10 @@ public record Repairer(Verifier verifier, Consumer<String> progress) {
     return changed ? verifier.verifyPartition(report.partition()) : report;
   }
 
-  /** Any other replica of the site may become the source, so all must be known to be right. */
+  /**
+   * Returns why {@code suspect} must not be rebuilt, if there is a reason. Any other replica of its
+   * site may become the source of the copy, so all must be known to be right.
+   */
   static Optional<String> findObstacle(
       Replica suspect, List<? extends Replica> replicas, PartitionReport report) {
     if (report.unattributedKeyCount() > 0) {

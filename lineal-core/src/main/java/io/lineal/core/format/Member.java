@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 /**
  * One site's entry in a {@link Membership}. Only that site changes it, until it is fenced.
  *
- * @param incarnation F8: the number of times that the site was fenced, or its rebuild was ordered
+ * @param incarnation F8: the number of times that the site was fenced, or its rebuild was started
  * @param logId a random number that identifies the site's log, or 0 if the site is not known yet
  * @param revision raised by each change, so that the newer of two entries is known
  * @param restorePhase of a restore that was run at this site
@@ -102,7 +102,7 @@ public record Member(
     return phase == Phase.SERVING;
   }
 
-  /** Returns true from the order to drain the site until the order to undrain it. */
+  /** Returns true from the command to drain the site until the command to undrain it. */
   public boolean isDrainOrdered() {
     return drain != Drain.NONE;
   }
@@ -125,7 +125,7 @@ public record Member(
     return phase == Phase.FENCED || phase == Phase.TAKEN_OVER;
   }
 
-  /** Returns true until the site first serves. It has then ordered and confirmed no write. */
+  /** Returns true until the site first serves. Until then it has ordered and confirmed no write. */
   public boolean isNew() {
     return incarnation == 0 && (phase == Phase.JOINING || phase == Phase.COPYING);
   }
@@ -135,7 +135,7 @@ public record Member(
     return isServing() || phase == Phase.COPYING;
   }
 
-  /** Returns true from the order to rebuild the site until it serves again. */
+  /** Returns true from the command to rebuild the site until it serves again. */
   public boolean isRecovering() {
     return phase == Phase.EXPORTING || phase == Phase.REBUILDING;
   }
@@ -146,7 +146,7 @@ public record Member(
 
   /**
    * Returns true if this entry replaces {@code known}. An entry of another log needs a later
-   * incarnation, except that a fence also replaces a rebuild that was ordered at the same time.
+   * incarnation, except that a fence also replaces a rebuild that was started at the same time.
    */
   public boolean supersedes(Member known) {
     if (isSameIncarnation(known)) {
@@ -223,8 +223,9 @@ public record Member(
   }
 
   /**
-   * If the finalizing site is lost too, another one finishes the same takeover. The cluster's
-   * {@code firstVersion} has then risen, so that entry has the higher revision.
+   * Returns the entry that ends the takeover of this site. If the finalizer is lost too, another
+   * site finishes the same takeover. The revision is derived from the cluster's {@code
+   * firstVersion}, which has risen by then, so that the later result supersedes the earlier.
    */
   public Member finishTakeover(int successorSite, long firstVersion) {
     return new Member(

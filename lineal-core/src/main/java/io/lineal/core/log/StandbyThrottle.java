@@ -77,7 +77,10 @@ final class StandbyThrottle {
     allowedBytes = addedBytes + Math.min(unusedBytes, maxBacklogBytes);
   }
 
-  /** A standby that copies cannot take over, so it only has to stay within the history. */
+  /**
+   * Returns true if the backlog calls for throttling. A standby that takes a copy cannot lead
+   * anyway, so its backlog only has to stay within the leader's history.
+   */
   private boolean isExcessive(long backlogBytes, boolean isCopying) {
     return isCopying
         ? backlogBytes > Math.max(maxBacklogBytes, host.settings().historyBytes() / 2)

@@ -131,7 +131,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     checkChanges(entry.readChanges());
   }
 
-  /** A malformed import would be logged, and would then stop every replica that applies it. */
+  /**
+   * Checks every change down to its record. A malformed import would otherwise be logged, and would
+   * then stop every replica that applies it.
+   */
   private void checkChanges(ChangeReader changes) {
     while (changes.hasNext()) {
       Change change = changes.next();
@@ -152,7 +155,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     }
   }
 
-  /** Only a reply can have the header of a record with an expiry time, but not that time. */
+  /**
+   * Also refuses the expiry flag on a delta or a tombstone. Only a reply, which may be cut to the
+   * header, can have that flag without the expiry time.
+   */
   private void checkStoredRecord(byte[] bytes, int offset, int length, boolean isDelta) {
     checkRecord(bytes, offset, length, isDelta);
     if (RecordFormat.hasExpiry(bytes, offset) && (isDelta || length == RecordFormat.HEADER_BYTES)) {

@@ -6,7 +6,7 @@
  * Recovery --the log is replayed-->                             Leader
  * Recovery --a read fails-->                                    Standby
  * Leader   --an append fails, a later epoch, or handover-->     Standby
- * Standby  --the log is trimmed, and a rebuild is ordered-->    TrimmedLogRecovery, then Standby
+ * Standby  --the log is trimmed, and a rebuild is started-->    TrimmedLogRecovery, then Standby
  * </pre>
  */
 package io.lineal.core.role;

@@ -50,7 +50,9 @@ public interface PartitionLog {
     /** Returns the lowest position that is not trimmed. */
     long getFirstPosition();
 
-    /** Returns true if the log is to move to other queue nodes (Q1), or this epoch is full. */
+    /**
+     * Returns true if the log is to be relocated to other queue nodes (Q1), or this epoch is full.
+     */
     boolean needsNewEpoch();
 
     /** Sets the receiver of this writer's events. Called once, before the first append. */

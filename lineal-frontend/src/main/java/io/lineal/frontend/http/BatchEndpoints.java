@@ -109,7 +109,10 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     return record;
   }
 
-  /** The text is retained until every key has its result, and can be larger than the record. */
+  /**
+   * Formats {@code record}, and charges the caller's budget for any growth, because the text is
+   * retained until every key has its result.
+   */
   private static byte[] formatRecord(VersionedRecord record, RecordJson json, Caller caller) {
     byte[] text = Json.writeObject(generator -> json.writeRecord(generator, record));
     caller.results().reserveBytes(Math.max(text.length - record.getEncoding().length, 0));

@@ -50,7 +50,10 @@ public final class RecordService {
     return getConsistency(caller).selectReadLevel(options.level());
   }
 
-  /** The node's client has no identity, so the level of the caller's is selected here. */
+  /**
+   * Applies the read level of the caller's identity here, because the node's client has no
+   * identity.
+   */
   private CompletableFuture<VersionedRecord> startRead(
       Caller caller, Key key, ReadOptions options, long nowNanos) {
     return LocalRead.start(node, key, options, selectReadLevel(caller, options), nowNanos);

@@ -119,7 +119,10 @@ final class JournalWriter {
     wakeUps.drainPermits();
   }
 
-  /** The minimum bounds the number of small records in the queue. */
+  /**
+   * Returns the bytes that {@code record} counts in the queue. The minimum bounds the number of
+   * small records.
+   */
   private static int getQueueCost(JournalRecord record) {
     return Math.max(1024, SegmentFormat.getRecordSize(record));
   }

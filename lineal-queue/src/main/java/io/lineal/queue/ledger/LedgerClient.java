@@ -131,7 +131,10 @@ public final class LedgerClient {
     publishReachableNodes();
   }
 
-  /** A ledger can still be on a node that has left the membership. */
+  /**
+   * Keeps a link to each member, and closes the others unless an operation uses them: a ledger can
+   * still be on a node that has left the membership.
+   */
   private void updateLinks() {
     Set<NodeLink> unused = new HashSet<>(links.values());
     memberIds.get().forEach(nodeId -> unused.remove(getLink(nodeId)));

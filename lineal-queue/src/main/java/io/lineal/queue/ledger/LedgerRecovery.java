@@ -148,7 +148,10 @@ final class LedgerRecovery extends Query<Long> {
     startRound();
   }
 
-  /** A node serves only durable entries, so a read of {@code entryId} counts like an add. */
+  /**
+   * Notes that {@code member} has stored {@code entryId}. A successful read counts too, because a
+   * node serves only durable entries.
+   */
   private void countCopy(int member, long entryId) {
     Copy copy = pendingCopies.get(entryId);
     if (copy != null) {

@@ -151,7 +151,7 @@ public final class SocketNetwork implements Network {
       closeLater(cause.toString());
     }
 
-    /** A failed write reports its error inside {@link #send}. */
+    /** Closes in a later task, because a failed write reports its error inside {@link #send}. */
     private void closeLater(String cause) {
       schedule(Duration.ZERO, () -> reportClosed(cause));
     }

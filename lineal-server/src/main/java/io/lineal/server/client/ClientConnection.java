@@ -103,7 +103,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     return true;
   }
 
-  /** Clients send a shard only its own keys, and most shards lead one partition. */
+  /**
+   * Prefetches {@code keys} at the replica of the first one. That usually has all of them: clients
+   * send a shard only its own keys, and most shards lead one partition.
+   */
   private void prefetchRecords(List<Key> keys) {
     ReplicaRunner replica = service.findReplica(keys.getFirst().getSlot());
     if (replica != null && replica.getShard() == shard) {

@@ -83,7 +83,10 @@ public final class ClientConnections {
     }
   }
 
-  /** From here on large replies are refused, so that no connection has to be closed for them. */
+  /**
+   * Returns true if the shard's client buffers are half full. Large replies are then refused, so
+   * that no connection has to be closed for them.
+   */
   boolean isHalfFull() {
     return countBufferedBytes() > maxBufferedBytes / 2;
   }

@@ -49,7 +49,10 @@ public final class LocalRequests implements LocalNode {
     }
   }
 
-  /** The request is a task even on the replica's thread, whose stack the caller may be on. */
+  /**
+   * Submits {@code request} as a task even on the replica's own thread, because the caller may be
+   * running inside a call of that replica.
+   */
   private void submitToReplica(Request request, Responder responder) {
     ReplicaRunner replica = service.findReplica(request.key().getSlot());
     if (replica == null) {

@@ -60,12 +60,17 @@ final class PeerLink {
     return connection == null ? 0 : connection.getBufferedBytes();
   }
 
-  /** The other half is for messages that cannot be refused, such as statuses. */
+  /**
+   * Returns true if refusable messages must wait. The other half of the buffer is reserved for
+   * those that cannot be refused, such as statuses.
+   */
   boolean isHalfFull() {
     return getUnsentBytes() >= getMaxUnsentBytes() / 2;
   }
 
-  /** The bulk lanes hold the core's send windows. */
+  /**
+   * Returns the lane's buffer size. Those of streams and copies must hold the core's send windows.
+   */
   private long getMaxUnsentBytes() {
     return switch (lane) {
       case CONTROL -> 16 << 20;

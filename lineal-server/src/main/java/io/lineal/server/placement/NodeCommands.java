@@ -98,7 +98,10 @@ public final class NodeCommands {
             current -> current.addSite(parseSiteId(words.get(1)), Checks.checkName(words.get(2))));
   }
 
-  /** This cannot be undone, so a replica must confirm that the site has left. */
+  /**
+   * Removes site {@code id} from the placement. That cannot be undone, so a readable replica must
+   * confirm that the site has left.
+   */
   private void unregisterSite(int id) throws IOException {
     if (id == site) {
       throw new IllegalArgumentException("site " + id + " is this node's own");
@@ -162,7 +165,10 @@ public final class NodeCommands {
     var _ = placement.update(current -> current.withSite(change.apply(current.getSite(site))));
   }
 
-  /** An update that changes nothing is a read that reflects every earlier command, at any node. */
+  /**
+   * Reads the members through an update that changes nothing. Unlike a cached read, that reflects
+   * every earlier command, at any node.
+   */
   private MembershipReport createReport() throws IOException {
     SitePlacement storage = placement.update(UnaryOperator.identity()).getSite(site);
     QueueMembership logs = queue.updateMembership(UnaryOperator.identity());

@@ -194,7 +194,8 @@ public final class PlacementService {
   }
 
   /**
-   * No leader sends heartbeats to a node that is not a member, so its replicas would fence them.
+   * Starts and deletes this node's replicas to match {@code view}. A node that is not a member
+   * starts none: no leader sends them heartbeats, so they would fence the leaders.
    */
   private void applyPlacement(SiteView view) throws IOException {
     boolean isMember = view.getLocalPlacement().findNode(self.name()).isPresent();
@@ -254,7 +255,10 @@ public final class PlacementService {
     }
   }
 
-  /** One node of each site stores it for the others. They take turns, since any may be down. */
+  /**
+   * Sends this site's placement to one node of each other site, which stores it for the rest. The
+   * receiver changes each time, since any node may be down.
+   */
   private void sendToOtherSites(Placement placement) {
     NodeMessage message = new NodeMessage.RemotePlacement(placement.getSite(self.site()));
     for (SitePlacement site : placement.listSites()) {

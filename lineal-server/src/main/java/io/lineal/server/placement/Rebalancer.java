@@ -184,7 +184,10 @@ final class Rebalancer {
                         nodes.stream().map(node -> node == source ? target : node).toList())));
   }
 
-  /** The copy comes from the leader, whichever replica it replaces. */
+  /**
+   * Returns true if neither the target of {@code step} nor the partition's leader is busy with a
+   * copy. The leader is the source, whichever replica is replaced.
+   */
   private boolean canCopy(Step step, Set<Integer> copyingNodes) {
     int leader = health.findLeader(step.partition());
     return leader != SiteView.NO_LEADER

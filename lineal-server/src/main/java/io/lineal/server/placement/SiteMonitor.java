@@ -138,7 +138,10 @@ public final class SiteMonitor {
     announceToSite();
   }
 
-  /** A failover changes many replicas in one pass, and each announcement rebuilds every view. */
+  /**
+   * Announces once per pass of the event loop. A failover changes many replicas in one pass, and
+   * each announcement rebuilds every node's view.
+   */
   private void requestAnnouncement() {
     if (!announcementRequested) {
       announcementRequested = true;

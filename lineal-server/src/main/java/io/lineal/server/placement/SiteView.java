@@ -134,7 +134,9 @@ public record SiteView(
   }
 
   /**
-   * N3: a replica that is no longer assigned may be the best copy until the assigned ones serve.
+   * Returns true if {@code node} may delete its replica of {@code partition}. An unassigned replica
+   * is kept until the assigned ones are readable and one leads, since it may have the best data
+   * (N3).
    */
   boolean isDeletable(int partition, int node) {
     List<Integer> assigned = getLocalPlacement().partitions().get(partition).listNodes();

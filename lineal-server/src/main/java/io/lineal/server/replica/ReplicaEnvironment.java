@@ -96,7 +96,10 @@ public record ReplicaEnvironment(
         queue.getQueueId().getLeastSignificantBits() | 1);
   }
 
-  /** F9: the ID comes first, because a client uses no replica before it knows the ID. */
+  /**
+   * Must precede the publication of a replica's state, because a client uses no replica before it
+   * knows the cluster's ID (F9).
+   */
   void publishClusterId(long clusterId) {
     controlShard.executeUnlessShutDown(() -> monitor.setClusterId(clusterId));
   }

@@ -253,7 +253,10 @@ public final class ReplicaRunner {
     scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::keepLinksOpen);
   }
 
-  /** N2: a relocation waits for it. */
+  /**
+   * Polls until the replica has a checkpoint, and then publishes its state. A relocation drops the
+   * old replica only after that (N2).
+   */
   private void publishFirstCheckpoint() {
     if (replica.getStatus().checkpointPosition() > 0) {
       publishState();

@@ -137,7 +137,10 @@ public final class AioReader implements DiskReader, AutoCloseable {
     }
   }
 
-  /** The read keeps its tag, so that the limits cover repeated reads too. */
+  /**
+   * Repeats {@code request} as a blocking read. It keeps its tag until then, so that the limit on
+   * reads in flight covers it.
+   */
   private void repeatRead(int tag, Request request) {
     blockingReader.read(
         request.file(),

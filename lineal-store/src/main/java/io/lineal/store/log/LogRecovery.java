@@ -75,7 +75,10 @@ final class LogRecovery {
     }
   }
 
-  /** Reads the bodies of the current deltas. A flush writes them in runs, so few reads do. */
+  /**
+   * Reads the bodies of the current deltas. A flush writes them next to each other, so each run of
+   * them takes one read.
+   */
   void restoreDeltas(LogContents contents) {
     long[] locations = contents.deltas.listLocations();
     for (int first = 0, end; first < locations.length; first = end) {

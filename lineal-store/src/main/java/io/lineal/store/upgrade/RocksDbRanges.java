@@ -56,7 +56,10 @@ final class RocksDbRanges implements AutoCloseable {
     return rangeVersions;
   }
 
-  /** RocksDB takes a truncated manifest for an interrupted write, and opens an older state. */
+  /**
+   * Returns true if the database is older than {@code state}. That shows damage, because RocksDB
+   * takes a truncated manifest for an interrupted write, and silently opens an older state.
+   */
   boolean isBehind(RocksDbState state) throws RocksDBException {
     long rewriteCount =
         findRangeVersions().values().stream().mapToLong(Long::longValue).max().orElse(0)
