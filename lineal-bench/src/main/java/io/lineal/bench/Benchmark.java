@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 
 /** Runs a workload against a store: loads absent records, sends the traffic, and audits. */
 public final class Benchmark {
-  /** A run leaves a few users deleted. Reading one again costs less than scanning this many. */
+  /** Rereading one incomplete user costs less than a scan of this many users. */
   private static final int USERS_PER_REREAD = 200;
 
   private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(3);
@@ -106,7 +106,7 @@ public final class Benchmark {
 
     printProgress("Auditing every replica");
     List<String> failures = new ArrayList<>();
-    // A restarted node may still be copying. Replicas that do not return are reported below.
+    // A restarted node may still be copying. A timeout here shows in lostReplicaCount.
     var _ = Polling.waitUntil(CONVERGENCE_TIMEOUT, () -> countReplicas() >= initialReplicaCount);
     if (!Polling.waitUntil(CONVERGENCE_TIMEOUT, driver::isConverged)) {
       failures.add(describeConvergenceTimeout());
@@ -132,7 +132,7 @@ public final class Benchmark {
 
   /** Returns the state of a store in which every replica has every user's complete record. */
   private ExpectedState prepareStore(double rate) throws IOException, InterruptedException {
-    // T2: the writes of an aborted run can commit until their deadline.
+    // A write of an earlier, aborted run can still commit until its timeout expires.
     Thread.sleep(driver.getTimeout());
     requireConvergence(driver);
     printProgress("Scanning for the versions and masters of existing records");

@@ -33,7 +33,9 @@ final class Loader implements AutoCloseable {
   private static final int MAX_WINDOW_RECORDS = 4096;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
 
-  /** After this many windows the loader waits for all replicas, which bounds the lag. */
+  /**
+   * After this many windows of writes the loader waits for all replicas, which bounds their lag.
+   */
   private static final int WINDOWS_PER_BATCH = 24;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);

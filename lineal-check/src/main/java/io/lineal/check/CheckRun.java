@@ -48,7 +48,10 @@ public final class CheckRun implements AutoCloseable {
   /** The traffic before the first fault and after the last. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(4);
 
-  /** Fewer cores get less traffic, because a saturated machine completes fewer calls. */
+  /**
+   * A machine with fewer cores gets proportionally less traffic, because a saturated one completes
+   * fewer calls.
+   */
   private static final double FULL_TRAFFIC_CORE_COUNT = 16;
 
   private static final double MIN_TRAFFIC_SCALE = 0.2;
@@ -244,7 +247,7 @@ public final class CheckRun implements AutoCloseable {
       }
     }
     audits.addAll(new Auditor(endpoints, recorder).auditReplicas(sites));
-    // F6: the records that a destroyed site mastered cannot be written.
+    // Mastership does not fail over between sites, so a destroyed site's records cannot be written.
     if (sites.size() == endpoints.listSiteIds().size()) {
       RequiredWrites writes = new RequiredWrites(endpoints, recorder, runId);
       writes.writeHotKeys();

@@ -32,7 +32,10 @@ final class StartBarrier implements AutoCloseable {
     connection = driver.connect(driver.getInsertSite(key));
   }
 
-  /** The fields of an earlier run with this name would release the generators too early. */
+  /**
+   * Fails if the run's name was used before, because its fields would release the generators too
+   * early.
+   */
   void requireUnusedName() {
     if (!listAbsentShares().contains(driver.getShare().number())) {
       throw new IllegalStateException(

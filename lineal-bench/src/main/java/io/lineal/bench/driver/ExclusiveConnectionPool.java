@@ -64,7 +64,7 @@ public final class ExclusiveConnectionPool implements Connection {
 
   @Override
   public void close() {
-    // The first connection may own the shared thread.
+    // The first connection may own the shared thread, so it is closed last.
     connections.reversed().forEach(Connection::close);
   }
 

@@ -43,7 +43,7 @@ final class LinealConnection implements Connection {
         });
   }
 
-  /** R3: the token supplies the minimum version, and any replica that has it may answer. */
+  /** The token supplies the minimum version, and any replica that has that version may answer. */
   @Override
   public CompletableFuture<VersionedRecord> readInSession(Key key, long seenVersion) {
     return client
@@ -56,7 +56,10 @@ final class LinealConnection implements Connection {
     return client.getAllAsync(keys, ReadOptions.MONOTONIC);
   }
 
-  /** Without a session of its own, the write would wait for earlier writes to its key (T4). */
+  /**
+   * Each write gets a new session, because the client sends a session's writes to one key one at a
+   * time.
+   */
   @Override
   public CompletableFuture<WriteResult> writeRecord(Key key, Write write) {
     return client.restoreSession(emptyToken).writeAsync(key, write);

@@ -46,7 +46,7 @@ public final class LinealDriver implements Driver {
   /** One client per site, for status requests and scans. */
   private final List<LinealClient> clients = new ArrayList<>();
 
-  /** M4: by partition, at the start of the run. Only a drain changes them. */
+  /** By partition, the site that masters keys that never existed, at the start of the run. */
   private final int[] insertSites;
 
   private LinealDriver(ClusterConfig config, Share share, @Nullable LocalResources resources)

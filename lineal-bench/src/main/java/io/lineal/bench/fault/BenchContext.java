@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Adds to the faults what a measurement needs. {@code site} fails for {@code duration}. */
+/** The context of a {@link FaultMeasurement}, in which {@code site} fails for {@code duration}. */
 final class BenchContext extends FaultContext {
   /** Fixed, because frequent status requests would disturb the measured nodes. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);

@@ -19,7 +19,7 @@ abstract class FaultMeasurement implements TrafficListener {
     this.context = context;
   }
 
-  /** Starts probes as the warm-up begins, so that their code is warm too. */
+  /** Starts probes as the warm-up begins, so that their code is compiled before the fault. */
   void startProbes() {}
 
   /** Runs during the measured period of the traffic. */

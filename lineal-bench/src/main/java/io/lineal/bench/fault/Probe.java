@@ -35,8 +35,8 @@ final class Probe {
   }
 
   /**
-   * Returns the longest time without a success that overlaps {@code period}, up to its end. That
-   * includes a pause and the request's normal latency.
+   * Returns the longest time without a success that overlaps {@code period}, up to its end. The
+   * result includes {@link #PAUSE} and the request's normal latency.
    */
   double computeLongestGapMillis(Interval period) {
     long previousNanos = period.startNanos();

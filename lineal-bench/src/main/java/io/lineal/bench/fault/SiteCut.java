@@ -25,7 +25,7 @@ final class SiteCut extends FaultMeasurement {
   private static final double MIN_LINK_USE_PERCENT = 80;
   private static final double INTERRUPTED_COPY_PROGRESS = 0.2;
 
-  // Longer than a copy waits for a source, so that a second cut abandons it.
+  // Longer than a checkpoint copy waits for its source, so that a second cut abandons the copy.
   private static final Duration INTERRUPTION_TIME = Duration.ofSeconds(8);
 
   private final int site;
@@ -85,7 +85,10 @@ final class SiteCut extends FaultMeasurement {
     }
   }
 
-  /** The lag has no bound here: it includes the writes that queue behind the site's backlog. */
+  /**
+   * {@link LatencyClass#LAG} has no bound: it includes the writes that queue behind the site's
+   * backlog.
+   */
   @Override
   List<Figure> summarizeLoad(Report load) {
     List<Figure> figures = new ArrayList<>();

@@ -8,12 +8,15 @@ import io.lineal.bench.workload.RequestStream;
 import io.lineal.bench.workload.Workload;
 import java.util.List;
 
-/** The open loop of one worker: on every tick it sends whatever is due, answered or not. */
+/**
+ * The open loop of one worker: each tick sends the requests that are due, without waiting for
+ * earlier replies.
+ */
 final class Generator {
   /** Requests that are due within one tick share their system calls. */
   private static final long MIN_TICK_NANOS = 800_000;
 
-  /** Lets the thread receive answers while it works off a backlog. */
+  /** Bounds a tick, so that the thread also receives replies while it has a backlog. */
   private static final int MAX_REQUESTS_PER_TICK = 1024;
 
   /** A request that is later than this is skipped and counted as an error. */

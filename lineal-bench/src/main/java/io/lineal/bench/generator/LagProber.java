@@ -32,7 +32,7 @@ final class LagProber {
     probeIntervalNanos = workers.size() * 1_000_000_000L / PROBES_PER_SECOND;
   }
 
-  /** Samples by the scheduled time, which does not depend on how the write fared. */
+  /** Samples by the write's scheduled time, so that the choice is independent of its latency. */
   void offerCommit(long keyId, long version, long scheduledNanos, long nowNanos) {
     if (scheduledNanos < nextProbeNanos || targets.isEmpty()) {
       return;

@@ -15,7 +15,7 @@ import java.util.Map;
  * a request of one site belongs to. Times are nanoseconds since the start of the warm-up.
  */
 final class MasterTracker {
-  /** Makes the table's initial time of 0 lie long before the run. */
+  /** Added to the run's clock, so that a {@link KeyTable} time of 0 lies long before the run. */
   private static final int CLOCK_OFFSET_MILLIS = 1_000_000;
 
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -60,7 +60,7 @@ final class MasterTracker {
     return driver.hasFixedMasters() ? masterSite : site;
   }
 
-  /** M4: routes a write or a {@code LATEST} read of a key that never existed. */
+  /** Routes a write or a {@code LATEST} read of a key that never existed to its insert site. */
   Route routeNewKey(Key key, LatencyClass remoteClass) {
     return createRoute(driver.getInsertSite(key), remoteClass);
   }
@@ -76,7 +76,10 @@ final class MasterTracker {
     return createRoute(mastership.site(), remoteClass);
   }
 
-  /** R3: a session read is local unless the lag limit allows that this site lacks the version. */
+  /**
+   * Expects a local answer, unless the version is so recent that the lag limit lets this site lack
+   * it.
+   */
   Route routeSessionRead(int user, int version, long nowNanos) {
     if (version <= getSiteVersion(user)) {
       return LOCAL_READ;
@@ -108,7 +111,10 @@ final class MasterTracker {
     return moved ? createMoveRoute(mastership.previousSite(), mastership.site()) : route;
   }
 
-  /** Records an answer of the master that did not take a version. */
+  /**
+   * Records an answer of the master that created no version: a read, or a write that did not
+   * commit.
+   */
   void recordAnswer(int user, int version, int masterSite, long nowNanos) {
     // The write of that version may have been sent at any time, from any site.
     advanceMastership(
@@ -127,7 +133,10 @@ final class MasterTracker {
         version, masterSite, site, siteVersion, toClockMillis(sentNanos), toClockMillis(nowNanos));
   }
 
-  /** Records a commit of a write from this site, and counts departures from M5 and M7. */
+  /**
+   * Records a commit of a write from this site, and counts {@link Counter#LATE_MOVES} and {@link
+   * Counter#PREMATURE_MOVES}.
+   */
   void recordCommit(int user, Commit commit, Tally tally) {
     Mastership before = advanceMastership(user, commit);
     if (!driver.hasFixedMasters()) {

@@ -54,7 +54,7 @@ final class ReadSender {
       keyIds[index] = keyIdSource.applyAsLong(index);
       keys.add(keySpace.createKey(keyIds[index]));
     }
-    // A loop of its own, so that the cache misses overlap.
+    // A separate loop, so that the CPU's cache misses on the keys' rows overlap.
     for (int index = 0; index < multiReadKeyCount; index++) {
       minVersions[index] =
           checker.getMinVersion(keyIds[index], OperationType.MULTI_READ, worker.getSite());

@@ -24,7 +24,10 @@ public final class Traffic implements AutoCloseable {
   /** The operations per second for which a site gets one thread. */
   private static final double RATE_PER_THREAD = 180_000;
 
-  /** The same without pipelining, where each request has system calls of its own. */
+  /**
+   * The operations per second for which a site gets one thread without pipelining, where each
+   * request has system calls of its own.
+   */
   private static final double UNPIPELINED_RATE_PER_THREAD = 10_000;
 
   private static final long RELOCATION_TICK_NANOS = 5_000_000;
@@ -82,7 +85,7 @@ public final class Traffic implements AutoCloseable {
 
   /** Returns true if the schedule has ended, and so has every request and probe. */
   public boolean isFinished() {
-    // The second pass sees a probe that a finishing worker handed to one that was already idle.
+    // Two passes: a worker can hand a lag probe to another one that the first pass found idle.
     return IntStream.range(0, 2).noneMatch(pass -> queryWorkers(Worker::isIdle).contains(false));
   }
 

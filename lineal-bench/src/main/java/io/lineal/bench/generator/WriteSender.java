@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one worker's writes, checks and times their outcomes, and re-inserts deleted keys. */
 final class WriteSender {
-  /** A deleted key waits this long for a scheduled insert, then displaces any other request. */
+  /**
+   * A deleted key waits this long for a scheduled insert. Its re-insert then replaces the next
+   * request of any type.
+   */
   private static final long MAX_REINSERT_DELAY_NANOS = 50_000_000;
 
   private final Worker worker;

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 
 /**
  * The check after a run: scans every replica, compares the replicas with each other and with every
- * acknowledgement, and folds the sampled histories.
+ * acknowledgement, and replays the sampled histories.
  */
 public final class Audit {
   private final Driver driver;

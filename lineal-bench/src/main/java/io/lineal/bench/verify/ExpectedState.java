@@ -107,8 +107,8 @@ public final class ExpectedState {
   }
 
   /**
-   * Returns {@code version} less the base of its key, which the initial scan has found or else the
-   * key's insert sets. All checks use this form, because it fits an int in any cluster.
+   * Returns {@code version} minus its key's {@linkplain VersionBases base}, which the initial scan
+   * or the key's insert sets. All checks use this form, because it fits an int.
    */
   public long toRelativeVersion(int row, long version) {
     if (row >= workload.recordCount() && table.getInt(row, KeyTable.SEEN_VERSION) == 0) {

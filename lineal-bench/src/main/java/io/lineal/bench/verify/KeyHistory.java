@@ -64,7 +64,8 @@ final class KeyHistory {
   }
 
   /**
-   * Compares every observation with the fold of the timeline, after all requests have ended.
+   * Replays the writes in version order and compares every read with the result. All requests must
+   * have ended.
    *
    * @return the number of versions that were checked
    */

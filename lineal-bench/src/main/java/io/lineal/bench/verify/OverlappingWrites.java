@@ -14,7 +14,10 @@ public final class OverlappingWrites {
   /** The p99.9 limit of the lag. A version that is still missing then has an unknown writer. */
   private static final int LAG_MILLIS = 1000;
 
-  /** M7: 10 s, and a margin for the master's next tick. */
+  /**
+   * A master moves no key for 10 s after writes from two sites overlap (M7). The rest is a margin
+   * for its next tick.
+   */
   private static final int CONTENTION_MILLIS = 11_000;
 
   private final NavigableMap<Integer, Commit> pendingCommits = new TreeMap<>();
@@ -41,7 +44,7 @@ public final class OverlappingWrites {
       int sentMillis,
       int acknowledgedMillis) {
 
-    /** M7: returns true unless this write is known to follow {@code previous} without overlap. */
+    /** Returns true unless this write is known to follow {@code previous} without overlap. */
     public boolean mayOverlap(Mastership previous, int previousMillis) {
       return version > previous.version() + 1
           || (writerSite != previous.writerSite()

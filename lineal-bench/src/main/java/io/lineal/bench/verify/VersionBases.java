@@ -6,8 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Numbers the few multiples of 10^9 by which restores and site rebuilds have raised versions. A row
- * of the {@link KeyTable} has room for such an index, but not for longs. Thread-safe.
+ * Assigns an index to each base: a multiple of 10^9 by which a restore or a site rebuild has raised
+ * versions. A {@link KeyTable} row has room for the index, but not for a long. Thread-safe.
  */
 final class VersionBases {
   static final int INDEX_BITS = 10;

@@ -13,7 +13,10 @@ final class HotReadSpread {
 
   private final Share share;
 
-  /** By rank, and one more. The parts of all ranks go to the shares in turn. */
+  /**
+   * By rank, the index of the first part of its reads, followed by the total. Parts are assigned to
+   * the shares round-robin.
+   */
   private final int[] firstParts;
 
   HotReadSpread(Workload workload, Share share) {

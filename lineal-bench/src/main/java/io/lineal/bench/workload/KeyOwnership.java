@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Tells the keys of this generator's {@link Share} from those of other generators. Immutable. */
+/** Determines whether a key belongs to this generator's {@link Share}. Immutable. */
 public final class KeyOwnership {
   private final KeySpace keySpace;
   private final Predicate<Key> owned;

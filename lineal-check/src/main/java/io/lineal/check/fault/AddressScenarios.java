@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** One round of each scenario in which an address stops naming its node. */
+/** One round of each scenario in which a node's address changes, or another node takes it. */
 final class AddressScenarios {
   /** Longer than the 30 s for which a JVM caches a name's address. */
   private static final Duration MOVE_DURATION = Duration.ofSeconds(32);

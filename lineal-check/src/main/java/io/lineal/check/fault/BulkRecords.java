@@ -30,7 +30,8 @@ record BulkRecords(List<BulkLoader> loaders, long recordCount) {
       loader.loadUntil(recordsPerPartition);
       loaders.add(loader);
     }
-    // A site imports the writes of one origin in order, so this one follows the partition's load.
+    // A site imports one origin's writes in order, so a site that has the marker has the
+    // partition's loaded records.
     Write marker = createUpdate().withSiteCount(context.config.sites().size());
     for (BulkLoader loader : loaders) {
       Key key = loader.sampleKeys(1).getFirst();
@@ -61,7 +62,9 @@ record BulkRecords(List<BulkLoader> loaders, long recordCount) {
     }
   }
 
-  /** The audit would accept a record that every replica lacks. */
+  /**
+   * Counts the loaded records, because the audit does not notice a record that every replica lacks.
+   */
   void checkAllPresent(LinealClient client) throws IOException, InterruptedException {
     LongAdder presentCount = new LongAdder();
     SiteRecords.scanSite(client, record -> presentCount.add(isLoaded(record) ? 1 : 0));

@@ -25,7 +25,10 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the faults what a scenario needs: clients, seeded choices and its own findings. */
+/**
+ * The context of a {@link Scenario}: adds clients, seeded random choices, and violations outside
+ * the history.
+ */
 public final class CheckContext extends FaultContext {
   final Endpoints endpoints;
   final StatusMonitor monitor;

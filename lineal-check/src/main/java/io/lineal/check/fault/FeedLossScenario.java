@@ -95,7 +95,7 @@ final class FeedLossScenario {
     if (stored.containsKey(LOST_KEY)) {
       throw new IOException("the store has " + LOST_KEY + "; expected it to be lost with its site");
     }
-    // A refusal of this consumer would be needless, and fails the run.
+    // This consumer saw no lost write, so a refusal of its position fails the run.
     unaffectedConsumer.consumeUntilCurrent();
     context.addViolations(unaffectedConsumer.check.findViolations(stored));
     context.addViolations(resumeOrRestart(affectedConsumer).check.findViolations(stored));

@@ -43,7 +43,10 @@ final class MembershipScenarios {
     round.interruptLogMoves();
   }
 
-  /** The site's first node is the coordinator. The last kill is for good. */
+  /**
+   * Kills a move's target, then the coordinator (the site's first node), and then a move's source,
+   * which is not restarted.
+   */
   private void interruptStorageMoves() throws IOException, InterruptedException {
     List<NodeConfig> added =
         addNodes(
@@ -92,7 +95,10 @@ final class MembershipScenarios {
     return nodes;
   }
 
-  /** A site that moves nothing also settles, and then the round would show nothing. */
+  /**
+   * Fails unless data moved to one of {@code addedNodes}, because a site that moves nothing also
+   * settles.
+   */
   private static void checkDataMoved(MembershipReport report, List<NodeConfig> addedNodes)
       throws IOException {
     List<String> names = addedNodes.stream().map(NodeAdmin::getMemberName).toList();

@@ -39,7 +39,7 @@ record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, Fa
         () -> sandbox.getDisks().hangDisk(node, () -> Thread.sleep(duration)));
   }
 
-  /** Leaves {@code node} only the queue node {@code reachable}. */
+  /** Cuts {@code node} from all queue nodes of its site except {@code reachable}. */
   void cutFromQueue(StorageNodeConfig node, QueueNodeConfig reachable, Duration duration)
       throws IOException, InterruptedException {
     cutNodes(
@@ -61,8 +61,9 @@ record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, Fa
   }
 
   /**
-   * Lets {@code slowNode} fall behind for {@code duration}, in which its disk hangs. For as long
-   * again, its disk is slow and every majority needs it, because {@code killedNode} is down.
+   * Hangs the disk of {@code slowNode} for {@code duration}, so that it falls behind. For another
+   * {@code duration} its disk is slow and {@code killedNode} is down, so every majority needs
+   * {@code slowNode}.
    */
   void requireSlowQueueNode(QueueNodeConfig slowNode, QueueNodeConfig killedNode, Duration duration)
       throws IOException, InterruptedException {

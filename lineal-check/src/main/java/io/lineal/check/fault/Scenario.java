@@ -128,7 +128,10 @@ public enum Scenario {
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration MAX_OVERRUN = Duration.ofMinutes(5);
 
-  /** For scenarios in which no call may fail: at first the traffic can stall while it compiles. */
+  /**
+   * The delay before a scenario in which no call may fail, because the first calls can stall on JIT
+   * compilation.
+   */
   private static final Duration WARM_UP_DURATION = Duration.ofSeconds(20);
 
   private interface Round {
@@ -178,7 +181,10 @@ public enum Scenario {
     };
   }
 
-  /** Returns true if the run checks P22, with more probes and with data beyond the cache. */
+  /**
+   * Returns true if the run checks that no write gap exceeds 2 s (P22), with more probes and with
+   * data beyond the cache.
+   */
   public boolean hasBoundedOutage() {
     return switch (this) {
       case FULL_DISK,
@@ -197,7 +203,8 @@ public enum Scenario {
   /** Small logs and histories make checkpoints, trimming and copies happen within a short run. */
   public Map<String, String> getSettings() {
     if (this == BACKUP_RESTORE) {
-      // The logs must outlast the run, and the increment must need them.
+      // The incremental backup must read from the logs, so the in-memory history is small and the
+      // logs are not trimmed.
       return Map.of("replication.history_size", "4MiB", "storage.cache_size", "256MiB");
     }
     return loadsRecords()

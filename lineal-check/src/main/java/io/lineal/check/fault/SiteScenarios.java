@@ -44,7 +44,7 @@ final class SiteScenarios {
   static void rebuildStorage(CheckContext context) throws IOException, InterruptedException {
     SiteConfig site = context.config.sites().getFirst();
     Thread.sleep(WanScenarios.TRIM_DURATION);
-    // The cut leaves acknowledged writes in this site's queue alone.
+    // The cut ensures that some acknowledged writes exist only in this site's queue.
     context.wan.cutOneWay(
         site.id(),
         context.wan.listOtherSites(site.id()),

@@ -7,7 +7,10 @@ import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.time.Duration;
 
-/** P27: the scenarios of {@code site add} and {@code site remove}. */
+/**
+ * The scenarios of {@code site add} and {@code site remove}, during which no request may fail
+ * (P27).
+ */
 final class SiteSetScenarios {
   private static final String NEW_SITE_NAME = "sa-east";
   private static final Duration TRAFFIC_DURATION = Duration.ofSeconds(15);

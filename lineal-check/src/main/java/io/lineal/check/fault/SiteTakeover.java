@@ -18,7 +18,10 @@ import java.util.List;
 
 /** The operator's steps around the takeover of {@code site}. */
 record SiteTakeover(CheckContext context, SiteConfig site) {
-  /** A reported range that starts much earlier than the loss would exempt too many calls. */
+  /**
+   * The reported range of lost writes may start this long before the loss. An earlier start would
+   * exempt too many calls from the checks.
+   */
   private static final Duration MAX_RANGE_LEAD = Duration.ofSeconds(5);
 
   private static final Duration RETIRED_DURATION = Duration.ofSeconds(3);

@@ -12,9 +12,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** P26: the scenarios of {@code site takeover}. The lost site masters all loaded records. */
+/** The scenarios of {@code site takeover} (P26). The lost site masters all loaded records. */
 final class TakeoverScenarios {
-  /** Exceeds the time for which a site counts as heard. */
+  /**
+   * A takeover is refused while a survivor has recently received a message from the site. This
+   * exceeds that time.
+   */
   static final Duration SILENCE_DURATION = Duration.ofSeconds(5);
 
   static final Duration TRAFFIC_DURATION = Duration.ofSeconds(8);
@@ -91,7 +94,9 @@ final class TakeoverScenarios {
     takeover.rejoinEmpty();
   }
 
-  /** Each survivor loses the leader of one partition, so the successor does, whichever it is. */
+  /**
+   * Kills one partition's leader at every surviving site, because any of them may be the successor.
+   */
   private void takeOverDuringKills() throws IOException, InterruptedException {
     int partition = context.random.nextInt(context.config.partitionCount());
     List<Concurrently.Step> steps = new ArrayList<>();
@@ -110,7 +115,10 @@ final class TakeoverScenarios {
     Thread.sleep(TRAFFIC_DURATION);
   }
 
-  /** The drain moves thousands of records a second, of which each survivor has another part. */
+  /**
+   * Kills the site while its drain moves records, so that each survivor has received a different
+   * part of the moves.
+   */
   private void loseSiteDuringDrain() throws IOException, InterruptedException {
     Admin admin = context.endpoints.getClient(site.id()).getAdmin();
     context.log.recordFault(

@@ -85,7 +85,10 @@ final class WanScenarios {
             context.nodes.wipeNodes(Fault.Kind.DESTROY_SITE, site, context.nodes.listNodes(site)));
   }
 
-  /** T5: the last writes before {@code killSite} reach only one other site, and then none. */
+  /**
+   * Cuts {@code site} from all but one site, then from all, and runs {@code killSite}. Its last
+   * writes thus reach one other site, or none.
+   */
   static void cutSiteInStages(CheckContext context, int site, Concurrently.Step killSite)
       throws IOException, InterruptedException {
     List<Integer> unreachedSites = new ArrayList<>(context.wan.listOtherSites(site));

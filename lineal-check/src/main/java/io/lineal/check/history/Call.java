@@ -73,7 +73,10 @@ public record Call(
         && (response.outcome() == Outcome.UNKNOWN || response.outcome() == Outcome.NO_REPLY);
   }
 
-  /** C6: a failed condition and a write that changes nothing are {@code LATEST} reads too. */
+  /**
+   * A failed condition and a write that changes nothing have the guarantees of a {@code LATEST}
+   * read too.
+   */
   public boolean isLatestRead() {
     return hasVersion() && request.isLinearizable() && !isAcknowledgedWrite();
   }

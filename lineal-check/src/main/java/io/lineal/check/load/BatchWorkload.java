@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Multi-reads and pipelines on the hot keys. */
 record BatchWorkload(Endpoints endpoints, Recorder recorder, String runId) {
-  /** More than a session token lists. */
+  /** More keys than a session token can list, so that some tokens overflow. */
   private static final int MAX_MULTI_READ_KEY_COUNT = 120;
 
   /** The requests of a pipeline wait for each other, and must still meet their timeouts. */

@@ -87,7 +87,10 @@ final class Connector {
     return tls == null ? LinealClient.builder() : LinealClient.builder().tls(tls).token(token);
   }
 
-  /** Its work shares the threads of the calls, so {@link TaskScheduler} notices its backlog. */
+  /**
+   * The client runs on virtual threads, as the calls do, so {@link TaskScheduler} notices its
+   * backlog.
+   */
   HttpClient createHttpClient() {
     HttpClient.Builder builder =
         HttpClient.newBuilder()

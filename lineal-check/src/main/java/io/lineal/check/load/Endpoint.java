@@ -11,7 +11,7 @@ interface Endpoint {
   /** {@code node} names the node that receives the requests, or is empty if that varies. */
   record Target(Call.Protocol protocol, int site, String node) {}
 
-  /** A user's session token, which travels between sites and interfaces. */
+  /** A user's session token, which is passed between sites and interfaces. */
   final class Cookie {
     final long sessionId;
     @Nullable String token;

@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Stands between Java clients and storage nodes. It drops and delays requests and replies, and
+ * A proxy between Java clients and storage nodes. It drops and delays requests and replies, and
  * closes connections, which makes the client repeat its writes. A delayed request still reaches the
  * node after its connection to the client has closed, and possibly after its deadline.
  */

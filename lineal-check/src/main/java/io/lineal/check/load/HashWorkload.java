@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
 
 /** Hash commands from all sites (P24, P25). They share one key at a time, which changes often. */
 public final class HashWorkload {
-  /** The time that the check of one key takes is exponential in this. */
+  /** The time to check one key's history is exponential in its number of commands. */
   private static final int COMMANDS_PER_KEY = 12;
 
   private static final int MAX_FINAL_READ_ATTEMPTS = 20;

@@ -46,7 +46,10 @@ public final class RequiredWrites {
     }
   }
 
-  /** A probe measures the outages of its site only if that site masters it. */
+  /**
+   * Creates each probe key at its own site, because a probe measures the outages of its key's
+   * master.
+   */
   public void createProbeKeys() throws IOException, InterruptedException {
     List<Concurrently.Step> steps = new ArrayList<>();
     for (int site : endpoints.listSiteIds()) {

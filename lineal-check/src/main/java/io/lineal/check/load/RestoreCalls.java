@@ -26,7 +26,10 @@ public record RestoreCalls(Endpoints endpoints, Recorder recorder) {
     writeRecords(Request::createDelete);
   }
 
-  /** Records {@code record} as an {@code ANY} read, so that P4 compares it with its timeline. */
+  /**
+   * Records {@code record} as an {@code ANY} read, so that the check compares its fields with the
+   * key's timeline.
+   */
   public void addRead(VersionedRecord record) {
     String key = record.getKey().toString();
     if (KeyClass.HASH.containsKey(key) || KeyClass.COUNTER.containsKey(key)) {

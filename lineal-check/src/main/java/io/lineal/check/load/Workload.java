@@ -14,14 +14,14 @@ import java.util.random.RandomGenerator;
 
 /** The traffic during the faults. Every call is recorded. */
 public final class Workload {
-  /** More than a session token lists, so that some tokens overflow. */
+  /** More keys than a session token can list, so that some tokens overflow. */
   static final int HOT_KEY_COUNT = 160;
 
   private static final int HOTTEST_KEY_COUNT = 8;
   private static final int BACKGROUND_KEYS_PER_SITE = 4000;
-  private static final int VISITS_PER_SESSION = 160;
-  private static final int VISITS_PER_MULTI_READ = 50;
-  private static final int MAX_CALLS_PER_VISIT = 8;
+  private static final int BURSTS_PER_SESSION = 160;
+  private static final int BURSTS_PER_MULTI_READ = 50;
+  private static final int MAX_CALLS_PER_BURST = 8;
   private static final long INSERT_INTERVAL_NANOS = 200_000_000;
 
   private final Endpoints endpoints;
@@ -64,7 +64,7 @@ public final class Workload {
     scheduler.scheduleTask(
         100 * scale,
         (int) (100 * scale),
-        random -> visitKey(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
+        random -> sendBurst(random, drawHotKey(runId, random), new Endpoint.Cookie(0)));
     scheduler.scheduleLowPriorityTask(30 * scale, 100, random -> insertRecord(random, ""));
     scheduler.scheduleLowPriorityTask(
         8 * scale, 20, random -> batches.sendMultiRead(random, new Endpoint.Cookie(0)));
@@ -134,21 +134,21 @@ public final class Workload {
   private void runSession(RandomGenerator random) throws InterruptedException {
     Endpoint.Cookie cookie = new Endpoint.Cookie(recorder.createId());
     String key = drawHotKey(runId, random);
-    for (int visit = 0; visit < VISITS_PER_SESSION && !scheduler.isStopped(); visit++) {
+    for (int burst = 0; burst < BURSTS_PER_SESSION && !scheduler.isStopped(); burst++) {
       key = random.nextInt(4) == 0 ? key : drawHotKey(runId, random);
-      visitKey(random, key, cookie);
-      if (random.nextInt(VISITS_PER_MULTI_READ) == 0) {
+      sendBurst(random, key, cookie);
+      if (random.nextInt(BURSTS_PER_MULTI_READ) == 0) {
         batches.sendMultiRead(random, cookie);
       }
     }
   }
 
   /** Consecutive calls from one site, which make the record move there. */
-  private void visitKey(RandomGenerator random, String key, Endpoint.Cookie cookie)
+  private void sendBurst(RandomGenerator random, String key, Endpoint.Cookie cookie)
       throws InterruptedException {
     Endpoint endpoint = drawEndpoint(random, key, cookie.sessionId == 0);
     RequestGenerator generator = new RequestGenerator(random, endpoints.listSiteIds());
-    for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_VISIT);
+    for (int remaining = 1 + random.nextInt(MAX_CALLS_PER_BURST);
         remaining > 0 && !scheduler.isStopped();
         remaining--) {
       Request request =

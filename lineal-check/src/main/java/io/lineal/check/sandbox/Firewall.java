@@ -98,8 +98,8 @@ public final class Firewall {
   }
 
   /**
-   * Drops the packets of {@code address}, and of the connections that {@code node} has opened so
-   * far, for good. Its peers then do not learn of its death. Its next process is not affected.
+   * Permanently drops the packets of {@code address}, and of the connections that {@code node} has
+   * opened so far, so its peers do not detect its exit. Its next process is not affected.
    */
   public void removeHost(NodeConfig node, String address) throws IOException {
     // The kernel would forget the mark soon after the dying process has closed a connection.

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inside of a {@link SandboxProcess}: the environment of one cluster whose disks, network and
- * clocks can fail. The nodes run unchanged, and nothing outside the sandbox is affected.
+ * The environment of one cluster in a {@link SandboxProcess}, whose disks, network and clocks can
+ * fail. The nodes run unchanged, and nothing outside the sandbox is affected.
  */
 public final class Sandbox implements ProcessEnvironment {
   /** What a sandbox has only for the scenarios that need it. */

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Folds a key's timeline and compares every read with the result. After a version whose write is
+ * Replays a key's timeline and compares every read with the result. After a version whose write is
  * not known, a field has a set of possible values, which the next read narrows.
  */
 final class ContentCheck {

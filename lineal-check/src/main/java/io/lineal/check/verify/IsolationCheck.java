@@ -38,7 +38,10 @@ final class IsolationCheck {
     }
   }
 
-  /** A takeover gives the records of the cut site a second master, which raises their versions. */
+  /**
+   * Versions that a takeover has raised are exempt: it gives the cut site's records a second
+   * master.
+   */
   private void checkSingleMaster(Fault cut, List<Call> calls) {
     boolean hasTakeover = Takeover.findIn(history).isPresent();
     Map<String, Call> firstWrites = new HashMap<>();

@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * F8: turns one key's calls around a rebuild into a timeline without gaps, which the other checks
- * can read. It removes the step that the rebuild added to versions, and makes the outcome of each
- * write that the destruction may have lost unknown.
+ * Turns one key's calls around a site rebuild (F8) into a timeline without gaps, which the other
+ * checks can read. It subtracts {@link #VERSION_STEP} from raised versions, and marks each write
+ * that the destruction may have lost as indeterminate.
  */
 final class RebuiltTimeline {
   /** What the first rebuild of a cluster adds to a version. */
@@ -34,7 +34,7 @@ final class RebuiltTimeline {
             .reduce((first, second) -> second.getVersion() > first.getVersion() ? second : first);
   }
 
-  /** Reports a rebuild that continued below a version that it had to keep. */
+  /** Reports a rebuild that continued from a version below one that had to survive. */
   void checkKey(Consumer<Violation> violations) {
     newestSafeCall.ifPresent(
         safe ->

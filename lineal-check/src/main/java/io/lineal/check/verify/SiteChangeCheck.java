@@ -95,7 +95,10 @@ final class SiteChangeCheck {
                         .noneMatch(drain -> drain.affectsSite(call.site()))));
   }
 
-  /** The clients of a removed site have left it before, so only late calls are exempt. */
+  /**
+   * Clients leave a site before its removal, so only calls that were still in flight there are
+   * exempt.
+   */
   private void addSiteChanges(Fault firstAddition) {
     List<Fault> removals = history.findFaults(Kind.REMOVE_SITE);
     addRequirement(

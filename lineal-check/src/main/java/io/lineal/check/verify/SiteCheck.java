@@ -129,7 +129,9 @@ public final class SiteCheck {
         .toList();
   }
 
-  /** Only its own site writes a probe key, so the rebuilt site masters each of its own. */
+  /**
+   * A probe key is written from one site only, so the rebuilt site must master its own probe keys.
+   */
   private void checkWritableAgain(Fault rebuild) {
     history.calls().stream()
         .filter(call -> call.site() == rebuild.site() && call.startNanos() > rebuild.endNanos())

@@ -112,7 +112,10 @@ final class Timeline {
             write, Math.max(minVersion, condition + 1), Math.min(maxVersion, condition + 1));
   }
 
-  /** A move keeps the fields, so a read names its version's write only if that cannot be a move. */
+  /**
+   * A move takes a version without changing the writer field, so that field identifies a version's
+   * write only if the version cannot be a move.
+   */
   private void resolveWriter(Call read) {
     Long writerId = read.response().fields().get(Request.WRITER_FIELD);
     Candidate candidate = writerId == null ? null : unresolved.get(writerId);

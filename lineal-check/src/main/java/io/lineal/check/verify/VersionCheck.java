@@ -47,7 +47,8 @@ final class VersionCheck {
   }
 
   /**
-   * Candidates are intervals, so choosing the one that ends first finds a matching if any exists.
+   * Matches versions with indeterminate writes. Each write can hold an interval of versions, so
+   * choosing the interval that ends first finds a matching if any exists.
    */
   private void matchRemainingVersions() {
     Set<Long> matchedIds = new HashSet<>();
