@@ -127,7 +127,6 @@ final class WriteCall extends ClientCall<WriteResult> {
   }
 
   private boolean isObsolete(ReplyFrame reply) {
-    long version = RecordFormat.getVersion(getRecord(reply), 0);
-    return write.toRequest(requestId, key, deadlineNanos, writeId).isObsoleteAt(version);
+    return write.toRequest(requestId, key, deadlineNanos, writeId).isObsoleteAt(getRecord(reply));
   }
 }

@@ -233,6 +233,7 @@ final class ClusterPlanner {
         roundDownToMebibytes(maxLogBytes),
         defaults.redisReadsLatest(),
         defaults.feedRetention(),
+        defaults.tombstoneRetention(),
         defaults.generation(),
         defaults.consistency());
   }

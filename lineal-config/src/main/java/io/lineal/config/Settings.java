@@ -21,6 +21,7 @@ import java.util.Objects;
  * @param maxLogBytes the uncompressed log, per site, at which writes are refused
  * @param redisReadsLatest true if {@code LATEST} is required of all Redis reads
  * @param feedRetention how long a log entry is kept for feeds and incremental backups
+ * @param tombstoneRetention how long a deleted key is kept before it may be purged
  * @param generation selects the range of the cluster's versions; raised for each restore
  */
 public record Settings(
@@ -38,6 +39,7 @@ public record Settings(
     long maxLogBytes,
     boolean redisReadsLatest,
     Duration feedRetention,
+    Duration tombstoneRetention,
     int generation,
     ConsistencyRules consistency) {
 
@@ -55,6 +57,7 @@ public record Settings(
   public static final String MAX_SIZE = "queue.max_size";
   public static final String REDIS_READS_LATEST = "redis.reads_latest";
   public static final String FEED_RETENTION = "feed.retention_time";
+  public static final String TOMBSTONE_RETENTION = "storage.tombstone_retention";
   public static final String GENERATION = "restore.generation";
   public static final String DEFAULT_READ_LEVEL = "reads.default_level";
   public static final String REQUIRED_READ_LEVEL = "reads.required_level";
@@ -65,6 +68,11 @@ public record Settings(
   private static final Duration MAX_DURATION = Duration.ofMinutes(1);
   private static final Duration MAX_REBUILD_DELAY = Duration.ofDays(1);
   private static final Duration MAX_FEED_RETENTION = Duration.ofDays(30);
+
+  /** A tombstone must outlast every retry of its key's writes. */
+  private static final Duration MIN_TOMBSTONE_RETENTION = Duration.ofSeconds(15);
+
+  private static final Duration MAX_TOMBSTONE_RETENTION = Duration.ofDays(3650);
 
   public static final Settings DEFAULTS =
       new Settings(
@@ -88,6 +96,7 @@ public record Settings(
           6 * Units.GIB,
           false,
           Duration.ofDays(1),
+          Duration.ofDays(3),
           0,
           ConsistencyRules.DEFAULTS);
 
@@ -104,6 +113,8 @@ public record Settings(
     checkDuration(LEASE, leaseDuration, Duration.ofMillis(10));
     checkDuration(REBUILD_DELAY, rebuildDelay, Duration.ofSeconds(1), MAX_REBUILD_DELAY);
     checkDuration(FEED_RETENTION, feedRetention, Duration.ZERO, MAX_FEED_RETENTION);
+    checkDuration(
+        TOMBSTONE_RETENTION, tombstoneRetention, MIN_TOMBSTONE_RETENTION, MAX_TOMBSTONE_RETENTION);
     Checks.checkRange(GENERATION, generation, 0, Generations.MAX_GENERATION);
   }
 
@@ -129,6 +140,7 @@ public record Settings(
         Units.parseSize(getValue(values, MAX_SIZE)),
         Units.parseBoolean(getValue(values, REDIS_READS_LATEST)),
         Units.parseDuration(getValue(values, FEED_RETENTION)),
+        Units.parseDuration(getValue(values, TOMBSTONE_RETENTION)),
         Units.parseInteger(getValue(values, GENERATION)),
         new ConsistencyRules(
             ConsistencyRules.parseLevel(getValue(values, DEFAULT_READ_LEVEL)),
@@ -166,6 +178,7 @@ public record Settings(
     values.put(MAX_SIZE, Units.formatSize(maxLogBytes));
     values.put(REDIS_READS_LATEST, Boolean.toString(redisReadsLatest));
     values.put(FEED_RETENTION, Units.formatDuration(feedRetention));
+    values.put(TOMBSTONE_RETENTION, Units.formatDuration(tombstoneRetention));
     values.put(GENERATION, Integer.toString(generation));
     values.put(DEFAULT_READ_LEVEL, ConsistencyRules.formatLevel(consistency.getDefaultLevel()));
     values.put(REQUIRED_READ_LEVEL, ConsistencyRules.formatLevel(consistency.requiredReadLevel()));

@@ -12,6 +12,7 @@ import io.lineal.core.partition.ExpiryClock;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.TombstoneRemover;
 import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
 import io.lineal.core.request.ScanQueue;
@@ -52,6 +53,7 @@ public final class PartitionReplica implements Replica {
   private final CopyReceiver copyReceiver;
   private final StaleReader staleReader;
   private final ScanQueue scans;
+  private final TombstoneRemover tombstoneRemover;
   private final RoleContext context;
   private Role role;
   private Runnable onRoutingChange = () -> {};
@@ -76,6 +78,7 @@ public final class PartitionReplica implements Replica {
     this.copyReceiver = new CopyReceiver(host);
     this.staleReader = new StaleReader(partition);
     this.scans = new ScanQueue(partition.store(), host.expiryClock());
+    this.tombstoneRemover = new TombstoneRemover(partition);
     this.context =
         new RoleContext(
             partition,
@@ -175,6 +178,10 @@ public final class PartitionReplica implements Replica {
     } else if (role instanceof Standby standby && command instanceof SiteCommand.Rebuild) {
       standby.handleRebuildCommand();
     }
+  }
+
+  public boolean isLeader() {
+    return role instanceof Leader;
   }
 
   @Override
@@ -327,6 +334,8 @@ public final class PartitionReplica implements Replica {
     copyReceiver.tick();
     checkpointTakeover();
     partition.checkpointer().tick();
+    partition.state().getCursorHistory().tick(partition.state());
+    tombstoneRemover.tick();
     if (announcedReadable != isReadable() || announcedHealthy != isHealthy()) {
       announceRouting();
     }

@@ -20,6 +20,7 @@ import java.time.Duration;
  * @param retentionBytes S5: the log kept for other sites; checkpoints are paced to stay within it
  * @param maxLogBytes S4: the log size at which writes are refused
  * @param feedRetention W2: how long the log is kept for feeds, within a part of the retention
+ * @param tombstoneRetention G1: the age at which a tombstone may be purged
  * @param versionBase C5: every version of this cluster's generation is above it
  * @param queueId F9: a random number that is equal for all logs of the site's queue, and not 0
  */
@@ -40,6 +41,7 @@ public record ReplicaSettings(
     long retentionBytes,
     long maxLogBytes,
     Duration feedRetention,
+    Duration tombstoneRetention,
     long versionBase,
     long queueId) {
 

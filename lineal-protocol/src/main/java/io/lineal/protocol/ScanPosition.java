@@ -1,5 +1,7 @@
 package io.lineal.protocol;
 
+import java.util.Arrays;
+
 /**
  * Where a scan resumes, in {@link Key} order. It is valid at every replica.
  *
@@ -13,5 +15,12 @@ public record ScanPosition(int slot, byte[] afterKey) {
 
   public static ScanPosition after(Key key) {
     return new ScanPosition(key.getSlot(), key.getBytes());
+  }
+
+  /** Returns true if a scan that resumes here does not return {@code key}. */
+  public boolean hasPassed(Key key) {
+    return key.getSlot() == slot
+        ? Arrays.compareUnsigned(key.getBytes(), afterKey) <= 0
+        : key.getSlot() < slot;
   }
 }

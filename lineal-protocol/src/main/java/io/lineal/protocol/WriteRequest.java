@@ -90,10 +90,12 @@ public record WriteRequest(
   }
 
   /**
-   * T3: returns true if no attempt of this write can commit once the record is at {@code version}.
+   * T3: returns true if no attempt of this write can commit once the record has {@code header}. A
+   * purge can take a tombstone back to version 0 at any moment.
    */
-  public boolean isObsoleteAt(long version) {
-    return condition >= 0 && condition < version;
+  public boolean isObsoleteAt(byte[] header) {
+    return condition < RecordFormat.getVersion(header, 0)
+        && (condition > 0 || (condition == 0 && RecordFormat.isPresent(header, 0)));
   }
 
   public WriteRequest withSiteCount(int newSiteCount) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A version with its origin. A rebuild can give a version a second successor (F8). */
 final class Commit {
-  static final Commit NEVER_EXISTED = new Commit(Version.NEVER_EXISTED, null, -1, 0, 0, null);
+  static final Commit NEVER_EXISTED = new Commit(Version.NEVER_EXISTED, null, -1, 0, 0, 0, null);
 
   final Version version;
   final byte[] encodedFields;
@@ -17,11 +17,20 @@ final class Commit {
   final long sequence;
   final long commitMillis;
 
+  /** The simulated time of the commit, which no node's clock affects. */
+  final long commitNanos;
+
   /** Null if a drain, a rebuild or a takeover made the version. */
   final @Nullable Write write;
 
   /** The commit's own ID, and one for each reissue of its version. */
   final Set<MutationId> ids = new HashSet<>();
+
+  /** G3: true for a tombstone that its master has given to the insert record. */
+  boolean released;
+
+  /** G3: true for a tombstone that a release covers. It is released if its successors are lost. */
+  boolean coveredByRelease;
 
   /**
    * An origin and a sequence. Only in a takeover is {@code author} another site than the origin.
@@ -34,6 +43,7 @@ final class Commit {
       int origin,
       long sequence,
       long commitMillis,
+      long commitNanos,
       @Nullable Write write) {
     this.version = version;
     this.encodedFields = version.isPresent() ? version.encodeFields() : Bytes.EMPTY;
@@ -41,6 +51,7 @@ final class Commit {
     this.origin = origin;
     this.sequence = sequence;
     this.commitMillis = commitMillis;
+    this.commitNanos = commitNanos;
     this.write = write;
   }
 

@@ -22,7 +22,11 @@ record Configuration(
     long retentionBytes,
     long maxLogBytes,
     FaultRates rates,
-    long copyBytesPerSecond) {
+    long copyBytesPerSecond,
+    Duration tombstoneRetention) {
+  /** Just above the time for which write IDs are kept (T1). */
+  static final Duration SHORT_TOMBSTONE_RETENTION = Duration.ofSeconds(12);
+
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(4);
   private static final Duration FEED_RETENTION = Duration.ofMinutes(2);
 
@@ -50,6 +54,46 @@ record Configuration(
         maxLogBytes,
         rates,
         COPY_BYTES_PER_SECOND);
+  }
+
+  Configuration(
+      List<Integer> replicaCounts,
+      boolean importsByValue,
+      Duration suspicionTimeout,
+      Duration leaseDuration,
+      long historyBytes,
+      long memoryBytes,
+      long retentionBytes,
+      long maxLogBytes,
+      FaultRates rates,
+      long copyBytesPerSecond) {
+    this(
+        replicaCounts,
+        importsByValue,
+        suspicionTimeout,
+        leaseDuration,
+        historyBytes,
+        memoryBytes,
+        retentionBytes,
+        maxLogBytes,
+        rates,
+        copyBytesPerSecond,
+        /* tombstoneRetention= */ Duration.ofDays(1));
+  }
+
+  Configuration withTombstoneRetention(Duration retention) {
+    return new Configuration(
+        replicaCounts,
+        importsByValue,
+        suspicionTimeout,
+        leaseDuration,
+        historyBytes,
+        memoryBytes,
+        retentionBytes,
+        maxLogBytes,
+        rates,
+        copyBytesPerSecond,
+        retention);
   }
 
   static Configuration draw(Environment environment) {
@@ -102,6 +146,7 @@ record Configuration(
         retentionBytes,
         maxLogBytes,
         FEED_RETENTION,
+        tombstoneRetention,
         /* versionBase= */ 0,
         queueId);
   }

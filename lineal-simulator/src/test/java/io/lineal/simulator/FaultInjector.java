@@ -386,6 +386,36 @@ final class FaultInjector {
     scheduleFault(environment.random.nextLong(15 * SECOND, 30 * SECOND), crashSite);
   }
 
+  /** G6: starts an outage of a site or a node, or the age of a disk image, of {@code nanos}. */
+  void startLongAbsence(long nanos) {
+    Node node = environment.drawElement(cluster.nodes);
+    switch (environment.random.nextInt(5)) {
+      case 0 -> scheduleHeal(nanos / 2, cluster.network.isolateSite(node.site));
+      case 1 ->
+          scheduleRepair(
+              Fault.NODE_CUT,
+              nanos,
+              cluster.network.cutLinks(
+                  (from, to) -> from == node || to == node, /* buffersMessages= */ false));
+      case 2 -> {
+        if (node.isRunning()) {
+          node.crash();
+          scheduleRepair(Fault.CRASH, nanos, node::start);
+        }
+      }
+      default -> {
+        oldDisks.put(node, node.getDisk().createCrashImage(environment));
+        scheduleFault(
+            nanos,
+            () -> {
+              if (cluster.nodes.contains(node)) {
+                loseDisk(node);
+              }
+            });
+      }
+    }
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -6,7 +6,6 @@ import static io.lineal.simulator.Violation.require;
 
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
-import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.FieldMerger;
@@ -77,7 +76,7 @@ final class FeedConsumer {
     expectedVersions.forEach(
         (key, expected) ->
             require(
-                getVersion(key) >= expected
+                (getVersion(key) >= expected || isPurged(key, expected))
                     && !cluster.timelines.getTimeline(key).isLost(getVersion(key)),
                 "feed incomplete",
                 "%s has version %d; expected %d",
@@ -227,7 +226,8 @@ final class FeedConsumer {
       require(
           isSnapshot
               ? inSnapshot && version >= previous
-              : isSuccessor(version, previous) || followsInherited(entry.key(), version, previous),
+              : isSuccessor(entry.key(), version, previous)
+                  || followsInherited(entry.key(), version, previous),
           "feed order",
           "%s of %s has version %d after %d",
           entry.kind(),
@@ -242,8 +242,17 @@ final class FeedConsumer {
     schedulePull();
   }
 
-  private static boolean isSuccessor(long version, long previous) {
-    return previous == 0 ? version % Membership.VERSION_STEP == 1 : version == previous + 1;
+  /** A consumer that has started over need not get a tombstone that is released. */
+  private boolean isPurged(Key key, long version) {
+    return getVersion(key) == 0 && cluster.timelines.getTimeline(key).getCommit(version).released;
+  }
+
+  private boolean isSuccessor(Key key, long version, long previous) {
+    Commit base = cluster.timelines.getTimeline(key).getCommit(version).previous;
+    if (base != null && base.released) {
+      return previous == 0 || previous == base.version.number();
+    }
+    return previous == 0 ? cluster.timelines.isFirstVersion(version) : version == previous + 1;
   }
 
   /** K7: returns true if {@code version} is the first write to the inherited {@code previous}. */

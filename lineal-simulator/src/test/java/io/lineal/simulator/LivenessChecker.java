@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.Sweep;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -24,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a cluster recovers once its faults have ended. */
@@ -35,6 +38,9 @@ final class LivenessChecker {
   // completes a checkpoint of a partition with few writes (an interval, then a paced flush).
   private static final long FAILED_HANDOVER_PENALTY = 60 * SECOND;
   private static final long MAX_CHECKPOINT_DELAY = 240 * SECOND;
+
+  /** A round takes three checkpoints, and the floor may need several rounds after a takeover. */
+  private static final int MAX_PURGE_CHECKPOINT_COUNT = 12;
 
   private final Cluster cluster;
   private final Environment environment;
@@ -64,7 +70,27 @@ final class LivenessChecker {
                         .distinct()
                         .count()
                     == 1
-                && nodes.stream().allMatch(node -> hasCommittedVersions(node, isolatedSite)));
+                && nodes.stream()
+                    .allMatch(
+                        node -> hasCommittedVersions(node, isolatedSite) || awaitsSweep(node)));
+  }
+
+  /** G6: a leader that has restarted from before a purge cannot be copied until it is complete. */
+  private boolean awaitsSweep(Node node) {
+    Node leader = cluster.selectLeader(node.site);
+    return node != leader
+        && !cluster
+            .timelines
+            .getMembership(node.site)
+            .purge()
+            .allowsCopy(getCursor(node), getCursor(leader));
+  }
+
+  private static SequenceVector getCursor(Node node) {
+    List<Long> sequences = node.getStatus().cursor();
+    SequenceVector cursor = new SequenceVector();
+    IntStream.range(0, sequences.size()).forEach(site -> cursor.set(site, sequences.get(site)));
+    return cursor;
   }
 
   void checkConvergence() {
@@ -207,6 +233,26 @@ final class LivenessChecker {
                 .allMatch(site -> computeRetainedBytes(site) <= retentionBytes));
   }
 
+  /** G5: in the end, no disk has a tombstone or a marker, except one that a lost site wrote. */
+  void checkTombstonesRemoved() {
+    waitUntil(
+        "tombstone not removed",
+        MAX_PURGE_CHECKPOINT_COUNT * MAX_CHECKPOINT_DELAY,
+        () -> cluster.nodes.stream().noneMatch(this::hasTombstone));
+  }
+
+  private boolean hasTombstone(Node node) {
+    for (Key key : node.getDisk().getKeys()) {
+      byte[] header = node.getDisk().getIndexedHeader(key);
+      if (!RecordFormat.isPresent(header, 0)
+          && (Sweep.isMarker(header)
+              || !cluster.timelines.getTimeline(key).isLost(RecordFormat.getVersion(header, 0)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void checkPreferredLeaders() {
     waitUntil(
         "preferred node does not lead",
@@ -283,7 +329,14 @@ final class LivenessChecker {
   /** M2: nobody masters a record until the move has reached its new master. */
   private boolean isInTransit(Key key) {
     Version latest = cluster.timelines.getLatest(key);
-    if (latest.number() > 0) {
+    if (latest.number() > 0 && cluster.timelines.isAbsent(key)) {
+      // G3: a release is a move, whose mutations an insert site with the tombstone may still lack.
+      Node leader = cluster.selectLeader(cluster.timelines.getMasterSite(key));
+      if (leader.getDisk().getValue(key) != null
+          && (leader.site != latest.masterSite() || !leader.getStatus().readable())) {
+        return true;
+      }
+    } else if (latest.number() > 0) {
       return !cluster.timelines.getTimeline(key).isLogged(latest.masterSite(), latest.number());
     }
     // B6: a site that has moved the insert record may be the only one with its inserts.
@@ -327,7 +380,7 @@ final class LivenessChecker {
       byte[] record = findRecord(node, key);
       long stored = record == null ? 0 : RecordFormat.getVersion(record, 0);
       for (Commit commit = cluster.timelines.getTimeline(key).getLatest();
-          commit.version.number() > stored;
+          commit.version.number() > stored && !(commit.released && record == null);
           commit = requireNonNull(commit.previous)) {
         if (commit.origin != exceptSite) {
           return false;
@@ -337,9 +390,30 @@ final class LivenessChecker {
     return true;
   }
 
-  /** F8: a lost insert may stay on a disk. {@link #checkLostInsertsHidden} checks the reads. */
+  /**
+   * A released tombstone, or a lost insert, may stay on a disk. {@link #checkLostInsertsHidden}
+   * checks the reads.
+   */
   private byte @Nullable [] findRecord(Node node, Key key) {
-    return cluster.timelines.getLatest(key).number() == 0 ? null : node.getDisk().getValue(key);
+    byte[] record = node.getDisk().getValue(key);
+    if (record == null || Sweep.isMarker(record)) {
+      return null;
+    }
+    long version = RecordFormat.getVersion(record, 0);
+    Timeline timeline = cluster.timelines.getTimeline(key);
+    return timeline.getCommit(version).released
+            || (cluster.timelines.isAbsent(key)
+                && (timeline.isLost(version) || isInLostRange(node, record)))
+        ? null
+        : record;
+  }
+
+  private boolean isInLostRange(Node node, byte[] record) {
+    return cluster.timelines.getMembership(node.site).lostRanges().stream()
+        .anyMatch(
+            range ->
+                range.contains(
+                    RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0)));
   }
 
   /**
@@ -348,9 +422,9 @@ final class LivenessChecker {
   private void checkLostInsertsHidden() {
     for (Key key : cluster.timelines.getKeys()) {
       for (Node node : cluster.nodes) {
-        if (cluster.timelines.getLatest(key).number() == 0
-            && node.getDisk().getValue(key) != null) {
+        if (cluster.timelines.isAbsent(key) && node.getDisk().getValue(key) != null) {
           environment.count(Coverage.HIDDEN_INSERT);
+          long latestVersion = cluster.timelines.getLatest(key).number();
           ReadRequest read =
               new ReadRequest(0, key, environment.loop.getNanos() + CALL_TIMEOUT, ReadLevel.ANY, 0);
           cluster.replyChecker.submitRead(
@@ -359,7 +433,8 @@ final class LivenessChecker {
               reply ->
                   Violation.require(
                       reply.status() != Status.OK
-                          || !cluster.timelines.getTimeline(key).isLost(reply.getVersion()),
+                          || reply.getVersion() == 0
+                          || isCurrentOrLater(key, latestVersion, reply.getVersion()),
                       "lost insert returned",
                       "%s has %s",
                       node,
@@ -367,6 +442,10 @@ final class LivenessChecker {
         }
       }
     }
+  }
+
+  private boolean isCurrentOrLater(Key key, long currentVersion, long version) {
+    return version >= currentVersion && !cluster.timelines.getTimeline(key).isLost(version);
   }
 
   private void waitUntil(String property, long timeoutNanos, BooleanSupplier condition) {

@@ -9,6 +9,7 @@ import io.lineal.core.format.Progress;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.format.Sweep;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
 import io.lineal.core.spi.Transport;
@@ -34,7 +35,7 @@ final class Node {
   private SimulatedDisk disk = new SimulatedDisk();
   private SimulatedProcess process;
   private SimulatedStore store;
-  private Replica replica;
+  private PartitionReplica replica;
   private final SequenceVector lostCheckpointCursor;
   private List<Integer> localPlacement;
   private Duration leaseDuration;
@@ -81,7 +82,7 @@ final class Node {
           store.endTask();
           spendApplyTime();
         });
-    Replica started =
+    PartitionReplica started =
         new PartitionReplica(
             cluster.configuration.createSettings(
                 site,
@@ -150,7 +151,7 @@ final class Node {
   }
 
   boolean isLeader() {
-    return process.isAlive() && getStatus().leader();
+    return process.isAlive() && replica.isLeader();
   }
 
   ReplicaStatus getStatus() {
@@ -226,7 +227,19 @@ final class Node {
   }
 
   private void checkStoredRecord(Key key, byte[] record) {
-    if (!RecordFormat.isDamaged(record, 0)) {
+    if (Sweep.isMarker(record)) {
+      long version = RecordFormat.getVersion(disk.getIndexedHeader(key), 0);
+      Timeline timeline = cluster.timelines.getTimeline(key);
+      environment.trace("%s sweeps version %d of %s", this, version, key);
+      environment.count(Coverage.RECORD_SWEPT);
+      Violation.require(
+          timeline.findReleasedVersion(version) > 0 || timeline.isLost(version),
+          "live record swept",
+          "%s has version %d at %s",
+          key,
+          version,
+          this);
+    } else if (!RecordFormat.isDamaged(record, 0)) {
       cluster.timelines.checkRecord(key, record);
     }
   }

@@ -101,7 +101,7 @@ final class Operator {
     for (Key key : cluster.timelines.getKeys()) {
       Version latest = cluster.timelines.getLatest(key);
       require(
-          latest.number() == 0
+          cluster.timelines.isAbsent(key)
               || cluster
                       .timelines
                       .getMembership(site)

@@ -186,12 +186,28 @@ final class ReplyChecker {
     if (reply.status() != Status.OK) {
       return;
     }
+    long levelFloor =
+        switch (read.level()) {
+          case ANY -> 0;
+          case MONOTONIC -> attempt.siteFloor;
+          case LATEST -> attempt.latestFloor;
+        };
     long version =
-        read.level() == ReadLevel.LATEST
-            ? checkLatestRead(attempt, reply.record())
-            : checkReplicaRead(key, reply.record());
+        resolveVersion(
+            key,
+            read.level() == ReadLevel.LATEST
+                ? checkLatestRead(attempt, reply.record())
+                : checkReplicaRead(key, reply.record()),
+            read.minVersion(),
+            attempt.nodeFloor,
+            levelFloor);
     environment.count(Coverage.STALE_READ, version < attempt.latestFloor ? 1 : 0);
-    require(version >= read.minVersion(), "below the minimum version", "%s got %s", read, reply);
+    require(
+        version >= read.minVersion() || isSkippedByPurge(attempt, read, reply),
+        "below the minimum version",
+        "%s got %s",
+        read,
+        reply);
     requireAtLeast("replica went back", key, version, attempt.nodeFloor);
     switch (read.level()) {
       case ANY -> {}
@@ -228,6 +244,29 @@ final class ReplyChecker {
     timelines.expiryChecker.requireUnexpired(
         "expired record read at LATEST", version, attempt.startMillis);
     return version.number();
+  }
+
+  /** G7: version 0 stands for the oldest released tombstone that meets all {@code floors}. */
+  private long resolveVersion(Key key, long version, long... floors) {
+    Timeline timeline = timelines.getTimeline(key);
+    long floor =
+        version > 0
+            ? 0
+            : Arrays.stream(floors)
+                .filter(number -> timeline.hasVersion(number) && !timeline.isLost(number))
+                .max()
+                .orElse(0);
+    environment.count(Coverage.READ_OF_PURGED_KEY, floor > 0 ? 1 : 0);
+    return floor == 0 ? version : timeline.findReleasedVersion(floor);
+  }
+
+  /** G7: an absent key meets a minimum version below the floor that it has lost, or never had. */
+  private boolean isSkippedByPurge(Attempt attempt, ReadRequest read, Reply reply) {
+    Timeline timeline = timelines.getTimeline(attempt.key);
+    return reply.getVersion() == 0
+        && (!timeline.hasVersion(read.minVersion()) || timeline.isLost(read.minVersion()))
+        && read.minVersion()
+            <= timelines.getMembership(attempt.node.site).purge().latest().versionFloor();
   }
 
   private void checkWrite(Attempt attempt, Write write, Reply reply) {
@@ -336,7 +375,8 @@ final class ReplyChecker {
   private void checkUnappliedWrite(Attempt attempt, Write write, Reply reply) {
     Version version = timelines.checkHeader(attempt.key, reply.record());
     WriteRequest request = write.request;
-    requireAtLeast("stale " + reply.status(), attempt.key, version.number(), attempt.latestFloor);
+    long number = resolveVersion(attempt.key, version.number(), attempt.latestFloor);
+    requireAtLeast("stale " + reply.status(), attempt.key, number, attempt.latestFloor);
     timelines.expiryChecker.requireUnexpired(
         "rejected by an expired record", version, attempt.startMillis);
     boolean isConditionMet = request.isConditionMet(version.number(), version.isPresent());
@@ -349,7 +389,7 @@ final class ReplyChecker {
         write,
         version);
     require(
-        !write.isCommitted() || write.version > version.number() || isTakenOver(attempt.node),
+        !write.isCommitted() || write.version > number || isTakenOver(attempt.node),
         "duplicate not detected",
         "%s committed version %d, and then got %s",
         write,

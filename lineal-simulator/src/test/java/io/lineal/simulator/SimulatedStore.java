@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedStore implements RecordStore {
   private static final String CONTRACT = "store contract";
   private static final int MAX_UNWRITTEN_CHANGE_COUNT = 8;
+  private static final int HEADER_PAGE_KEY_COUNT = 3;
 
   private final Environment environment;
   private final FaultRates rates;
@@ -44,6 +45,7 @@ final class SimulatedStore implements RecordStore {
   private final byte @Nullable [] initialMetadata;
   private final List<Key> cachedKeys = new ArrayList<>();
   private final List<Key> handleKeys = new ArrayList<>();
+  private final List<Key> scannedKeys = new ArrayList<>();
   private final Map<Key, byte[]> patchedValues = new LinkedHashMap<>();
   private final List<Runnable> flushCompletions = new ArrayList<>();
   private Consumer<Key> damageListener = _ -> {};
@@ -102,6 +104,7 @@ final class SimulatedStore implements RecordStore {
       patchedValues.clear();
     }
     pinnedKey = null;
+    scannedKeys.clear();
     peekedKey = null;
     if (!handleKeys.isEmpty()) {
       invalidateHandles();
@@ -141,10 +144,43 @@ final class SimulatedStore implements RecordStore {
   @Override
   public void put(Key key, byte[] source, int sourceOffset, int length) {
     Violation.require(
-        cachedKeys.contains(key) || key.equals(peekedKey), CONTRACT, "put of uncached key %s", key);
+        cachedKeys.contains(key) || key.equals(peekedKey) || scannedKeys.contains(key),
+        CONTRACT,
+        "put of uncached key %s",
+        key);
     patchedValues.remove(key);
     storeValue(key, Arrays.copyOfRange(source, sourceOffset, sourceOffset + length));
     invalidateHandles();
+  }
+
+  @Override
+  public void remove(Key key) {
+    environment.count(Coverage.TOMBSTONE_REMOVED);
+    Violation.require(
+        !RecordFormat.isPresent(getValue(key), 0), "record removed", "%s is present", key);
+    disk.putValue(key, null);
+    invalidateHandles();
+  }
+
+  @Override
+  public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
+    List<Key> keys =
+        disk.getKeys().stream()
+            .filter(key -> !from.hasPassed(key))
+            .limit(HEADER_PAGE_KEY_COUNT)
+            .toList();
+    scannedKeys.addAll(keys);
+    return new ScanPage(
+        keys.stream()
+            .map(
+                key ->
+                    new ScanPage.Entry(
+                        key,
+                        Arrays.copyOf(
+                            patchedValues.getOrDefault(key, disk.getIndexedHeader(key)),
+                            RecordFormat.HEADER_BYTES)))
+            .toList(),
+        keys.size() < HEADER_PAGE_KEY_COUNT ? null : ScanPosition.after(keys.getLast()));
   }
 
   /** Refuses half of the versions, and all that a slow disk should delay. */

@@ -22,7 +22,11 @@ final class Simulation {
   private static final double TAKEOVER_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.takeoverProbability", "0.25"));
 
+  private static final double PURGE_PROBABILITY =
+      Double.parseDouble(System.getProperty("simulator.purgeProbability", "0.15"));
+
   private final Environment environment;
+  private final boolean purgesTombstones;
   private final Cluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
@@ -34,6 +38,10 @@ final class Simulation {
   Simulation(long seed) {
     environment = new Environment(seed);
     Configuration configuration = Configuration.draw(environment);
+    purgesTombstones = environment.drawBoolean(PURGE_PROBABILITY);
+    if (purgesTombstones) {
+      configuration = configuration.withTombstoneRetention(Configuration.SHORT_TOMBSTONE_RETENTION);
+    }
     environment.trace("seed %d: %s", seed, configuration);
     cluster = new Cluster(environment, configuration);
     Client client = new Client(cluster);
@@ -51,7 +59,8 @@ final class Simulation {
     boolean isLongRun = environment.drawBoolean(0.4);
     long durationNanos =
         environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1)
-            + (takesSitesOver ? 40 * SECOND : 0);
+            + (takesSitesOver ? 40 * SECOND : 0)
+            + (purgesTombstones ? 90 * SECOND : 0);
     boolean losesSites = environment.drawBoolean(SITE_LOSS_PROBABILITY);
     if (losesSites) {
       scheduleSiteLosses(durationNanos);
@@ -72,6 +81,9 @@ final class Simulation {
     }
     if (environment.drawBoolean(EXPIRY_PROBABILITY)) {
       workload.expiries.enableExpiry(durationNanos);
+    }
+    if (purgesTombstones) {
+      schedulePurgeRaces(durationNanos, losesSites, takesSitesOver);
     }
     runFaultPhase(durationNanos);
     if (!losesSites
@@ -96,6 +108,9 @@ final class Simulation {
       takeovers.rejoinSomeSites(liveness);
     }
     liveness.checkConvergence();
+    if (purgesTombstones) {
+      feedConsumer.checkContents();
+    }
     liveness.checkExpiredRecordsDeleted();
     liveness.checkPrefixesAtHome();
     liveness.checkPrefixesServeAlone();
@@ -109,6 +124,13 @@ final class Simulation {
     if (environment.drawBoolean(0.1)) {
       liveness.checkPreferredLeaders();
       liveness.checkLogsTrimmed();
+    }
+    if (purgesTombstones && environment.drawBoolean(0.05)) {
+      workload.deleteAllKeys();
+      environment.loop.runFor(10 * SECOND);
+      liveness.checkTombstonesRemoved();
+      liveness.checkConvergence();
+      feedConsumer.checkContents();
     }
     cluster.replyChecker.checkAllAnswered();
     environment.count(
@@ -152,6 +174,30 @@ final class Simulation {
       environment.loop.schedule(
           startNanos + 100 * MILLISECOND, () -> cluster.prefixOperator.setRandomHomeSite(prefix));
     }
+  }
+
+  /**
+   * G3, G6, G8: operations, faults and losses of sites meet the releases, which take little time.
+   */
+  private void schedulePurgeRaces(long durationNanos, boolean losesSites, boolean takesSitesOver) {
+    workload.scheduleShortLives(durationNanos);
+    for (int count = environment.random.nextInt(4); count > 0; count--) {
+      faults.scheduleFault(
+          environment.random.nextLong(SECOND, durationNanos / 2),
+          () -> faults.startLongAbsence(environment.random.nextLong(30 * SECOND, 80 * SECOND)));
+    }
+    cluster.timelines.purgeChecker.setPreparationListener(
+        () -> {
+          workload.scheduleOperationsOnTombstones(400 * MILLISECOND);
+          long delayNanos = environment.random.nextLong(300 * MILLISECOND);
+          if (environment.drawFault(0.15)) {
+            faults.scheduleFault(delayNanos, faults::injectFault);
+          } else if (losesSites && environment.drawFault(0.1)) {
+            faults.scheduleFault(delayNanos, () -> faults.destroySite(cluster.drawSite()));
+          } else if (takesSitesOver && environment.drawFault(0.1)) {
+            faults.scheduleFault(delayNanos, takeovers::startRandomLoss);
+          }
+        });
   }
 
   private void scheduleTakeovers(long durationNanos) {

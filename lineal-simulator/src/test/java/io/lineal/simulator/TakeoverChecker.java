@@ -75,15 +75,7 @@ final class TakeoverChecker {
         version,
         mutation.getKey(),
         previous);
-    for (Commit commit : timelines.getTimeline(mutation.getKey()).getCommits()) {
-      require(
-          commit.isReissue() || commit.version.number() < version,
-          "version reused",
-          "version %d of %s does not exceed %s",
-          version,
-          mutation.getKey(),
-          commit);
-    }
+    timelines.getTimeline(mutation.getKey()).checkAboveAllWrites(version);
   }
 
   private void checkFence(int site, int lostSite, Membership membership) {

@@ -61,6 +61,28 @@ final class Timeline {
     return hasVersion(number) && !latest.descendsFrom(getCommit(number));
   }
 
+  void checkAboveAllWrites(long version) {
+    for (Commit commit : getCommits()) {
+      require(
+          commit.isReissue() || commit.version.number() < version,
+          "version reused",
+          "version %d of %s does not exceed %s",
+          version,
+          key,
+          commit);
+    }
+  }
+
+  /** G7: returns the lowest released tombstone at or above {@code minVersion}, or else 0. */
+  long findReleasedVersion(long minVersion) {
+    return commits.values().stream()
+        .filter(commit -> commit.released)
+        .mapToLong(commit -> commit.version.number())
+        .filter(number -> number >= minVersion)
+        .min()
+        .orElse(0);
+  }
+
   void extend(Commit commit) {
     addCommit(commit);
     latest = commit;
@@ -116,6 +138,11 @@ final class Timeline {
     }
     int lostCount = 0;
     for (Commit lost = latest; !reissued.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
+      if (lost.coveredByRelease && reissued == Commit.NEVER_EXISTED) {
+        lost.released = true;
+        latest = lost;
+        return lostCount;
+      }
       checkLoss(lost, range);
       lostCount++;
     }
@@ -154,6 +181,7 @@ final class Timeline {
           loggedVersions[site]);
     }
     latest = kept;
+    kept.released |= kept.coveredByRelease;
     commits.values().forEach(this::updateWrite);
     return lostCount;
   }

@@ -38,6 +38,7 @@ final class Timelines {
 
   final TakeoverChecker takeoverChecker;
   final ExpiryChecker expiryChecker;
+  final PurgeChecker purgeChecker;
 
   private final Environment environment;
   private final InsertChecker insertChecker;
@@ -46,12 +47,14 @@ final class Timelines {
   private final Map<Key, Timeline> timelines = new TreeMap<>();
   private final List<Membership> memberships;
   private final Set<Integer> salvagedSites = new HashSet<>();
+  private final Set<Long> versionOffsets = new HashSet<>();
 
   Timelines(Environment environment, int siteCount) {
     this.environment = environment;
     this.insertChecker = new InsertChecker(environment);
     this.takeoverChecker = new TakeoverChecker(environment, this);
     this.expiryChecker = new ExpiryChecker(environment);
+    this.purgeChecker = new PurgeChecker(environment, this);
     this.siteCount = siteCount;
     this.memberships =
         new ArrayList<>(
@@ -98,8 +101,13 @@ final class Timelines {
 
   /** Returns the site that masters {@code key}, or will once a move has reached it. */
   int getMasterSite(Key key) {
-    Version latest = getLatest(key);
-    return latest.number() > 0 ? latest.masterSite() : getInsertRecord(key).masterSite();
+    return isAbsent(key) ? getInsertRecord(key).masterSite() : getLatest(key).masterSite();
+  }
+
+  /** Returns true if {@code key} never existed, or its tombstone is released. */
+  boolean isAbsent(Key key) {
+    Commit latest = getTimeline(key).getLatest();
+    return latest == Commit.NEVER_EXISTED || latest.released;
   }
 
   InsertRecord getInsertRecord(Key key) {
@@ -147,6 +155,7 @@ final class Timelines {
   void recordEntry(int site, byte[] bytes) {
     LogEntry entry = LogEntry.parse(bytes);
     Member member = entry.membership().getMember(site);
+    versionOffsets.add(entry.membership().purge().latest().versionOffset());
     insertChecker.checkSuccessor(site, getMembership(site), entry.membership());
     Member previous = memberships.set(site, entry.membership()).getMember(site);
     if (member.incarnation() > previous.incarnation()) {
@@ -157,6 +166,7 @@ final class Timelines {
       recordChange(
           site, member.phase() == Member.Phase.RETIRED ? previous : member, changes.next());
     }
+    purgeChecker.recordEntry(site, entry.membership().purge());
     membershipChecker.recordEntry(site, previous, entry);
     takeoverChecker.recordEntry(site, entry.membership());
     if (!member.equals(previous)) {
@@ -181,6 +191,9 @@ final class Timelines {
     if (change.getKind() == Change.Kind.COPY_END) {
       environment.trace("site %d commits the end of a copy %s", site, change.getCopyVectors());
       environment.count(Coverage.CHECKPOINT_COPY);
+      return;
+    }
+    if (!change.hasRecord()) {
       return;
     }
     Key key = change.getKey();
@@ -240,6 +253,7 @@ final class Timelines {
               copy.getOrigin(),
               copy.getSequence(),
               Long.MAX_VALUE,
+              environment.loop.getNanos(),
               null));
       environment.count(Coverage.RAISE_ABOVE_LOST_IMPORTS, copy.getOrigin() == site ? 0 : 1);
     }
@@ -315,6 +329,7 @@ final class Timelines {
         mutation.getOrigin(),
         mutation.getSequence(),
         mutation.getCommitTimeMillis(),
+        environment.loop.getNanos(),
         write);
   }
 
@@ -334,9 +349,14 @@ final class Timelines {
     Timeline timeline = getTimeline(key);
     Commit previous = timeline.getLatest();
     boolean isInherited =
-        previous.previous != null && previous.version.masterSite() != mutation.getOrigin();
+        previous.previous != null
+            && !previous.released
+            && previous.version.masterSite() != mutation.getOrigin();
     if (isInherited) {
       takeoverChecker.checkFirstWrite(mutation, previous);
+    } else if (previous.released) {
+      purgeChecker.checkInsert(mutation, previous);
+      checkInsert(mutation);
     } else {
       checkOrder(mutation, previous.version);
     }
@@ -348,7 +368,7 @@ final class Timelines {
     } else {
       environment.count(Coverage.WRITE_TO_INHERITED_RECORD, isInherited ? 1 : 0);
       require(write.request.key().equals(key), "wrong key", "%s changed %s", write, key);
-      checkCommit(write, mutation, previous.version);
+      checkCommit(write, mutation, previous.released ? Version.NEVER_EXISTED : previous.version);
       write.version = mutation.getVersion();
     }
     timeline.extend(createCommit(mutation, previous, write));
@@ -359,7 +379,7 @@ final class Timelines {
     int site = mutation.getOrigin();
     require(
         previous.number() == 0
-            ? mutation.getVersion() % Membership.VERSION_STEP == 1
+            ? isFirstVersion(mutation.getVersion())
             : mutation.getVersion() == previous.number() + 1 && site == previous.masterSite(),
         "one write per version",
         "site %d committed version %d of %s after %s",
@@ -368,9 +388,22 @@ final class Timelines {
         mutation.getKey(),
         previous);
     if (previous.number() == 0) {
-      insertChecker.checkInsert(
-          site, getMembership(site).insertTable(), mutation.getKey(), mutation.getSequence());
+      checkInsert(mutation);
     }
+  }
+
+  private void checkInsert(Change mutation) {
+    int site = mutation.getOrigin();
+    insertChecker.checkInsert(
+        site, getMembership(site).insertTable(), mutation.getKey(), mutation.getSequence());
+  }
+
+  /**
+   * C5, G1: returns true if {@code version} is a first version plus an offset that a log has had.
+   */
+  boolean isFirstVersion(long version) {
+    return versionOffsets.stream()
+        .anyMatch(offset -> (version - offset) % Membership.VERSION_STEP == 1);
   }
 
   private void checkDrainMove(Change mutation, Version previous) {

@@ -1,6 +1,7 @@
 package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.protocol.Bytes;
@@ -99,21 +100,60 @@ final class Workload {
     }
   }
 
-  void moveKeysTo(int site) {
-    for (Key key : KEYS.subList(0, keyCount)) {
-      WriteRequest move =
-          new WriteRequest(
-              0,
-              key,
-              environment.loop.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
-              environment.random.nextLong(),
-              Operation.MOVE,
-              Bytes.EMPTY,
-              WriteRequest.UNCONDITIONAL,
-              /* siteCount= */ 1,
-              site);
-      client.write(site, cluster.timelines.registerWrite(move));
+  /** Schedules short lives of a few keys, with pauses in which their tombstones can be purged. */
+  void scheduleShortLives(long nanos) {
+    for (int index = 0; index < 8; index++) {
+      Key key = Key.of(environment.drawElement(PrefixOperator.PREFIXES) + "deleted" + index);
+      for (long startNanos = environment.random.nextLong(nanos / 3);
+          startNanos < nanos - 10 * SECOND;
+          startNanos += environment.random.nextLong(10 * SECOND, 70 * SECOND)) {
+        for (int count = 0; count < 8; count++) {
+          environment.loop.schedule(
+              startNanos + environment.random.nextLong(SECOND / 2), () -> issueOperationOn(key));
+        }
+        environment.loop.schedule(
+            startNanos + environment.random.nextLong(SECOND, 10 * SECOND), () -> deleteKey(key));
+      }
     }
+  }
+
+  /** G3: schedules operations on some of the keys whose latest version is a tombstone. */
+  void scheduleOperationsOnTombstones(long nanos) {
+    for (Key key : cluster.timelines.getKeys()) {
+      if (!cluster.timelines.getLatest(key).isPresent() && environment.drawFault(0.15)) {
+        for (int count = 0; count < 4; count++) {
+          environment.loop.schedule(
+              environment.random.nextLong(nanos), () -> issueOperationOn(key));
+        }
+      }
+    }
+  }
+
+  void deleteAllKeys() {
+    cluster.timelines.getKeys().forEach(this::deleteKey);
+  }
+
+  private void deleteKey(Key key) {
+    issueWrite(key, Operation.DELETE, cluster.drawSite(), WriteRequest.AUTOMATIC_MASTER);
+  }
+
+  void moveKeysTo(int site) {
+    KEYS.subList(0, keyCount).forEach(key -> issueWrite(key, Operation.MOVE, site, site));
+  }
+
+  private void issueWrite(Key key, Operation operation, int site, int masterSite) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            key,
+            environment.loop.getNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+            environment.random.nextLong(),
+            operation,
+            Bytes.EMPTY,
+            WriteRequest.UNCONDITIONAL,
+            /* siteCount= */ 1,
+            masterSite);
+    client.write(site, cluster.timelines.registerWrite(request));
   }
 
   /** K7: reads each key with the highest version that any session may have seen, lost or not. */

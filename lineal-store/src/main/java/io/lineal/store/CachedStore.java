@@ -18,6 +18,7 @@ import io.lineal.store.log.RecordLog;
 import io.lineal.store.log.Warmer;
 import io.lineal.store.memory.PagePool;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -239,6 +240,35 @@ final class CachedStore implements PartitionStore {
       Consumer<ScanPage> onPage) {
     checkOpen();
     tasks.execute(() -> new Scanner(cache, log, minAddress, maxBytes, filter, onPage).scan(from));
+  }
+
+  @Override
+  public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
+    checkOpen();
+    List<ScanPage.Entry> entries = new ArrayList<>();
+    ScanPosition next =
+        log.getIndex()
+            .walk(
+                from,
+                (key, entry) -> {
+                  entries.add(new ScanPage.Entry(key, copyHeader(key, entry)));
+                  return entries.size() < maxKeyCount;
+                });
+    return new ScanPage(entries, next);
+  }
+
+  /** The index lags only behind a dirty record. */
+  private byte[] copyHeader(Key key, IndexEntry entry) {
+    byte[] header = new byte[RecordFormat.HEADER_BYTES];
+    long cell = cache.find(key);
+    if (cell != RecordCache.NONE && cache.isDirty(cell)) {
+      cache.read(cell, 0, header, 0, header.length);
+    } else if (entry.isStandIn()) {
+      return RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
+    } else {
+      entry.writeHeader(header);
+    }
+    return header;
   }
 
   @Override

@@ -202,6 +202,49 @@ public abstract class RecordStoreContract {
     assertThat(reopened.store().findOutline(createKey(298), 0)).isNull();
   }
 
+  @Test
+  protected void headerScanTellsTombstonesFromStandInsBeforeAndAfterACrash() throws IOException {
+    BlockingStore store = openBlockingStore();
+    byte[] record = createExpiringRecord(1, RecordFormat.NO_EXPIRY);
+    store.put(createKey(0), record);
+    store.put(createKey(1), RecordFormat.createHeader(7, 2));
+    store.put(createKey(2), RecordFormat.createDamaged(8, 1, 5));
+    store.put(createKey(3), RecordFormat.createHeader(9, Byte.MAX_VALUE));
+    store.put(createKey(4), RecordFormat.createHeader(10, 0));
+    store.store().remove(createKey(4));
+    Map<Key, String> expected =
+        Map.of(
+            createKey(0), "present " + RecordFormat.getVersion(record, 0) + " at 1",
+            createKey(1), "deleted 7 at 2",
+            createKey(2), "damaged 8 at 0",
+            createKey(3), "deleted 9 at 127");
+
+    assertThat(describeHeaders(store)).isEqualTo(expected);
+    store.flush();
+    assertThat(describeHeaders(store)).isEqualTo(expected);
+    assertThat(describeHeaders(openBlockingStore())).isEqualTo(expected);
+  }
+
+  private static Map<Key, String> describeHeaders(BlockingStore store) {
+    Map<Key, String> descriptions = new TreeMap<>();
+    for (ScanPosition position = ScanPosition.atSlot(0); position != null; ) {
+      ScanPage page = store.store().scanHeaders(position, /* maxKeyCount= */ 3);
+      page.entries()
+          .forEach(entry -> descriptions.put(entry.key(), describeHeader(entry.record())));
+      position = page.next();
+    }
+    return descriptions;
+  }
+
+  private static String describeHeader(byte[] header) {
+    String state = RecordFormat.isPresent(header, 0) ? "present" : "deleted";
+    return (RecordFormat.isDamaged(header, 0) ? "damaged" : state)
+        + " "
+        + RecordFormat.getVersion(header, 0)
+        + " at "
+        + RecordFormat.getMasterSite(header, 0);
+  }
+
   private static List<Key> findExpiredKeys(BlockingStore store) {
     return store
         .store()

@@ -3,7 +3,10 @@ package io.lineal.core.catchup;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeRound;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.core.format.Sweep;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
@@ -18,6 +21,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +32,7 @@ public final class CopySource {
   private static final int MAX_REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
   private static final int MAX_LOCAL_SCAN_BYTES = 128 << 10;
   private static final int MIN_SCANS_PER_PAGE = 3;
+  private static final int HEADER_PAGE_KEY_COUNT = 64;
   // X6: the rate of a copy in file order, relative to that of one to another site.
   private static final int FILE_RATE_FACTOR = 3;
 
@@ -96,12 +101,31 @@ public final class CopySource {
     if (activePageCount < MAX_CONCURRENT_PAGES
         && hasAllWriteIds()
         && progress.position() >= request.minPosition()
-        && progress.cursor().covers(request.target())) {
+        && progress.cursor().covers(request.target())
+        && replica.state().getPurge().allowsCopy(request.base(), progress.cursor())) {
       activePageCount++;
       PageScan page = new PageScan(node, request);
       waitingScans.addLast(() -> page.startScan(request.from()));
       startWaitingScans();
     }
+  }
+
+  private List<Key> listKeys(ScanPosition from, ScanPosition to) {
+    PurgeRound round = replica.state().getPurge().completed();
+    List<Key> keys = new ArrayList<>();
+    for (ScanPosition position = from; position != null; ) {
+      ScanPage page = replica.store().scanHeaders(position, HEADER_PAGE_KEY_COUNT);
+      for (ScanPage.Entry entry : page.entries()) {
+        if (!to.hasPassed(entry.key())) {
+          return keys;
+        }
+        if (!Sweep.isMarker(entry.record()) && !round.coversTombstone(entry.record())) {
+          keys.add(entry.key());
+        }
+      }
+      position = page.next();
+    }
+    return keys;
   }
 
   private void finishScan() {
@@ -216,6 +240,7 @@ public final class CopySource {
       ScanPosition reached = from;
       for (ScanPage.Entry entry : page.entries()) {
         if (entry.key().getSlot() >= request.endSlot()) {
+          addSweep(from, null);
           sendPage(null);
           return;
         }
@@ -225,16 +250,17 @@ public final class CopySource {
           return;
         }
         if (copy == null) {
+          addSweep(from, reached);
           sendPage(reached);
           return;
         }
         copy.write(copies);
         reached = ScanPosition.after(entry.key());
       }
-      ScanPosition next = page.next();
-      if (next == null || next.slot() >= request.endSlot()) {
-        sendPage(null);
-      } else if (isPageDue()) {
+      ScanPosition next =
+          page.next() == null || page.next().slot() >= request.endSlot() ? null : page.next();
+      addSweep(from, next);
+      if (next == null || isPageDue()) {
         sendPage(next);
       } else {
         // Continue this page first. If the pages took turns, all would end together, and the link
@@ -252,6 +278,16 @@ public final class CopySource {
       return isLocal()
           ? createCopyWithWriteIds(entry.key(), entry.record())
           : createCopy(entry.key(), entry.record());
+    }
+
+    /** G6: lists the keys of a scanned range, if the receiver may lack a purged delete. */
+    private void addSweep(ScanPosition from, @Nullable ScanPosition reached) {
+      PurgeState purge = replica.state().getPurge();
+      if (purge.needsSweep(request.base())) {
+        ScanPosition to = reached == null ? ScanPosition.atSlot(request.endSlot()) : reached;
+        Change.createSweep(new Sweep(purge.completed(), from, to, listKeys(from, to)))
+            .write(copies);
+      }
     }
 
     private void sendPage(@Nullable ScanPosition next) {

@@ -1,6 +1,7 @@
 package io.lineal.core.catchup;
 
 import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.spi.Transport;
@@ -18,7 +19,7 @@ final class SiteCopy implements CopyReceiver.Copy {
   private final Runnable onFinished;
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
-  private record Page(ChangeReader copies, Runnable onConsumed) {}
+  private record Page(ChangeReader copies, long sweepRound, Runnable onConsumed) {}
 
   SiteCopy(
       CommitLog commitLog,
@@ -70,7 +71,8 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void consume(byte[] copies, int reachedSlot, Runnable onConsumed) {
-    pages.add(new Page(new ChangeReader(copies, 0), onConsumed));
+    ChangeReader changes = new ChangeReader(copies, 0);
+    pages.add(new Page(changes, changes.findSweepRound().number(), onConsumed));
   }
 
   @Override
@@ -89,6 +91,11 @@ final class SiteCopy implements CopyReceiver.Copy {
     sites.forEach(site -> predecessors.raiseTo(site.getStatus().predecessors()));
     getSources().forEach(site -> predecessors.raiseTo(site.getStatus().cursor()));
     return predecessors;
+  }
+
+  /** G6: returns true if the next page has a sweep of a later round than {@code round}. */
+  boolean isAheadOf(PurgeRound round) {
+    return hasPages() && pages.getFirst().sweepRound() > round.number();
   }
 
   boolean hasPages() {

@@ -70,7 +70,18 @@ public final class SiteCopyCoordinator {
 
   /** Appends about {@code maxBytes} of records at most, and returns true if a page was waiting. */
   public boolean importRecords(int maxBytes) {
-    return copy != null && copy.importRecords(maxBytes);
+    return copy != null
+        && !copy.isAheadOf(membership.getPending().purge().completed())
+        && copy.importRecords(maxBytes);
+  }
+
+  /** G6: while this is true, an import could add a purged record to a range that has been swept. */
+  public boolean isSweeping() {
+    return copy != null && needsSweep(copy.getBase());
+  }
+
+  private boolean needsSweep(SequenceVector base) {
+    return membership.getPending().purge().needsSweep(base);
   }
 
   /**
@@ -89,7 +100,8 @@ public final class SiteCopyCoordinator {
     SiteSet sealedSites =
         SiteSet.select(
             origin -> pending.isRetired(origin, Math.max(base.get(origin), target.get(origin))));
-    return fencedSites.with(host.getSite()).containsAll(sealedSites);
+    return fencedSites.with(host.getSite()).containsAll(sealedSites)
+        && pending.purge().allowsCopy(base, target);
   }
 
   public void cancelCopyIfDisallowed() {
@@ -129,6 +141,7 @@ public final class SiteCopyCoordinator {
     if (progress == null
         || commitLog.getAppended().covers(progress.target())
         || !isCopyAllowed(progress.base(), progress.target())
+        || (needsSweep(progress.base()) && !progress.base().covers(commitLog.getAppended()))
         || !replica.state().getProgress().cursor().covers(progress.base())) {
       return false;
     }

@@ -61,6 +61,25 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
             clusterId, cursor, new Snapshot(snapshot.base(), mapper.apply(snapshot.next())));
   }
 
+  /**
+   * G9: returns true if the consumer may have a record whose delete {@code horizon} covers. Only a
+   * feed's first snapshot has a base of length 0, and the consumer then has no key beyond its
+   * position.
+   */
+  boolean mayLackDeletes(SequenceVector horizon) {
+    return !cursor.covers(horizon)
+        || (snapshot != null
+            && snapshot.base().getSiteCount() > 0
+            && !snapshot.base().covers(horizon));
+  }
+
+  /** Returns the base, never of length 0, of a snapshot that starts again at the first key. */
+  SequenceVector getRestartBase() {
+    SequenceVector base = new SequenceVector(1);
+    base.raiseTo(snapshot == null ? cursor : snapshot.base());
+    return base;
+  }
+
   public byte[] encode() {
     ByteSink output = new ByteSink(128).putByte(FORMAT_VERSION).putLong(clusterId);
     cursor.write(output);

@@ -293,7 +293,8 @@ public final class FeedSource {
 
     private void answerPull(Mark mark) {
       // W5: no event could remove a lost insert, because no site knows its key.
-      if (state.getMembership().endsInLostRange(from.cursor())) {
+      if (state.getMembership().endsInLostRange(from.cursor())
+          || from.mayLackDeletes(state.getPurge().getFeedHorizon(host.getSite()))) {
         pull.onRefusal().accept(Status.VERSION_NOT_FOUND);
         return;
       }
@@ -303,8 +304,7 @@ public final class FeedSource {
       }
       Snapshot snapshot = from.snapshot();
       if (trimmed) {
-        SequenceVector base = snapshot == null ? from.cursor() : snapshot.base();
-        startAtCursor(pull, from.cursor(), base, /* skipped= */ true);
+        startAtCursor(pull, from.cursor(), from.getRestartBase(), /* skipped= */ true);
         return;
       }
       if (records != null && isFirstRecordAhead(records, mark)) {

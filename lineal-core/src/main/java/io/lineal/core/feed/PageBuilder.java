@@ -101,12 +101,6 @@ final class PageBuilder {
   }
 
   private boolean isScanned(Key key) {
-    if (snapshot == null) {
-      return true;
-    }
-    ScanPosition next = snapshot.next();
-    return key.getSlot() == next.slot()
-        ? Arrays.compareUnsigned(key.getBytes(), next.afterKey()) <= 0
-        : key.getSlot() < next.slot();
+    return snapshot == null || snapshot.next().hasPassed(key);
   }
 }

@@ -6,6 +6,7 @@ import io.lineal.protocol.RecordFormat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A view of one encoded change. Log entries, streams and copies are all runs of these, so a
@@ -58,7 +59,9 @@ public record Change(byte[] bytes, int offset) {
     /** S2, S6: a committed record, outside any stream. */
     COPY,
     /** S3: the end of a checkpoint copy. */
-    COPY_END
+    COPY_END,
+    /** G6: a {@link Sweep}. */
+    SWEEP
   }
 
   /** What a mutation has besides its key and its record. */
@@ -94,10 +97,18 @@ public record Change(byte[] bytes, int offset) {
   /** Encodes that the preceding copies raise a state that covers {@code base} to {@code target}. */
   public static Change createCopyEnd(
       SequenceVector base, SequenceVector target, SequenceVector predecessors) {
-    ByteSink output = new ByteSink(HEADER_BYTES).putInt(0).putByte(encodeKind(Kind.COPY_END));
-    base.write(output);
-    target.write(output);
-    predecessors.write(output);
+    return createWithoutRecord(
+        Kind.COPY_END,
+        output -> List.of(base, target, predecessors).forEach(vector -> vector.write(output)));
+  }
+
+  public static Change createSweep(Sweep sweep) {
+    return createWithoutRecord(Kind.SWEEP, sweep::write);
+  }
+
+  private static Change createWithoutRecord(Kind kind, Consumer<ByteSink> bodyWriter) {
+    ByteSink output = new ByteSink(HEADER_BYTES).putInt(0).putByte(encodeKind(kind));
+    bodyWriter.accept(output);
     byte[] bytes = output.finish();
     Bytes.putInt(bytes, 0, bytes.length);
     return new Change(bytes, 0);
@@ -168,6 +179,12 @@ public record Change(byte[] bytes, int offset) {
   public boolean isMutation() {
     Kind kind = getKind();
     return kind == Kind.DELTA || kind == Kind.IMAGE;
+  }
+
+  /** Returns true if the change has a key and a record. */
+  public boolean hasRecord() {
+    Kind kind = getKind();
+    return kind != Kind.COPY_END && kind != Kind.SWEEP;
   }
 
   public boolean isMultiSite() {
@@ -246,10 +263,18 @@ public record Change(byte[] bytes, int offset) {
 
   /** Returns the base, the target and the target's predecessors (W1) of a {@link Kind#COPY_END}. */
   public List<SequenceVector> getCopyVectors() {
-    ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    input.position(offset + KIND + 1);
+    ByteBuffer input = openBody();
     return List.of(
         SequenceVector.read(input), SequenceVector.read(input), SequenceVector.read(input));
+  }
+
+  public Sweep getSweep() {
+    return Sweep.read(openBody());
+  }
+
+  private ByteBuffer openBody() {
+    return ByteBuffer.wrap(bytes, offset + KIND + 1, getLength() - KIND - 1)
+        .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public int getKeyLength() {

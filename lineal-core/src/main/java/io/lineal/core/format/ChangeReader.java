@@ -27,4 +27,14 @@ public final class ChangeReader {
   public ChangeReader copy() {
     return new ChangeReader(bytes, offset);
   }
+
+  /** G6: returns the round of the last remaining sweep, or else round 0. It consumes nothing. */
+  public PurgeRound findSweepRound() {
+    Change sweep = null;
+    for (ChangeReader ahead = copy(); ahead.hasNext(); ) {
+      Change change = ahead.next();
+      sweep = change.getKind() == Change.Kind.SWEEP ? change : sweep;
+    }
+    return sweep == null ? PurgeRound.NONE : sweep.getSweep().round();
+  }
 }

@@ -22,7 +22,8 @@ public record Membership(
     List<Member> members,
     InsertTable insertTable,
     List<LostRange> lostRanges,
-    long leaseNanos) {
+    long leaseNanos,
+    PurgeState purge) {
 
   /**
    * F8: a rebuild raises versions by a multiple of this. It exceeds the number of writes to one
@@ -33,6 +34,9 @@ public record Membership(
   /** C5: rebuilds may use half of a generation's versions. The rest is for each record's writes. */
   private static final long MAX_FIRST_VERSION = Generations.VERSIONS_PER_GENERATION / 2;
 
+  /** Is set in the member count if a {@link PurgeState} follows the lease. */
+  private static final int PURGE_FLAG = 1 << 6;
+
   public static Membership createInitial(int partition, SiteSet sites) {
     int siteCount = sites.toList().getLast() + 1;
     return new Membership(
@@ -40,12 +44,14 @@ public record Membership(
         Collections.nCopies(siteCount, Member.UNKNOWN),
         InsertTable.createInitial(sites.selectInsertSite(partition), new SequenceVector(siteCount)),
         List.of(),
-        /* leaseNanos= */ 0);
+        /* leaseNanos= */ 0,
+        PurgeState.NONE);
   }
 
   public static Membership read(ByteBuffer input) {
     long clusterId = input.getLong();
-    Member[] members = new Member[input.get()];
+    int countAndFlag = input.get();
+    Member[] members = new Member[countAndFlag & ~PURGE_FLAG];
     for (int site = 0; site < members.length; site++) {
       members[site] = Member.read(input);
     }
@@ -55,16 +61,24 @@ public record Membership(
       lostRanges[index] = LostRange.read(input);
     }
     return new Membership(
-        clusterId, List.of(members), insertTable, List.of(lostRanges), input.getLong());
+        clusterId,
+        List.of(members),
+        insertTable,
+        List.of(lostRanges),
+        input.getLong(),
+        (countAndFlag & PURGE_FLAG) == 0 ? PurgeState.NONE : PurgeState.read(input));
   }
 
   public void write(ByteSink output) {
-    output.putLong(clusterId).putByte(members.size());
+    output.putLong(clusterId).putByte(members.size() | (purge.hasStarted() ? PURGE_FLAG : 0));
     members.forEach(member -> member.write(output));
     insertTable.write(output);
     output.putInt(lostRanges.size());
     lostRanges.forEach(range -> range.write(output));
     output.putLong(leaseNanos);
+    if (purge.hasStarted()) {
+      purge.write(output);
+    }
   }
 
   public Member getMember(int site) {
@@ -127,7 +141,12 @@ public record Membership(
 
   /** C5: returns false if the losses of sites could raise a version into the next generation. */
   public boolean hasVersionsLeft() {
-    return getFirstVersion() <= MAX_FIRST_VERSION;
+    return getInsertVersion() <= MAX_FIRST_VERSION;
+  }
+
+  /** G1: returns the first version, raised above every purged one. */
+  public long getInsertVersion() {
+    return getFirstVersion() + purge.latest().versionOffset();
   }
 
   public Succession getSuccession() {
@@ -171,6 +190,7 @@ public record Membership(
     }
     return learnsClusterId(other)
         || insertTable.isBehind(other.insertTable)
+        || purge.isBehind(other.purge)
         || !lostRanges.containsAll(other.lostRanges);
   }
 
@@ -191,7 +211,8 @@ public record Membership(
         List.copyOf(merged),
         learnsClusterId(other) ? other.insertTable : insertTable.merge(other.insertTable),
         Stream.concat(lostRanges.stream(), other.lostRanges.stream()).distinct().toList(),
-        leaseNanos);
+        leaseNanos,
+        purge.merge(other.purge));
   }
 
   private boolean adoptsMember(Membership other, int site, int ownSite) {
@@ -205,23 +226,25 @@ public record Membership(
   }
 
   public Membership withClusterId(long newClusterId) {
-    return new Membership(newClusterId, members, insertTable, lostRanges, leaseNanos);
+    return new Membership(newClusterId, members, insertTable, lostRanges, leaseNanos, purge);
   }
 
   public Membership withMember(int site, Member member) {
     List<Member> changed = new ArrayList<>(members);
     changed.addAll(Collections.nCopies(Math.max(site + 1 - members.size(), 0), Member.UNKNOWN));
     changed.set(site, member);
-    return new Membership(clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos);
+    return new Membership(
+        clusterId, List.copyOf(changed), insertTable, lostRanges, leaseNanos, purge);
   }
 
   public Membership withInsertTable(InsertTable moved) {
-    return new Membership(clusterId, members, moved, lostRanges, leaseNanos);
+    return new Membership(clusterId, members, moved, lostRanges, leaseNanos, purge);
   }
 
   /** Replaces the parts that belong to no single member. */
   public Membership withSharedStateOf(Membership other) {
-    return new Membership(clusterId, members, other.insertTable, other.lostRanges, leaseNanos);
+    return new Membership(
+        clusterId, members, other.insertTable, other.lostRanges, leaseNanos, other.purge);
   }
 
   public Membership withLostRange(LostRange range) {
@@ -230,10 +253,29 @@ public record Membership(
         members,
         insertTable,
         Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
-        leaseNanos);
+        leaseNanos,
+        purge);
   }
 
   public Membership withLeaseNanos(long newLeaseNanos) {
-    return new Membership(clusterId, members, insertTable, lostRanges, newLeaseNanos);
+    return new Membership(clusterId, members, insertTable, lostRanges, newLeaseNanos, purge);
+  }
+
+  public Membership withPurge(PurgeState newPurge) {
+    return new Membership(clusterId, members, insertTable, lostRanges, leaseNanos, newPurge);
+  }
+
+  /**
+   * G8: logs the release of the replaced incarnation of {@code lostSite}, if it could have made one
+   * that no other site has seen. All other sites must be sealed.
+   */
+  public Membership releaseForLostSite(int lostSite) {
+    SiteSet survivors =
+        getActiveSites(SiteSet.EMPTY).without(lostSite).filter(site -> !getMember(site).isNew());
+    return purge.isRoundOpen()
+            && !purge.released().contains(lostSite)
+            && purge.prepared().containsAll(survivors)
+        ? withPurge(purge.withRelease(lostSite, getMember(lostSite).getBaseSequence()))
+        : this;
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.core.format;
 
 import io.lineal.protocol.Limits;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,7 @@ public record Progress(
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
 
   private static final int COPIED_FORMAT_VERSION = 4;
+  private static final int CURSOR_HISTORY_FORMAT_VERSION = 4;
 
   public static Progress createEmpty(int partition, SiteSet sites) {
     Membership membership = Membership.createInitial(partition, sites);
@@ -50,6 +52,16 @@ public record Progress(
         Formats.open(
             metadata, MIN_CHECKPOINT_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint");
     return read(input, /* hasCopied= */ metadata[0] >= COPIED_FORMAT_VERSION);
+  }
+
+  /** Returns a reader of the tombstone ages (G1) of a checkpoint, unless its format has none. */
+  public static Optional<ByteBuffer> openCursorHistory(byte[] metadata) {
+    if (metadata[0] < CURSOR_HISTORY_FORMAT_VERSION) {
+      return Optional.empty();
+    }
+    ByteBuffer input = Formats.open(metadata, CHECKPOINT_FORMAT_VERSION, "checkpoint");
+    var _ = read(input);
+    return Optional.of(input);
   }
 
   public static Progress read(ByteBuffer input) {

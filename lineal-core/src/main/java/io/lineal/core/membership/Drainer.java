@@ -120,10 +120,13 @@ final class Drainer {
           && !membership.getPending().insertTable().hasMaster(host.getSite());
     }
 
-    /** M3: a site that lacks a move would still forward that record's requests to this site. */
+    /**
+     * M3: a site that lacks a move, or a release (G3), would still forward requests to this site.
+     */
     private boolean hasAllMoves(RemoteSite site) {
       return site.hasApplied(host.getSite(), commitLog.getAppended().get(host.getSite()))
-          && !site.getMembership().insertTable().isBehind(membership.getPending().insertTable());
+          && !site.getMembership().insertTable().isBehind(membership.getPending().insertTable())
+          && !site.getMembership().purge().isBehind(membership.getPending().purge());
     }
 
     private List<Integer> listAwaitedSites() {

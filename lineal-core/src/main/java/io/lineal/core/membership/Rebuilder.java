@@ -142,6 +142,7 @@ final class Rebuilder {
    */
   private void awaitSeal() {
     if (exchange.listUninformedSites().isEmpty()) {
+      membership.update(pending -> pending.releaseForLostSite(host.getSite()));
       unmergedSites.addAll(sites);
       phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
       retryExpiryNanos =
@@ -235,7 +236,9 @@ final class Rebuilder {
                   .getSuccession()
                   .resolveMaster(RecordFormat.getMasterSite(record, 0))
               == site;
-      boolean needsReissue = isMastered || range.contains(origin, sequence);
+      boolean needsReissue =
+          (isMastered || range.contains(origin, sequence))
+              && !membership.getPending().purge().isReleased(record);
       hasReissuedRecords |= isReissued || needsReissue;
       if (needsReissue && !isReissued) {
         commitLog.addCopy(

@@ -29,6 +29,7 @@ public final class SiteLifecycle {
   private final SiteAddition addition;
   private final SiteRemoval removal;
   private final SiteTakeover takeover;
+  private final TombstonePurge purge;
   private @Nullable Rebuilder rebuilder;
 
   public SiteLifecycle(
@@ -51,6 +52,7 @@ public final class SiteLifecycle {
     this.removal = new SiteRemoval(replica, membership, replication.getSites());
     this.takeover =
         new SiteTakeover(replica, commitLog, lease, membership, replication, moveSubmitter);
+    this.purge = new TombstonePurge(replica, commitLog, membership, replication);
     membership.setChangeListener(replication::updateSites);
   }
 
@@ -110,6 +112,7 @@ public final class SiteLifecycle {
     takeover.tick();
     if (mayChangeInsertTable()) {
       insertMover.moveRecords();
+      purge.tick();
     }
     drainer.tick();
   }

@@ -142,6 +142,8 @@ final class StreamFinalizer {
     }
     addStatus(replication.createRecoveryStatus());
     sites.forEach(site -> addStatus(site.getStatus().recovery()));
+    fencedSites.stream()
+        .forEach(site -> membership.update(pending -> pending.releaseForLostSite(site)));
     unmergedSites.addAll(sites);
     phase = Phase.MERGING;
   }
@@ -204,7 +206,7 @@ final class StreamFinalizer {
           new TakeoverReissue(
               replica,
               commitLog,
-              initial,
+              initial.withPurge(membership.getPending().purge()),
               ranges,
               lacksImports,
               () -> isCurrent() && replication.hasCopyCapacity());

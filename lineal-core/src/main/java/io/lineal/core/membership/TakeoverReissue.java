@@ -76,7 +76,7 @@ final class TakeoverReissue {
   private void reissuePage(List<ScanPage.Entry> entries, Consumer<Boolean> onHandled) {
     for (ScanPage.Entry entry : entries) {
       byte[] reissued = reissueRecord(entry.record());
-      if (reissued != null) {
+      if (reissued != null && !membership.purge().isReleased(entry.record())) {
         commitLog.addCopy(Change.createCopy(entry.key(), reissued, List.of()));
       }
     }

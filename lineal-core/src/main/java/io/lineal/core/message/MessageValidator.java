@@ -8,8 +8,10 @@ import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SlotRange;
+import io.lineal.core.format.Sweep;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Limits;
@@ -144,6 +146,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
         change.getCopyVectors().forEach(this::checkVectors);
         continue;
       }
+      if (change.getKind() == Change.Kind.SWEEP) {
+        checkSweep(change.getSweep());
+        continue;
+      }
       checkRange("the length of a key", change.getKeyLength(), 1, Limits.MAX_KEY_BYTES);
       checkRange("the count of recent writes", change.getRecentWriteCount(), 0, length);
       checkSite(change.getAfterOrigin());
@@ -164,6 +170,11 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     if (RecordFormat.hasExpiry(bytes, offset) && (isDelta || length == RecordFormat.HEADER_BYTES)) {
       throw new IllegalArgumentException("a delta or a tombstone has an expiry time");
     }
+  }
+
+  private void checkSweep(Sweep sweep) {
+    checkVectors(sweep.round().horizon(), sweep.round().end());
+    checkPosition(sweep.from());
   }
 
   private void checkRecord(byte[] bytes, int offset, int length, boolean isDelta) {
@@ -189,6 +200,9 @@ public record MessageValidator(int ownSite, SlotRange slots) {
     }
     membership.members().forEach(member -> checkSite(member.takeover().successorSite()));
     membership.lostRanges().forEach(range -> checkSite(range.site()));
+    PurgeState purge = membership.purge();
+    checkVectors(purge.completed().horizon(), purge.completed().end(), purge.releaseSequences());
+    checkVectors(purge.latest().horizon(), purge.latest().end());
   }
 
   private void checkVectors(SequenceVector... vectors) {

@@ -29,6 +29,7 @@ public final class Applier {
   private final PartitionState state;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final KeyPrefetcher prefetcher;
+  private final Sweeper sweeper;
   private final List<Key> groupKeys = new ArrayList<>();
   private Consumer<Key> changeListener = _ -> {};
   private long submittedPosition;
@@ -41,6 +42,7 @@ public final class Applier {
     this.store = store;
     this.records = records;
     this.state = state;
+    this.sweeper = new Sweeper(store);
     this.prefetcher = new KeyPrefetcher(store, records, () -> batches.stream().map(Batch::changes));
     this.submittedPosition = state.getPosition();
   }
@@ -130,11 +132,15 @@ public final class Applier {
       state.applyCopyEnd(changes.next());
       return true;
     }
+    if (changes.peek().getKind() == Change.Kind.SWEEP) {
+      if (sweeper.applyStep(changes.peek())) {
+        changes.next();
+      }
+      return true;
+    }
     groupKeys.clear();
     ChangeReader ahead = changes.copy();
-    while (groupKeys.size() < GROUP_SIZE
-        && ahead.hasNext()
-        && ahead.peek().getKind() != Change.Kind.COPY_END) {
+    while (groupKeys.size() < GROUP_SIZE && ahead.hasNext() && ahead.peek().hasRecord()) {
       groupKeys.add(ahead.next().getKey());
     }
     store.prefetch(groupKeys);

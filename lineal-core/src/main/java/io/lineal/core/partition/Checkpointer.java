@@ -1,5 +1,6 @@
 package io.lineal.core.partition;
 
+import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
@@ -59,6 +60,7 @@ public final class Checkpointer {
     private final Progress progress = state.getProgress();
     private final long appliedBytes = state.getAppliedBytes();
     private final long copiedBytes = state.getCopiedBytes();
+    private final long sampleCount = state.getCursorHistory().getAddedSampleCount();
     private final long startNanos = host.getNanos();
     private final boolean wasRequested = requested;
     private boolean flushed;
@@ -162,7 +164,8 @@ public final class Checkpointer {
 
   private boolean hasChangesSince(Checkpoint checkpoint) {
     return state.getPosition() != checkpoint.progress.position()
-        || state.getAppliedBytes() != checkpoint.appliedBytes;
+        || state.getAppliedBytes() != checkpoint.appliedBytes
+        || state.getCursorHistory().getAddedSampleCount() != checkpoint.sampleCount;
   }
 
   private boolean areWritesStorable() {
@@ -207,7 +210,9 @@ public final class Checkpointer {
   }
 
   private void saveCheckpoint(Checkpoint checkpoint) {
-    StoredWrites.Encoder encoder = new StoredWrites.Encoder(checkpoint.progress.encodeCheckpoint());
+    ByteSink prefix = new ByteSink(0).put(checkpoint.progress.encodeCheckpoint());
+    state.getCursorHistory().write(prefix);
+    StoredWrites.Encoder encoder = new StoredWrites.Encoder(prefix.finish());
     if (!checkpoint.haveWritesExpired()) {
       state.getRecentWrites().store(encoder);
     }

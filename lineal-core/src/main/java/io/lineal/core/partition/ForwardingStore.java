@@ -136,4 +136,14 @@ public abstract class ForwardingStore implements RecordStore {
   public byte @Nullable [] getInitialMetadata() {
     return store.getInitialMetadata();
   }
+
+  @Override
+  public void remove(Key key) {
+    store.remove(key);
+  }
+
+  @Override
+  public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
+    return store.scanHeaders(from, maxKeyCount);
+  }
 }

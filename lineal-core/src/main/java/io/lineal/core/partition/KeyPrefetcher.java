@@ -82,7 +82,7 @@ final class KeyPrefetcher {
   }
 
   private void examineChange(Change change) {
-    if (change.getKind() == Change.Kind.COPY_END) {
+    if (!change.hasRecord()) {
       return;
     }
     examinedCount++;

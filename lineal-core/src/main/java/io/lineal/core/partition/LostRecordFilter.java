@@ -2,6 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.Sweep;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.core.spi.RecordStore;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * F8: hides the records of lost inserts. A replica that a rebuild did not merge from, such as a
  * standby, can hold a write that no other replica has. The rebuild overwrites it if it knows the
- * key, and a store never removes one.
+ * key.
  */
 final class LostRecordFilter extends ForwardingStore {
   private final byte[] header = new byte[RecordFormat.HEADER_BYTES];
@@ -70,6 +71,7 @@ final class LostRecordFilter extends ForwardingStore {
 
   private boolean isLost(byte[] record) {
     return lostMutations != null
+        && !Sweep.isMarker(record)
         && lostMutations.accepts(
             RecordFormat.getOrigin(record, 0), RecordFormat.getSequence(record, 0));
   }
@@ -88,6 +90,13 @@ final class LostRecordFilter extends ForwardingStore {
       MutationFilter filter,
       Consumer<ScanPage> onPage) {
     store.scan(from, minAddress, maxBytes, excludeLost(filter), onPage);
+  }
+
+  @Override
+  public ScanPage scanHeaders(ScanPosition from, int maxKeyCount) {
+    ScanPage page = store.scanHeaders(from, maxKeyCount);
+    return new ScanPage(
+        page.entries().stream().filter(entry -> !isLost(entry.record())).toList(), page.next());
   }
 
   private MutationFilter excludeLost(MutationFilter filter) {

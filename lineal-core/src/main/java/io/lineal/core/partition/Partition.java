@@ -29,10 +29,11 @@ public record Partition(
     PartitionState state = new PartitionState(host, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
+      Progress.openCursorHistory(metadata).ifPresent(state.getCursorHistory()::restore);
     }
     return new Partition(
         host,
-        new DamagedRecordFilter(store, repairer),
+        new PurgedRecordFilter(new DamagedRecordFilter(store, repairer), state),
         records,
         state,
         new Applier(host.scheduler(), store, records, state),

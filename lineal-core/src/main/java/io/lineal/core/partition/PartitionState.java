@@ -5,6 +5,8 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeRound;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
@@ -26,6 +28,7 @@ public final class PartitionState {
   private final RecentWrites recentWrites;
   private final WriteExpiry writeExpiry;
   private final FenceTimer fenceTimer;
+  private final CursorHistory cursorHistory;
   private final HotKeyLimiter hotKeyLimiter;
   private final History history;
   private final SequenceVector cursor;
@@ -50,6 +53,7 @@ public final class PartitionState {
     this.recentWrites = new RecentWrites(host::getNanos);
     this.writeExpiry = new WriteExpiry(host);
     this.fenceTimer = new FenceTimer(host);
+    this.cursorHistory = new CursorHistory(host);
     this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
     this.history = new History(host.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
@@ -77,6 +81,29 @@ public final class PartitionState {
     return progress.membership();
   }
 
+  public PurgeState getPurge() {
+    return getMembership().purge();
+  }
+
+  /** G3: returns true if the key of {@code header} counts as absent at this replica. */
+  public boolean isPurged(byte[] header) {
+    return getPurge().isPurged(header, progress.cursor());
+  }
+
+  /**
+   * G7: returns the highest version of {@code key} that the record at {@code handle} is known to
+   * include. A key that is absent after a purge includes the versions that it had before.
+   */
+  public long findCoveredVersion(Key key, long handle) {
+    if (!Records.isAbsent(handle) || !getPurge().hasStarted()) {
+      return records.getVersion(handle);
+    }
+    PurgeRound round = getPurge().completed();
+    return Math.max(
+        records.findStoredVersion(key),
+        progress.cursor().covers(round.end()) ? round.versionFloor() : 0);
+  }
+
   /** F8: returns false while the site may answer no request. */
   public boolean isServing() {
     return serving;
@@ -96,6 +123,7 @@ public final class PartitionState {
   public boolean isMaster(Key key, byte[] header) {
     return serving
         && masteredSites.contains(RecordFormat.getMasterSite(header, 0))
+        && !getPurge().isReleased(header)
         && (getMembership().lostRanges().isEmpty() || !isLostByEarlierTakeover(header))
         && (RecordFormat.getVersion(header, 0) > 0
             || progress.cursor().covers(getMembership().insertTable().findRecord(key).after()));
@@ -169,6 +197,10 @@ public final class PartitionState {
     return fenceTimer;
   }
 
+  public CursorHistory getCursorHistory() {
+    return cursorHistory;
+  }
+
   public HotKeyLimiter getHotKeyLimiter() {
     return hotKeyLimiter;
   }
@@ -194,6 +226,9 @@ public final class PartitionState {
     if (!inSequence && change.getKind() == Change.Kind.DELTA) {
       return false; // A duplicate, or beyond a missing payload; the stream delivers it again.
     }
+    if (!inSequence && isPurgedCopy(change, handle)) {
+      return false;
+    }
     long currentVersion = records.getVersion(handle);
     if (inSequence) {
       checkVersion(change, key, currentVersion);
@@ -218,11 +253,19 @@ public final class PartitionState {
     long gain = change.getVersion() - records.getVersion(handle);
     rememberWrites(change, key);
     if ((gain < 1 && !isReissue(change, handle))
+        || isPurgedCopy(change, handle)
         || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
       return false;
     }
     records.apply(key, handle, change);
     return true;
+  }
+
+  /** G5: returns true for a delayed copy of a record whose tombstone this replica has removed. */
+  private boolean isPurgedCopy(Change change, long handle) {
+    return Records.isAbsent(handle)
+        && !getPurge().needsSweep(cursor)
+        && getPurge().completed().horizon().covers(change.getOrigin(), change.getSequence());
   }
 
   /** F8: returns true if {@code change} is the stored version with a later sequence. */
@@ -260,12 +303,12 @@ public final class PartitionState {
   }
 
   /**
-   * F8, K7: after the loss of a site, an insert or an inherited record skips whole steps. A
-   * successor's incomplete replica may also lack the version that it has inherited.
+   * G1, K7: an insert has any version, and an inherited record skips whole steps. A successor's
+   * incomplete replica may also lack the version that it has inherited.
    */
   private boolean maySkipVersions(Change mutation, long currentVersion) {
     return mutation.getKind() == Change.Kind.IMAGE
-        && (mutation.getVersion() % Membership.VERSION_STEP == 1
+        && (mutation.getAfterSequence() == 0
             || (mutation.getVersion() - currentVersion) % Membership.VERSION_STEP == 1
             || (!getMembership().lostRanges().isEmpty()
                 && !cursor.covers(mutation.getAfterOrigin(), mutation.getAfterSequence())));

@@ -3,6 +3,7 @@ package io.lineal.core.partition;
 import static io.lineal.protocol.RecordFormat.HEADER_BYTES;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Sweep;
 import io.lineal.core.message.Message.RepairReply;
 import io.lineal.core.message.Message.RepairRequest;
 import io.lineal.core.spi.RecordStore;
@@ -64,7 +65,7 @@ public final class RecordRepairer {
         key,
         () -> {
           long handle = store.find(key);
-          if (handle >= 0 && !isStandIn(handle)) {
+          if (handle >= 0 && !isStandIn(handle) && !Sweep.isMarker(readHeader(handle))) {
             byte[] record = new byte[store.getLength(handle)];
             store.read(handle, 0, record, 0, record.length);
             host.send(node, new RepairReply(key, record));

@@ -115,6 +115,12 @@ public final class Records {
     return RecordFormat.getVersion(peekHeader(handle), 0);
   }
 
+  /** Returns the version of a cached record, even of a purged tombstone, or else 0. */
+  long findStoredVersion(Key key) {
+    long handle = store.find(key);
+    return handle < 0 ? 0 : getVersion(handle);
+  }
+
   public int getLength(long handle) {
     return isAbsent(handle) ? HEADER_BYTES : store.getLength(handle);
   }

@@ -14,7 +14,8 @@ import java.util.Objects;
 
 /**
  * The recent writes in a checkpoint, by key hash. Each process seeds that hash anew, so the seed is
- * stored too. They follow the checkpoint's progress, and are read from the end:
+ * stored too. They follow the checkpoint's progress and {@link CursorHistory}, and are read from
+ * the end:
  *
  * <pre>
  * per write  i64 key hash, i64 write ID, i64 version, i64 result (u16 before version 4), u16 remaining ms

@@ -113,7 +113,7 @@ final class Importer {
    */
   void importChanges() {
     copier.cancelCopyIfDisallowed();
-    boolean imported = mayImport();
+    boolean imported = mayImport() && !copier.isSweeping();
     while (imported && commitLog.hasImportCapacity()) {
       imported = false;
       for (InboundStream stream : streams) {
@@ -135,7 +135,7 @@ final class Importer {
     boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(TURN_BYTES);
     commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
-      imported |= stream.importMutations(TURN_BYTES);
+      imported |= !copier.isSweeping() && stream.importMutations(TURN_BYTES);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {

@@ -10,6 +10,7 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
+import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.SiteStatus;
@@ -164,6 +165,18 @@ public final class Replication {
         progress.required(),
         progress.copied(),
         lastCommitMillis);
+  }
+
+  /** G2: returns true if this leader and its live standbys have checkpointed {@code sequences}. */
+  public boolean isCheckpointed(SequenceVector sequences) {
+    return replica.getCheckpoint().cursor().covers(sequences)
+        && standbys.getFeeds().stream()
+            .filter(StandbyFeed::isLive)
+            .allMatch(
+                feed ->
+                    SiteSet.select(
+                            origin -> feed.getCheckpointedSequence(origin) < sequences.get(origin))
+                        .isEmpty());
   }
 
   public MembershipView getMembership() {

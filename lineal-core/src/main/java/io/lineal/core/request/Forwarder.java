@@ -235,7 +235,10 @@ final class Forwarder {
 
   /** Ends {@code call} with a failure or, for a {@code LATEST} read, with this site's record. */
   private void answerCall(Call call, ForwardReply reply) {
-    if (reply.status() == Status.OK && !isRelay(call)) {
+    // G7: this site may still have a record of a key that its master has purged.
+    if (reply.status() == Status.OK
+        && !isRelay(call)
+        && RecordFormat.getVersion(reply.record(), 0) > 0) {
       call.confirmByRemoteMaster(RecordFormat.getVersion(reply.record(), 0));
       calls.route(call);
     } else {

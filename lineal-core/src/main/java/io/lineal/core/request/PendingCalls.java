@@ -239,7 +239,7 @@ final class PendingCalls {
         || call.unresolvedAttempts == 0
         || (status == Status.CONDITION_FAILED
             && call.request instanceof WriteRequest write
-            && write.isObsoleteAt(RecordFormat.getVersion(record, 0)));
+            && write.isObsoleteAt(record));
   }
 
   private boolean finishCall(Call call) {

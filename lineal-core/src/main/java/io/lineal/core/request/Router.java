@@ -179,6 +179,11 @@ public final class Router {
       loadRecord(call);
       return;
     }
+    if (Records.isAbsent(handle)
+        && call.routeVersion > 0
+        && call.routeVersion <= replica.state().findCoveredVersion(call.getKey(), handle)) {
+      call.routeVersion = Long.MIN_VALUE; // G7: the insert record routes a purged key.
+    }
     switch (call.request) {
       case ReadRequest read -> routeRead(call, read, handle);
       case WriteRequest write -> routeWrite(call, write, handle);
@@ -204,10 +209,17 @@ public final class Router {
     long handle =
         records.findOutline(
             write.key(), isUpdate ? RecordFormat.HEADER_BYTES + write.fields().length : 0);
-    // K7: the first write to an inherited record is logged in full.
-    return Records.isOutline(handle) && isInherited(records.peekHeader(handle))
+    return Records.isOutline(handle) && needsLoad(records.peekHeader(handle))
         ? RecordReader.NOT_CACHED
         : handle;
+  }
+
+  /**
+   * Only a cached tombstone is hidden once it is purged (G3). The first write to an inherited
+   * record is logged in full (K7).
+   */
+  private boolean needsLoad(byte[] header) {
+    return replica.state().isPurged(header) || isInherited(header);
   }
 
   /** The disk read for a write that is then refused would slow the replicas further. */
@@ -222,7 +234,8 @@ public final class Router {
   }
 
   private void routeRead(Call call, ReadRequest read, long handle) {
-    boolean hasVersion = records.getVersion(handle) >= read.minVersion();
+    boolean hasVersion =
+        replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion();
     if (call.getProgress() == Confirmation.BY_REMOTE_MASTER
         && call.isConfirmedBelow(records.getVersion(handle))
         && records.isExpired(handle)) {
@@ -293,9 +306,9 @@ public final class Router {
     if (read.minVersion() == 0 && replica.state().isServingAllKeys()) {
       return true;
     }
-    byte[] header = records.peekHeader(handle);
-    return RecordFormat.getVersion(header, 0) >= read.minVersion()
-        && (replica.state().isServingAllKeys() || replica.state().isMaster(read.key(), header));
+    return replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion()
+        && (replica.state().isServingAllKeys()
+            || replica.state().isMaster(read.key(), records.peekHeader(handle)));
   }
 
   /** Renews the lease before it expires, so that steady reads never wait for a commit. */
@@ -327,7 +340,8 @@ public final class Router {
       if (routeToMaster(call, handle)) {
         sequencer.handleWrite(call, write, handle);
       }
-    } else if (records.getVersion(handle) >= RecordFormat.getVersion(acknowledgement.record(), 0)) {
+    } else if (replica.state().findCoveredVersion(write.key(), handle)
+        >= RecordFormat.getVersion(acknowledgement.record(), 0)) {
       calls.acknowledge(call, acknowledgement.affectedCount(), acknowledgement.record());
     } else {
       calls.watchKey(call);

@@ -204,6 +204,13 @@ final class Sequencer {
     if (Records.isAbsent(handle)) {
       return isInsertRecordMoving(key);
     }
+    if (replication
+        .getMembership()
+        .getPending()
+        .purge()
+        .isReleased(replica.records().peekHeader(handle))) {
+      return true; // G3: the release has not committed yet.
+    }
     // K9: an inherited record returns to its site when the rebuild of that site is logged.
     Membership membership = replication.getMembership().getPending();
     return !membership.lostRanges().isEmpty()
@@ -319,7 +326,7 @@ final class Sequencer {
   private long computeNextVersion(byte[] previous) {
     Membership membership = replication.getMembership().getPending();
     if (isInsert(previous)) {
-      return host.settings().versionBase() + membership.getFirstVersion();
+      return host.settings().versionBase() + membership.getInsertVersion();
     }
     int namedSite = RecordFormat.getMasterSite(previous, 0);
     long increase =

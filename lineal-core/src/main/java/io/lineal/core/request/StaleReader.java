@@ -21,7 +21,7 @@ public final class StaleReader {
   public void handleRead(ReadRequest read, Responder responder) {
     long handle = replica.findRecord(read.key());
     if (handle != RecordReader.NOT_CACHED) {
-      if (replica.records().getVersion(handle) >= read.minVersion()) {
+      if (replica.state().findCoveredVersion(read.key(), handle) >= read.minVersion()) {
         replica.records().respondHidingExpired(handle, read.requestId(), responder);
       } else {
         responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);

@@ -6,6 +6,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
@@ -281,7 +282,7 @@ final class Follower {
       ByteSink selected = new ByteSink(0);
       for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
         Change change = changes.next();
-        if (change.getKind() != Change.Kind.COPY_END && change.getKey().getSlot() <= reachedSlot) {
+        if (change.hasRecord() && change.getKey().getSlot() <= reachedSlot) {
           change.write(selected);
         }
       }
@@ -329,6 +330,16 @@ final class Follower {
 
     @Override
     public void consume(byte[] copies, int reachedSlot, Runnable onConsumed) {
+      PurgeRound round = new ChangeReader(copies, 0).findSweepRound();
+      if (round.number() > target.membership().purge().completed().number()
+          || !target.cursor().covers(round.end())) {
+        // G6: the entries after the target could need a record that the page omits.
+        context.copyReceiver().cancel();
+        uncommitted.clear();
+        copy = null;
+        lacksImports = true;
+        return;
+      }
       hasConsumedPage = true;
       applier.submitAhead(
           new ChangeReader(copies, 0),

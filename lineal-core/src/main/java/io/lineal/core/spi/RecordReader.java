@@ -60,6 +60,12 @@ public interface RecordReader {
    */
   void scanFiles(FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage);
 
+  /**
+   * Returns the headers of the next keys in key order, {@code maxKeyCount} at most, without a disk
+   * read. A stand-in has the header of the damaged record, if that is known.
+   */
+  ScanPage scanHeaders(ScanPosition from, int maxKeyCount);
+
   /** Selects records by the mutation that produced them. It may be called on any thread. */
   @FunctionalInterface
   interface MutationFilter {

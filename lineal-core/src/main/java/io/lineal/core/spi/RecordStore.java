@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of one partition replica: a bounded write-back cache over durable storage.
  *
- * <p>Values are {@link io.lineal.protocol.RecordFormat} encodings. Keys are never removed, because
- * a delete leaves a tombstone. There is no write-ahead log (C4): after a crash each key has, whole,
- * some value that it held at or after the start of the last completed {@link #flush}.
+ * <p>Values are {@link io.lineal.protocol.RecordFormat} encodings. There is no write-ahead log
+ * (C4): after a crash each key has, whole, some value that it held at or after the start of the
+ * last completed {@link #flush}.
  *
  * <p>A store never returns a damaged or rolled-back value. For a record that it cannot read, it
  * returns a {@linkplain io.lineal.protocol.RecordFormat#createDamaged stand-in}.
@@ -29,8 +29,14 @@ public interface RecordStore extends RecordReader {
    */
   void patch(long handle, int offset, byte[] source, int sourceOffset, int length);
 
-  /** Stores a value. {@link #find} or {@link #peekUncached} must have known {@code key}. */
+  /**
+   * Stores a value. {@link #find}, {@link #peekUncached} or {@link #scanHeaders} must have known
+   * {@code key}.
+   */
   void put(Key key, byte[] source, int sourceOffset, int length);
+
+  /** Makes {@code key} absent. Like {@link #put}, it invalidates handles. */
+  void remove(Key key);
 
   /**
    * Returns true if a key that is {@link #NOT_CACHED} can be changed without a {@link #load}, and

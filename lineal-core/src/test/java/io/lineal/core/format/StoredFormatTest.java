@@ -148,7 +148,8 @@ class StoredFormatTest {
                 TakeoverState.NONE)),
         new InsertTable(List.of(InsertRecord.createDefault(5, 1, createVector()))),
         List.of(new LostRange(0, 7, 1L << 48, 1000, LostRange.Kind.REBUILD)),
-        2000);
+        2000,
+        PurgeState.NONE);
   }
 
   private static SequenceVector createVector() {

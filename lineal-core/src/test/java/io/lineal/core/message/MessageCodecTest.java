@@ -9,6 +9,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
@@ -224,7 +225,8 @@ class MessageCodecTest {
                         drawElement(LostRange.Kind.values())))
             .limit(random.nextInt(3))
             .toList(),
-        drawLong());
+        drawLong(),
+        PurgeState.NONE);
   }
 
   private SiteSet drawSiteSet() {

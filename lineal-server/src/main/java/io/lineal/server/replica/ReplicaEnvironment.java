@@ -22,6 +22,7 @@ import io.lineal.store.StoreEngine;
 import io.lineal.store.disk.DiskReader;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -92,6 +93,8 @@ public record ReplicaEnvironment(
         settings.retentionBytes() / config.partitionCount(),
         settings.maxLogBytes() / config.partitionCount(),
         settings.feedRetention(),
+        // G9: a purge refuses older feed positions.
+        Collections.max(List.of(settings.tombstoneRetention(), settings.feedRetention())),
         Generations.getVersionBase(settings.generation()),
         queue.getQueueId().getLeastSignificantBits() | 1);
   }

@@ -134,9 +134,14 @@ final class EntryCodec {
   /** Returns what the summary says of an intact entry, without a location. */
   IndexEntry describeEntry(byte[] bytes, int offset) {
     int recordLength = getRecordLength(bytes, offset);
+    boolean isTombstone =
+        recordLength == RecordFormat.HEADER_BYTES && !isMarkedDamaged(bytes, offset);
     return recordLength == 0
         ? IndexEntry.describeRemoval(Bytes.getLong(bytes, getBodyOffset(bytes, offset)))
-        : IndexEntry.describeRecord(decodeRecord(bytes, offset), recordLength, FieldNames.UNKNOWN);
+        : IndexEntry.describeRecord(
+            decodeRecord(bytes, offset),
+            recordLength,
+            isTombstone ? FieldNames.NO_FIELDS : FieldNames.UNKNOWN);
   }
 
   long decodeExpiryMillis(byte[] bytes, int offset) {

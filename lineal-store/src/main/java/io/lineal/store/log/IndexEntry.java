@@ -74,6 +74,11 @@ public record IndexEntry(
     return getOrigin() ^ getSiteBits(2);
   }
 
+  /** Returns true if the stored record is a stand-in, which has the length of a tombstone. */
+  public boolean isStandIn() {
+    return recordLength == RecordFormat.HEADER_BYTES && fieldMask == FieldNames.UNKNOWN;
+  }
+
   boolean isWritten() {
     return length > 0;
   }

@@ -1,0 +1,224 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.format.PurgeState;
+import io.lineal.core.format.SiteSet;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.Operation;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
+import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** G1 to G9. Site 0 coordinates, and site 1 masters {@link #KEY}. Imports are by reference. */
+class PurgeScenarioTest extends ScriptedScenario {
+  private static final long RETENTION = 600 * SECOND;
+  private static final long DELETE_VERSION = 3;
+
+  PurgeScenarioTest() {
+    super(
+        new Configuration(
+                List.of(2, 2, 2),
+                /* importsByValue= */ false,
+                /* suspicionTimeout= */ Duration.ofMillis(250),
+                /* leaseDuration= */ Duration.ofMillis(150),
+                /* historyBytes= */ 500,
+                /* memoryBytes= */ 1L << 30,
+                /* retentionBytes= */ 500,
+                /* maxLogBytes= */ 1 << 30,
+                FaultRates.NONE)
+            .withTombstoneRetention(Duration.ofNanos(RETENTION)));
+    liveness.checkSitesServing();
+    awaitVersion(update(1, KEY, "name"));
+    awaitVersion(update(1, KEY, "email"));
+    liveness.checkConvergence();
+  }
+
+  @Test
+  void keyThatIsCreatedAgainContinuesAboveItsOldVersions() {
+    purgeKey();
+
+    assertThat(awaitVersion(update(2, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+    assertThat(cluster.timelines.getMasterSite(KEY)).isEqualTo(2);
+    assertThat(writeIfVersion(1, 2).status()).isEqualTo(Status.CONDITION_FAILED);
+  }
+
+  @Test
+  void conditionSeesVersionZero() {
+    purgeKey();
+
+    Reply failure = writeIfVersion(2, DELETE_VERSION);
+
+    assertThat(failure.status()).isEqualTo(Status.CONDITION_FAILED);
+    assertThat(failure.getVersion()).isZero();
+    assertThat(writeIfVersion(2, 0).getVersion()).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(ReadLevel.class)
+  void sessionThatSawTheTombstoneReadsAnAbsentKey(ReadLevel level) {
+    purgeKey();
+
+    assertThat(awaitVersion(readWithMinVersion(level, DELETE_VERSION))).isZero();
+    assertThat(awaitReply(readWithMinVersion(level, DELETE_VERSION + 1)).status())
+        .isEqualTo(Status.VERSION_NOT_FOUND);
+  }
+
+  @Test
+  void siteThatWasCutOffKeepsTheTombstoneForTheWholeRetention() {
+    Runnable heal = cluster.network.isolateSite(2);
+    deleteKey(KEY);
+    environment.loop.runFor(2 * RETENTION);
+    assertThat(getPurge(0).hasStarted()).isFalse();
+
+    heal.run();
+    liveness.checkConvergence();
+    environment.loop.runFor(RETENTION - 60 * SECOND);
+    assertThat(cluster.nodes).allMatch(node -> node.getDisk().getValue(KEY) != null);
+
+    liveness.checkTombstonesRemoved();
+  }
+
+  @Test
+  void takeoverUnblocksThePurgeAndTheRejoinBringsNothingBack() {
+    cluster.getNodes(0).forEach(Node::crash);
+    deleteKey(KEY);
+    environment.loop.runFor(2 * RETENTION);
+    assertThat(getPurge(1).hasStarted()).isFalse();
+
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(2, SiteSet.EMPTY.with(0));
+    waitForPurge(() -> cluster.selectLeader(2).getDisk().getValue(KEY) == null);
+    withdraw.run();
+    destroySiteZero();
+    cluster.takeoverOperator.rejoinSite(0);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(0, KEY))).isZero();
+    assertThat(awaitVersion(update(0, KEY, "name"))).isGreaterThan(DELETE_VERSION);
+  }
+
+  @Test
+  void standbyWithADiskFromBeforeTheDeleteSweepsTheRecord() {
+    Node node = cluster.getNodes(2).getLast();
+    waitForPurge(() -> node.getCheckpoint().cursor().get(1) > 0);
+    SimulatedDisk oldDisk = node.getDisk().createCrashImage(environment);
+    purgeKey();
+
+    node.crash();
+    node.replaceDisk(oldDisk);
+    node.start();
+    liveness.checkConvergence();
+
+    assertThat(environment.getCoverage()).containsKey(Coverage.RECORD_SWEPT);
+    liveness.checkTombstonesRemoved();
+  }
+
+  @Test
+  void addedSiteCreatesThePurgedKeyAboveItsOldVersions() {
+    purgeKey();
+
+    int site = cluster.siteChanger.addSite(2);
+    liveness.checkSitesServing();
+    cluster.prefixOperator.setHomeSite("us", site);
+    liveness.checkPrefixesAtHome();
+
+    assertThat(awaitVersion(update(site, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  @Test
+  void stepOfAllWallClocksAgesNoTombstone() {
+    deleteKey(KEY);
+    environment.loop.runFor(RETENTION / 4);
+
+    cluster.nodes.forEach(node -> node.getProcess().stepWallClock(Duration.ofDays(365).toMillis()));
+    environment.loop.runFor(RETENTION / 2);
+
+    assertThat(getPurge(0).hasStarted()).isFalse();
+    liveness.checkTombstonesRemoved();
+  }
+
+  @Test
+  void restartsWithinTheRetentionDoNotPreventThePurge() {
+    deleteKey(KEY);
+
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      environment.loop.runFor(RETENTION * 3 / 4);
+      cluster.nodes.forEach(Node::crash);
+      cluster.nodes.forEach(Node::start);
+    }
+
+    assertThat(cluster.nodes).allMatch(node -> node.getDisk().getValue(KEY) == null);
+  }
+
+  @Test
+  void tombstoneThatTheCoordinatorCannotReadStaysAboveTheFloor() {
+    awaitVersion(update(1, OTHER_KEY, "name"));
+    deleteKey(OTHER_KEY);
+    deleteKey(KEY);
+    liveness.checkConvergence();
+    environment.loop.runFor(RETENTION / 2);
+    byte[] header = cluster.selectLeader(0).getDisk().getIndexedHeader(KEY);
+    byte[] standIn =
+        RecordFormat.createDamaged(DELETE_VERSION, 1, RecordFormat.getSequence(header, 0));
+    cluster.getNodes(0).forEach(node -> node.getDisk().putValue(KEY, standIn));
+
+    waitForPurge(() -> getPurge(1).completed().number() > 0);
+
+    assertThat(getPurge(1).completed().versionFloor()).isEqualTo(DELETE_VERSION - 1);
+    assertThat(awaitVersion(update(1, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  private void purgeKey() {
+    assertThat(deleteKey(KEY)).isEqualTo(DELETE_VERSION);
+    liveness.checkTombstonesRemoved();
+  }
+
+  private long deleteKey(Key key) {
+    return awaitVersion(write(1, key, Operation.DELETE, Bytes.EMPTY, /* masterSite= */ 1));
+  }
+
+  private Reply writeIfVersion(int site, long version) {
+    WriteRequest request =
+        new WriteRequest(
+            0,
+            KEY,
+            environment.loop.getNanos() + TIMEOUT,
+            environment.random.nextLong(),
+            Operation.UPDATE,
+            encodeField("name"),
+            /* condition= */ version,
+            /* siteCount= */ 1,
+            WriteRequest.AUTOMATIC_MASTER);
+    return awaitReply(client.write(site, cluster.timelines.registerWrite(request)));
+  }
+
+  private Client.Call readWithMinVersion(ReadLevel level, long minVersion) {
+    long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
+    return client.read(2, new ReadRequest(0, KEY, deadlineNanos, level, minVersion));
+  }
+
+  private Reply awaitReply(Client.Call call) {
+    waitUntil(call::isDone);
+    return requireNonNull(call.getFinalReply(), "the call timed out");
+  }
+
+  private PurgeState getPurge(int site) {
+    return cluster.timelines.getMembership(site).purge();
+  }
+
+  private void waitForPurge(BooleanSupplier condition) {
+    assertThat(environment.loop.runUntil(condition, 3 * RETENTION)).isTrue();
+  }
+}
