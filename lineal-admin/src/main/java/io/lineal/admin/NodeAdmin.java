@@ -10,6 +10,16 @@ import io.lineal.config.QueueNodeConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.MembershipCommand;
+import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.ListNodes;
+import io.lineal.protocol.admin.MembershipCommand.RegisterSite;
+import io.lineal.protocol.admin.MembershipCommand.RemoveQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.RemoveStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.server.QueueAddresses;
 import io.lineal.status.MembershipReport;
 import java.io.IOException;
@@ -21,7 +31,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +43,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
   public MembershipReport listNodes() throws IOException {
-    return runCommand("list-nodes");
+    return runCommand(new ListNodes());
   }
 
   /** Makes {@code node} a member, or ends its drain. */
@@ -42,29 +51,32 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
     return switch (node) {
       case StorageNodeConfig storage ->
           runCommand(
-              "add-storage-node",
-              storage.id(),
-              storage.name(),
-              storage.host(),
-              storage.nativePort(),
-              storage.httpPort(),
-              storage.respPort(),
-              storage.respPortCount(),
-              storage.dataDirectory());
+              new AddStorageNode(
+                  storage.id(),
+                  storage.name(),
+                  storage.host(),
+                  storage.nativePort(),
+                  storage.httpPort(),
+                  storage.respPort(),
+                  storage.respPortCount(),
+                  storage.dataDirectory().toString()));
       case QueueNodeConfig queue ->
           runCommand(
-              "add-queue-node",
-              queue.host(),
-              queue.bookiePort(),
-              queue.zookeeperPort(),
-              queue.quorumPort(),
-              queue.electionPort(),
-              queue.repairPort());
+              new AddQueueNode(
+                  queue.host(),
+                  queue.bookiePort(),
+                  queue.zookeeperPort(),
+                  queue.quorumPort(),
+                  queue.electionPort(),
+                  queue.repairPort()));
     };
   }
 
   public MembershipReport drainNode(NodeConfig node) throws IOException {
-    return runCommand("drain-" + getRoleName(node) + "-node", getMemberName(node));
+    return runCommand(
+        node instanceof QueueNodeConfig
+            ? new DrainQueueNode(getMemberName(node))
+            : new DrainStorageNode(node.name()));
   }
 
   /** Drains those of {@code nodes} that are members, waits for that, and removes them. */
@@ -78,7 +90,11 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
     }
     var _ = waitUntilSettled(members, timeout);
     for (NodeConfig node : members) {
-      var _ = runCommand("remove-" + getRoleName(node) + "-node", getMemberName(node));
+      var _ =
+          runCommand(
+              node instanceof QueueNodeConfig
+                  ? new RemoveQueueNode(getMemberName(node))
+                  : new RemoveStorageNode(node.name()));
     }
     return listNodes();
   }
@@ -109,12 +125,12 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
 
   /** Lets this site learn the nodes of {@code site}. */
   void registerSite(SiteConfig site) throws IOException {
-    var _ = runCommand("register-site", site.id(), site.name());
+    var _ = runCommand(new RegisterSite(site.id(), site.name()));
   }
 
   /** Makes this site forget the name and the nodes of {@code site}, which must have left. */
   void unregisterSite(SiteConfig site) throws IOException {
-    var _ = runCommand("unregister-site", site.id());
+    var _ = runCommand(new UnregisterSite(site.id()));
   }
 
   /** Returns the name by which a {@link MembershipReport} knows {@code node}. */
@@ -124,12 +140,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
         : node.name();
   }
 
-  private static String getRoleName(NodeConfig node) {
-    return node instanceof QueueNodeConfig ? "queue" : "storage";
-  }
-
-  private MembershipReport runCommand(Object... words) throws IOException {
-    List<String> command = Stream.of(words).map(String::valueOf).toList();
+  private MembershipReport runCommand(MembershipCommand command) throws IOException {
     AtomicInteger attemptCount = new AtomicInteger();
     AtomicReference<@Nullable String> reply = new AtomicReference<>();
     Polling.Condition isAnswered =
@@ -142,7 +153,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
           String.format(
               Locale.ROOT,
               "%s got no answer in %d s; it needs a storage node and a majority of ZooKeeper's voters",
-              words[0],
+              command.toWords().getFirst(),
               COMMAND_TIMEOUT.toSeconds()));
     }
     return Json.parse(
@@ -150,7 +161,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
   }
 
   /** Asks the leaders in turn, because they are up and are members. */
-  private @Nullable String tryCommand(List<String> command, int attempt) {
+  private @Nullable String tryCommand(MembershipCommand command, int attempt) {
     Admin admin = client.getAdmin();
     int leader = admin.getLeader(attempt % admin.getPartitionCount());
     try {

@@ -7,6 +7,9 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
+import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,7 +60,7 @@ public final class PrefixAdmin {
     long otherCount = listPrefixes().stream().filter(other -> !other.prefix.equals(prefix)).count();
     Limits.checkRange("the number of prefixes", otherCount + 1, 1, Limits.MAX_PREFIX_COUNT);
     repeatCommand(
-        List.of("set-prefix", prefix, siteName),
+        new SetPrefix(prefix, siteName),
         leader ->
             findPrefix(leader, prefix)
                 .filter(status -> status.homeSite() == site && !status.moving())
@@ -67,7 +70,7 @@ public final class PrefixAdmin {
   /** Returns once no partition has {@code prefix}. The result is false if none had it. */
   public boolean removePrefix(String prefix) throws IOException {
     boolean existed = listPrefixes().stream().anyMatch(report -> report.prefix.equals(prefix));
-    repeatCommand(List.of("remove-prefix", prefix), leader -> findPrefix(leader, prefix).isEmpty());
+    repeatCommand(new RemovePrefix(prefix), leader -> findPrefix(leader, prefix).isEmpty());
     return existed;
   }
 
@@ -110,9 +113,9 @@ public final class PrefixAdmin {
         .toList();
   }
 
-  private void repeatCommand(List<String> words, Predicate<ReplicaStatus> isDone)
+  private void repeatCommand(ReplicaCommand command, Predicate<ReplicaStatus> isDone)
       throws IOException {
-    if (!Polling.waitUntil(timeout, () -> advanceCommand(words, isDone))) {
+    if (!Polling.waitUntil(timeout, () -> advanceCommand(command, isDone))) {
       throw new IOException(
           String.format(
               Locale.ROOT,
@@ -121,10 +124,10 @@ public final class PrefixAdmin {
     }
   }
 
-  private boolean advanceCommand(List<String> words, Predicate<ReplicaStatus> isDone)
+  private boolean advanceCommand(ReplicaCommand command, Predicate<ReplicaStatus> isDone)
       throws IOException {
     // Sent first, so that a caller without the admin right is refused even if nothing must change.
-    nodes.sendCommand(words);
+    nodes.sendCommand(command);
     return tryFetchLeaders() && leaders.stream().allMatch(isDone);
   }
 

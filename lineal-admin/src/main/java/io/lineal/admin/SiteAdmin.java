@@ -7,6 +7,10 @@ import io.lineal.client.LinealClient;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
+import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
+import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,12 +50,12 @@ public final class SiteAdmin {
   /** Returns once the site masters nothing, and every other site knows the new masters. */
   public SiteReport drainSite() throws IOException {
     requireOtherSite();
-    return runOrder("drain-site", State.SERVING::equals, State.DRAINED::equals);
+    return runOrder(new DrainSite(), State.SERVING::equals, State.DRAINED::equals);
   }
 
   public SiteReport undrainSite() throws IOException {
     return runOrder(
-        "undrain-site",
+        new UndrainSite(),
         state -> state.isServing() && state != State.SERVING,
         State.SERVING::equals);
   }
@@ -59,7 +63,7 @@ public final class SiteAdmin {
   /** Rebuilds the partitions that are {@code LOST}, and returns once all partitions serve. */
   public SiteReport rebuildSite() throws IOException {
     requireOtherSite();
-    return runOrder("rebuild-site", State.LOST::equals, State::isServing);
+    return runOrder(new RebuildSite(), State.LOST::equals, State::isServing);
   }
 
   public SiteReport fetchReport() throws IOException {
@@ -105,7 +109,8 @@ public final class SiteAdmin {
     }
   }
 
-  private SiteReport runOrder(String command, Predicate<State> needsOrder, Predicate<State> isDone)
+  private SiteReport runOrder(
+      ReplicaCommand command, Predicate<State> needsOrder, Predicate<State> isDone)
       throws IOException {
     boolean finished =
         Polling.waitUntil(timeout, () -> advanceCommand(command, needsOrder, isDone));
@@ -122,7 +127,8 @@ public final class SiteAdmin {
   }
 
   private boolean advanceCommand(
-      String command, Predicate<State> needsOrder, Predicate<State> isDone) throws IOException {
+      ReplicaCommand command, Predicate<State> needsOrder, Predicate<State> isDone)
+      throws IOException {
     SiteReport report = fetchReport();
     if (lastReport == null || !lastReport.summarize().equals(report.summarize())) {
       onProgress.accept(report.summarize());
@@ -139,7 +145,7 @@ public final class SiteAdmin {
               .formatted(report.site()));
     }
     if (states.stream().anyMatch(needsOrder)) {
-      nodes.sendCommand(List.of(command));
+      nodes.sendCommand(command);
     }
     return states.stream().allMatch(isDone);
   }

@@ -11,6 +11,9 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.admin.ReplicaCommand.AddSite;
+import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
+import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,8 +76,7 @@ public record SiteMembershipAdmin(
                   "%s is partly removed; finish that with `site remove`".formatted(site.name()));
             }
             if (report.hasPartitionIn(State.JOINING)) {
-              new SiteNodes(others.getFirst().getAdmin())
-                  .sendCommand(List.of("add-site", Integer.toString(site.id())));
+              new SiteNodes(others.getFirst().getAdmin()).sendCommand(new AddSite(site.id()));
             }
             return report.isServing();
           });
@@ -108,13 +110,13 @@ public record SiteMembershipAdmin(
   /** No partition leaves before all are drained, so that {@code undrain} can cancel until then. */
   private static void orderRemoval(LinealClient client, SiteReport report) {
     if (report.hasPartitionIn(State.SERVING)) {
-      new SiteNodes(client.getAdmin()).sendCommand(List.of("drain-site"));
+      new SiteNodes(client.getAdmin()).sendCommand(new DrainSite());
     } else if (report.partitions().stream()
             .map(PartitionReport::state)
             .allMatch(REMOVABLE_STATES::contains)
         && Stream.of(State.JOINING, State.COPYING, State.DRAINED)
             .anyMatch(report::hasPartitionIn)) {
-      new SiteNodes(client.getAdmin()).sendCommand(List.of("remove-site"));
+      new SiteNodes(client.getAdmin()).sendCommand(new RemoveSite());
     }
   }
 

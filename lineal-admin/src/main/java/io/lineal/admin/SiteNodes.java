@@ -4,6 +4,7 @@ import io.lineal.client.Admin;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,8 +25,8 @@ final class SiteNodes {
     this.admin = admin;
   }
 
-  void sendCommand(List<String> words) {
-    var _ = awaitAnswers(callAllNodes(node -> admin.runCommandAsync(node, words)));
+  void sendCommand(ReplicaCommand command) {
+    var _ = awaitAnswers(callAllNodes(node -> admin.runCommandAsync(node, command)));
   }
 
   List<NodeStatus> fetchStatuses() throws IOException {

@@ -8,6 +8,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.TakeoverCondition;
 import io.lineal.core.TakeoverCondition.Reason;
+import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,8 +168,7 @@ public final class TakeoverAdmin {
               .filter(entry -> entry.getValue().isServing())
               .findFirst()
               .orElseGet(survivors::firstEntry);
-      new SiteNodes(proposer.getKey().getAdmin())
-          .sendCommand(Stream.concat(Stream.of("take-over-sites"), lostSites.stream()).toList());
+      new SiteNodes(proposer.getKey().getAdmin()).sendCommand(new TakeOverSites(lostSites));
       return proposer.getValue().partitions().stream()
           .filter(partition -> !isFenced(partition))
           .flatMap(partition -> Stream.ofNullable(partition.takeoverRefusal()))

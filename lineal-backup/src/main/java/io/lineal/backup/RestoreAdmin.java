@@ -7,6 +7,9 @@ import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
+import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
 import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,19 +49,19 @@ record RestoreAdmin(Admin admin) {
 
   /** Returns once every site refuses all requests except the writes of a restore. */
   void startRestore() throws IOException, InterruptedException {
-    advancePhase("start-restore", RestorePhase.STARTED);
+    advancePhase(new StartRestore(), RestorePhase.STARTED);
   }
 
   /** Returns once every site serves. */
   void finishRestore() throws IOException, InterruptedException {
-    advancePhase("finish-restore", RestorePhase.FINISHED);
+    advancePhase(new FinishRestore(), RestorePhase.FINISHED);
   }
 
-  private void advancePhase(String command, RestorePhase expected)
+  private void advancePhase(ReplicaCommand command, RestorePhase expected)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
-      var _ = callAllNodes(node -> admin.runCommandAsync(node, List.of(command)));
+      var _ = callAllNodes(node -> admin.runCommandAsync(node, command));
       long confirmedCount =
           fetchConditions().stream()
               .filter(
@@ -68,7 +71,7 @@ record RestoreAdmin(Admin admin) {
       if (confirmedCount == admin.getPartitionCount()) {
         return;
       }
-      sleepUnlessExpired(startNanos, "not every site has logged " + command);
+      sleepUnlessExpired(startNanos, "not every site has logged " + command.toWords().getFirst());
     }
   }
 

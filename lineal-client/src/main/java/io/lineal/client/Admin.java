@@ -5,6 +5,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,10 @@ public interface Admin {
 
   /** Runs an admin command at one node, and returns its result as a JSON document. */
   CompletableFuture<String> runCommandAsync(int nodeId, List<String> words);
+
+  default CompletableFuture<String> runCommandAsync(int nodeId, AdminCommand command) {
+    return runCommandAsync(nodeId, command.toWords());
+  }
 
   /** Asks a partition's leader for one page of its feed. {@link ChangeFeed} is built on this. */
   CompletableFuture<ChangePage> pullChangesAsync(PullRequest request);

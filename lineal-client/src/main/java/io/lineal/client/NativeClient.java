@@ -8,6 +8,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.Topology;
@@ -206,7 +207,7 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<?> rebuildReplicaAsync(int nodeId, int partition) {
     Limits.checkRange("partition", partition, 0, partitionCount - 1);
-    List<String> words = List.of("rebuild-replica", Integer.toString(partition));
+    List<String> words = new ReplicaCommand.RebuildReplica(partition).toWords();
     // The command includes a handover, which may outlast the default timeout.
     return transport.dispatcher.submit(
         new StatusCall(

@@ -12,6 +12,7 @@ import io.lineal.core.message.MessageValidator;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.net.HostResolver;
 import io.lineal.protocol.Slots;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.HelloFrame;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
@@ -55,7 +56,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     CompletableFuture<String> collectStatusJson();
 
     /** See {@link ClientService#runAdminCommand}. */
-    String runAdminCommand(List<String> words) throws IOException;
+    String runAdminCommand(AdminCommand command) throws IOException;
   }
 
   private final ClusterConfig config;
@@ -240,8 +241,8 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   }
 
   @Override
-  public String runAdminCommand(List<String> words) throws IOException {
-    return requireNonNull(control).runAdminCommand(words);
+  public String runAdminCommand(AdminCommand command) throws IOException {
+    return requireNonNull(control).runAdminCommand(command);
   }
 
   private void pushTopology() {

@@ -3,7 +3,6 @@ package io.lineal.server;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.StorageNodeConfig;
-import io.lineal.config.Units;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
@@ -15,6 +14,20 @@ import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.AdminCommand;
+import io.lineal.protocol.admin.MembershipCommand;
+import io.lineal.protocol.admin.ReplicaCommand;
+import io.lineal.protocol.admin.ReplicaCommand.AddSite;
+import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
+import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
+import io.lineal.protocol.admin.ReplicaCommand.RebuildReplica;
+import io.lineal.protocol.admin.ReplicaCommand.RebuildSite;
+import io.lineal.protocol.admin.ReplicaCommand.RemovePrefix;
+import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
+import io.lineal.protocol.admin.ReplicaCommand.SetPrefix;
+import io.lineal.protocol.admin.ReplicaCommand.StartRestore;
+import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
+import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
 import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
 import io.lineal.server.placement.NodeCommands;
@@ -27,28 +40,12 @@ import io.lineal.status.NodeStatus;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What a storage node offers beside its replicas: status, admin commands and placement. */
 final class NodeServices implements NodeRouter.Control, NodeView {
-  private static final Map<List<String>, SiteCommand> SITE_COMMANDS =
-      Map.of(
-          List.of("drain-site"),
-          new SiteCommand.Drain(),
-          List.of("undrain-site"),
-          new SiteCommand.Undrain(),
-          List.of("remove-site"),
-          new SiteCommand.Remove(),
-          List.of("rebuild-site"),
-          new SiteCommand.Rebuild(),
-          List.of("start-restore"),
-          new SiteCommand.StartRestore(),
-          List.of("finish-restore"),
-          new SiteCommand.FinishRestore());
-
   private final ClusterConfig config;
   private final StorageNodeConfig self;
   private final NodeRouter router;
@@ -95,36 +92,41 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   }
 
   @Override
-  public String runAdminCommand(List<String> words) throws IOException {
-    SiteCommand siteCommand = parseSiteCommand(words);
-    if (siteCommand != null) {
-      replicas.submitCommand(siteCommand);
-      return "{}";
-    }
-    if (words.size() == 2 && words.getFirst().equals("rebuild-replica")) {
-      replicas.rebuildReplica(Units.parseInteger(words.getLast()));
-      return "{}";
-    }
-    return commands.runCommand(words).toJson();
+  public String runAdminCommand(AdminCommand command) throws IOException {
+    return switch (command) {
+      case MembershipCommand membership -> commands.runCommand(membership).toJson();
+      case ReplicaCommand replicaCommand -> {
+        runReplicaCommand(replicaCommand);
+        yield "{}";
+      }
+    };
   }
 
-  private @Nullable SiteCommand parseSiteCommand(List<String> words) {
-    if (words.size() == 2 && words.getFirst().equals("add-site")) {
-      return new SiteCommand.Add(NodeCommands.parseSiteId(words.getLast()));
+  private void runReplicaCommand(ReplicaCommand command) {
+    switch (command) {
+      case RebuildReplica(int partition) -> replicas.rebuildReplica(partition);
+      case DrainSite _ -> replicas.submitCommand(new SiteCommand.Drain());
+      case UndrainSite _ -> replicas.submitCommand(new SiteCommand.Undrain());
+      case RebuildSite _ -> replicas.submitCommand(new SiteCommand.Rebuild());
+      case RemoveSite _ -> replicas.submitCommand(new SiteCommand.Remove());
+      case AddSite(int siteId) -> replicas.submitCommand(new SiteCommand.Add(siteId));
+      case StartRestore _ -> replicas.submitCommand(new SiteCommand.StartRestore());
+      case FinishRestore _ -> replicas.submitCommand(new SiteCommand.FinishRestore());
+      case SetPrefix(String prefix, String siteName) ->
+          replicas.submitCommand(
+              new SiteCommand.SetPrefix(KeyPrefix.of(prefix), findSite(siteName)));
+      case RemovePrefix(String prefix) ->
+          replicas.submitCommand(
+              new SiteCommand.SetPrefix(KeyPrefix.of(prefix), InsertRecord.NO_HOME_SITE));
+      case TakeOverSites(List<String> siteNames) ->
+          replicas.submitCommand(
+              new SiteCommand.Takeover(
+                  SiteSet.of(siteNames.stream().map(this::findSite).toList())));
     }
-    if (words.size() == 3 && words.getFirst().equals("set-prefix")) {
-      int site = SiteNames.findSite(monitor.getView().topology().siteNames(), words.get(2));
-      return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), site);
-    }
-    if (words.size() == 2 && words.getFirst().equals("remove-prefix")) {
-      return new SiteCommand.SetPrefix(KeyPrefix.of(words.get(1)), InsertRecord.NO_HOME_SITE);
-    }
-    if (words.size() > 1 && words.getFirst().equals("take-over-sites")) {
-      List<String> names = monitor.getView().topology().siteNames();
-      return new SiteCommand.Takeover(
-          SiteSet.of(words.stream().skip(1).map(name -> SiteNames.findSite(names, name)).toList()));
-    }
-    return SITE_COMMANDS.get(words);
+  }
+
+  private int findSite(String name) {
+    return SiteNames.findSite(monitor.getView().topology().siteNames(), name);
   }
 
   @Override

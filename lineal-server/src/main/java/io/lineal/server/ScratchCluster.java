@@ -12,6 +12,7 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.server.net.Shard;
@@ -226,7 +227,7 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     @Override
-    public String runAdminCommand(List<String> words) {
+    public String runAdminCommand(AdminCommand command) {
       throw new IllegalArgumentException(CAUSE);
     }
   }

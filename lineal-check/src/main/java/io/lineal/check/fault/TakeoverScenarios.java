@@ -6,6 +6,7 @@ import io.lineal.cluster.fault.Concurrently;
 import io.lineal.cluster.fault.Fault;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
+import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -127,7 +128,7 @@ final class TakeoverScenarios {
         site.id(),
         () -> {
           for (int node : admin.getNodeIds()) {
-            var _ = admin.runCommandAsync(node, List.of("drain-site")).join();
+            var _ = admin.runCommandAsync(node, new DrainSite()).join();
           }
           killSite();
         });

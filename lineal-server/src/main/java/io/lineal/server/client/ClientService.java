@@ -1,10 +1,10 @@
 package io.lineal.server.client;
 
 import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,5 +28,5 @@ public interface ClientService {
    * @throws IllegalArgumentException to refuse the command
    * @throws IOException if the outcome is unknown, and the caller should repeat the command
    */
-  String runAdminCommand(List<String> words) throws IOException;
+  String runAdminCommand(AdminCommand command) throws IOException;
 }

@@ -1,6 +1,7 @@
 package io.lineal.server.client;
 
 import io.lineal.protocol.Status;
+import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.AdminFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.ReplyFrame;
@@ -72,7 +73,8 @@ final class ControlRequests {
   private Frame runCommand(AdminFrame command) {
     try {
       principal.getPolicy().checkAdminCommand(command.words());
-      return new StatusFrame(command.requestId(), service.runAdminCommand(command.words()));
+      return new StatusFrame(
+          command.requestId(), service.runAdminCommand(AdminCommand.parse(command.words())));
     } catch (IllegalArgumentException | AccessException e) {
       return Refusals.createForException(command.requestId(), e);
     } catch (IOException | RuntimeException e) {

@@ -7,9 +7,17 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
-import io.lineal.config.Units;
 import io.lineal.core.ReplicaStatus;
-import io.lineal.protocol.Limits;
+import io.lineal.protocol.admin.MembershipCommand;
+import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.DrainStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.ListNodes;
+import io.lineal.protocol.admin.MembershipCommand.RegisterSite;
+import io.lineal.protocol.admin.MembershipCommand.RemoveQueueNode;
+import io.lineal.protocol.admin.MembershipCommand.RemoveStorageNode;
+import io.lineal.protocol.admin.MembershipCommand.UnregisterSite;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMember;
 import io.lineal.queue.QueueMembership;
@@ -23,7 +31,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -60,42 +67,27 @@ public final class NodeCommands {
     this.tls = tls;
   }
 
-  /** Runs the command that {@code words} begins with. Blocks. */
-  public MembershipReport runCommand(List<String> words) throws IOException {
+  /** Blocks. */
+  public MembershipReport runCommand(MembershipCommand command) throws IOException {
     if (view.get().getLocalPlacement().version() == 0) {
       throw new IOException("this node has not yet read the placement from the queue");
     }
-    String name = words.isEmpty() ? "" : words.getFirst();
-    switch (name) {
-      case "list-nodes" -> checkArgumentCount(words, 0);
-      case "add-storage-node" -> addStorageNode(words);
-      case "drain-storage-node" ->
-          updateSite(current -> current.drainNode(getOnlyArgument(words), config.replicaCount()));
-      case "remove-storage-node" ->
-          updateSite(current -> current.removeNode(getOnlyArgument(words)));
-      case "add-queue-node" -> addQueueNode(words);
-      case "drain-queue-node" ->
-          queue.updateMembership(current -> current.drainNode(getOnlyArgument(words)));
-      case "remove-queue-node" ->
-          queue.updateMembership(current -> current.removeNode(getOnlyArgument(words)));
-      case "register-site" -> registerSite(words);
-      case "unregister-site" -> unregisterSite(parseSiteId(getOnlyArgument(words)));
-      default -> throw new IllegalArgumentException("the admin command is unknown");
+    switch (command) {
+      case ListNodes _ -> {}
+      case AddStorageNode node -> addStorageNode(node);
+      case DrainStorageNode(String name) ->
+          updateSite(current -> current.drainNode(name, config.replicaCount()));
+      case RemoveStorageNode(String name) -> updateSite(current -> current.removeNode(name));
+      case AddQueueNode node -> addQueueNode(node);
+      case DrainQueueNode(String address) ->
+          queue.updateMembership(current -> current.drainNode(address));
+      case RemoveQueueNode(String address) ->
+          queue.updateMembership(current -> current.removeNode(address));
+      case RegisterSite(int id, String name) ->
+          placement.update(current -> current.addSite(id, Checks.checkName(name)));
+      case UnregisterSite(int id) -> unregisterSite(id);
     }
     return createReport();
-  }
-
-  public static int parseSiteId(String text) {
-    int id = Units.parseInteger(text);
-    Limits.checkRange("the site ID", id, 0, Limits.MAX_SITE_COUNT - 1);
-    return id;
-  }
-
-  private void registerSite(List<String> words) throws IOException {
-    checkArgumentCount(words, 2);
-    var _ =
-        placement.update(
-            current -> current.addSite(parseSiteId(words.get(1)), Checks.checkName(words.get(2))));
   }
 
   /**
@@ -116,20 +108,19 @@ public final class NodeCommands {
     var _ = placement.update(current -> current.removeSite(id));
   }
 
-  private void addStorageNode(List<String> words) throws IOException {
-    checkArgumentCount(words, 8);
-    List<Integer> ports = parsePorts(words.get(3), words.subList(4, 7));
+  private void addStorageNode(AddStorageNode command) throws IOException {
+    checkAddresses(command.host(), command.nativePort(), command.httpPort(), command.respPort());
     StorageNodeConfig node =
         new StorageNodeConfig(
-            Units.parseInteger(words.get(1)),
+            command.id(),
             site,
-            words.get(2),
-            words.get(3),
-            ports.get(0),
-            ports.get(1),
-            ports.get(2),
-            Units.parseInteger(words.get(7)),
-            Path.of(words.get(8)));
+            command.name(),
+            command.host(),
+            command.nativePort(),
+            command.httpPort(),
+            command.respPort(),
+            command.respPortCount(),
+            Path.of(command.dataDirectory()));
     var _ =
         placement.update(
             current -> {
@@ -138,18 +129,28 @@ public final class NodeCommands {
             });
   }
 
-  private void addQueueNode(List<String> words) throws IOException {
-    checkArgumentCount(words, 6);
-    List<Integer> ports = parsePorts(words.get(1), words.subList(2, 7));
+  private void addQueueNode(AddQueueNode command) throws IOException {
+    checkAddresses(
+        command.host(),
+        command.bookiePort(),
+        command.zookeeperPort(),
+        command.quorumPort(),
+        command.electionPort(),
+        command.repairPort());
     QueueNodeAddress node =
         new QueueNodeAddress(
-            words.get(1), ports.get(0), ports.get(1), ports.get(2), ports.get(3), ports.get(4));
+            command.host(),
+            command.bookiePort(),
+            command.zookeeperPort(),
+            command.quorumPort(),
+            command.electionPort(),
+            command.repairPort());
     queue.updateMembership(current -> current.addNode(node));
   }
 
-  private List<Integer> parsePorts(String host, List<String> ports) {
+  private void checkAddresses(String host, int... ports) {
     List<Address> addresses =
-        ports.stream().map(port -> new Address(host, Units.parseInteger(port))).toList();
+        IntStream.of(ports).mapToObj(port -> new Address(host, port)).toList();
     if (!config.insecure()
         && config.securityDirectory().isEmpty()
         && !addresses.getFirst().isLoopback()) {
@@ -158,7 +159,6 @@ public final class NodeCommands {
               + host
               + " is not a loopback address, and the cluster is neither secured nor insecure");
     }
-    return addresses.stream().map(Address::port).toList();
   }
 
   private void updateSite(UnaryOperator<SitePlacement> change) throws IOException {
@@ -213,22 +213,5 @@ public final class NodeCommands {
         current.isReady(node.id()),
         (int) replicaCount,
         Collections.frequency(current.leaders(), node.id()));
-  }
-
-  private static String getOnlyArgument(List<String> words) {
-    checkArgumentCount(words, 1);
-    return words.get(1);
-  }
-
-  private static void checkArgumentCount(List<String> words, int expected) {
-    if (words.size() - 1 != expected) {
-      throw new IllegalArgumentException(
-          String.format(
-              Locale.ROOT,
-              "%s has %d arguments; expected %d",
-              words.getFirst(),
-              words.size() - 1,
-              expected));
-    }
   }
 }

@@ -1,0 +1,108 @@
+package io.lineal.protocol.admin;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies to the node's own replicas. It is answered at once; the node status shows the effect. */
+public sealed interface ReplicaCommand extends AdminCommand {
+  record DrainSite() implements ReplicaCommand {
+    static final String NAME = "drain-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  record UndrainSite() implements ReplicaCommand {
+    static final String NAME = "undrain-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  record RebuildSite() implements ReplicaCommand {
+    static final String NAME = "rebuild-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  record RemoveSite() implements ReplicaCommand {
+    static final String NAME = "remove-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  /** Lets a registered site join. */
+  record AddSite(int siteId) implements ReplicaCommand {
+    static final String NAME = "add-site";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, siteId);
+    }
+  }
+
+  record TakeOverSites(List<String> siteNames) implements ReplicaCommand {
+    static final String NAME = "take-over-sites";
+
+    @Override
+    public List<String> toWords() {
+      return Stream.concat(Stream.of(NAME), siteNames.stream()).toList();
+    }
+  }
+
+  record StartRestore() implements ReplicaCommand {
+    static final String NAME = "start-restore";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  record FinishRestore() implements ReplicaCommand {
+    static final String NAME = "finish-restore";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME);
+    }
+  }
+
+  record SetPrefix(String prefix, String siteName) implements ReplicaCommand {
+    static final String NAME = "set-prefix";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, prefix, siteName);
+    }
+  }
+
+  record RemovePrefix(String prefix) implements ReplicaCommand {
+    static final String NAME = "remove-prefix";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, prefix);
+    }
+  }
+
+  /** Hands the replica over, deletes it and copies it again. */
+  record RebuildReplica(int partition) implements ReplicaCommand {
+    static final String NAME = "rebuild-replica";
+
+    @Override
+    public List<String> toWords() {
+      return CommandWords.format(NAME, partition);
+    }
+  }
+}
