@@ -25,8 +25,6 @@ public final class JvmOptions {
           "-Xlog:all=error:stderr",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-          "--add-opens=java.base/java.io=ALL-UNNAMED",
-          "--add-opens=java.base/java.nio=ALL-UNNAMED",
           "-Djava.net.preferIPv4Stack=true",
           "-Dio.netty.leakDetection.level=disabled");
 
