@@ -3,6 +3,7 @@ package io.lineal.admin;
 import io.lineal.client.ClientBuilder;
 import io.lineal.client.LinealClient;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.security.SecurityDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,15 @@ public final class ClientCredentials {
   /** Returns a builder with the default credentials for the cluster of {@code config}. */
   public static ClientBuilder createBuilder(ClusterConfig config) {
     return createBuilder(SecurityDirectory.find(config), null, null);
+  }
+
+  /**
+   * Returns a builder with the default credentials, and the storage nodes of {@code site} as seeds.
+   */
+  public static ClientBuilder createBuilder(ClusterConfig config, SiteConfig site) {
+    return createBuilder(config)
+        .seeds(
+            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList());
   }
 
   /**

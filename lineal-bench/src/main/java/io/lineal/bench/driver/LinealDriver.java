@@ -230,11 +230,7 @@ public final class LinealDriver implements Driver {
   }
 
   private ClientBuilder createBuilder(int site) {
-    return ClientCredentials.createBuilder(config)
-        .seeds(
-            config.getSite(site).storageNodes().stream()
-                .map(node -> node.getNativeAddress().toString())
-                .toList());
+    return ClientCredentials.createBuilder(config, config.getSite(site));
   }
 
   private List<NodeReplica> listReplicas(int partition) {

@@ -4,7 +4,6 @@ import io.lineal.admin.ClientCredentials;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import java.util.ArrayList;
@@ -22,7 +21,10 @@ final class Probes implements AutoCloseable {
 
   Probes(ClusterConfig config) {
     this.config = config;
-    clients = config.sites().stream().map(site -> connectClient(config, site)).toList();
+    clients =
+        config.sites().stream()
+            .map(site -> ClientCredentials.createBuilder(config, site).connect())
+            .toList();
   }
 
   LinealClient getClient(int site) {
@@ -100,12 +102,5 @@ final class Probes implements AutoCloseable {
         .filter(key -> Slots.getPartition(key.getSlot(), config.partitionCount()) == partition)
         .findFirst()
         .orElseThrow();
-  }
-
-  private static LinealClient connectClient(ClusterConfig config, SiteConfig site) {
-    return ClientCredentials.createBuilder(config)
-        .seeds(
-            site.storageNodes().stream().map(node -> node.getNativeAddress().toString()).toList())
-        .connect();
   }
 }

@@ -60,8 +60,7 @@ final class AddressScenarios {
   /** P22: once a moved node is ready, its site must tolerate the loss of another node. */
   static void moveNodes(CheckContext context) throws IOException, InterruptedException {
     for (NodeConfig node : HostNames.listNamedNodes(context.config)) {
-      context.log.recordFault(
-          Kind.NEW_ADDRESS, node.name(), node.site(), () -> moveNode(context, node));
+      context.log.recordFault(Kind.NEW_ADDRESS, node, () -> moveNode(context, node));
       PartialScenarios.waitForRejoin(context, node);
       SiteConfig site = context.config.getSite(node.site());
       NodeConfig other =
@@ -71,8 +70,7 @@ final class AddressScenarios {
       context.cluster.waitUntilRestartable(other.name(), NodeFaults.RECOVERY_TIMEOUT);
       context.log.recordFault(
           Kind.KILL_AFTER_MOVE,
-          other.name(),
-          other.site(),
+          other,
           () -> context.nodes.crashAndRecover(List.of(other), OUTAGE_DURATION));
       PartialScenarios.waitForRejoin(context, other);
     }

@@ -80,10 +80,7 @@ final class AlteredRecordScenario {
 
     Repairer repairer = new Repairer(verifier, context.log::printProgress);
     context.log.recordFault(
-        Fault.Kind.REBUILD_REPLICA,
-        node.name(),
-        node.site(),
-        () -> repairer.repairPartition(reports.get(partition)));
+        Fault.Kind.REBUILD_REPLICA, node, () -> repairer.repairPartition(reports.get(partition)));
     verifyCluster(Map.of());
   }
 

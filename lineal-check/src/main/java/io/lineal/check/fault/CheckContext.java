@@ -118,7 +118,7 @@ public final class CheckContext extends FaultContext {
   }
 
   PartialFaults getPartialFaults() {
-    return new PartialFaults(getSandbox(), cluster, nodes, log);
+    return new PartialFaults(getSandbox(), nodes);
   }
 
   /**

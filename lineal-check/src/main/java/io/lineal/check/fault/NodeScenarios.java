@@ -82,10 +82,7 @@ final class NodeScenarios {
     for (NodeConfig node : context.config.getNodes()) {
       context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
       context.log.recordFault(
-          Fault.Kind.ROLLING_RESTART,
-          node.name(),
-          node.site(),
-          () -> context.cluster.restartNode(node.name()));
+          Fault.Kind.ROLLING_RESTART, node, () -> context.cluster.restartNode(node.name()));
       context.cluster.waitUntilRestartable(node.name(), NodeFaults.RECOVERY_TIMEOUT);
     }
   }

@@ -1,10 +1,8 @@
 package io.lineal.check.fault;
 
 import io.lineal.check.sandbox.Sandbox;
-import io.lineal.cluster.LocalCluster;
 import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.cluster.fault.Fault.Kind;
-import io.lineal.cluster.fault.FaultLog;
 import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
@@ -18,7 +16,7 @@ import java.util.List;
  * Faults after which a node runs on, without its disk or some of its links. Each method returns
  * when the node is ready again, which it must achieve without a restart.
  */
-record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, FaultLog log) {
+record PartialFaults(Sandbox sandbox, NodeFaults nodes) {
   private static final int SLOW_DISK_IOPS = 20;
 
   void fillDisk(NodeConfig node, Duration duration) throws IOException, InterruptedException {
@@ -93,18 +91,19 @@ record PartialFaults(Sandbox sandbox, LocalCluster cluster, NodeFaults nodes, Fa
 
   private void recordFault(Kind kind, NodeConfig node, Step fault)
       throws IOException, InterruptedException {
-    log.recordFault(
-        kind,
-        node.name(),
-        node.site(),
-        () -> {
-          fault.run();
-          cluster.waitUntilNodeReady(node.name(), NodeFaults.RECOVERY_TIMEOUT);
-        });
+    nodes
+        .log()
+        .recordFault(
+            kind,
+            node,
+            () -> {
+              fault.run();
+              nodes.waitUntilReady(node.name());
+            });
   }
 
   private SiteConfig getSite(NodeConfig node) {
-    return cluster.getConfig().getSite(node.site());
+    return nodes.cluster().getConfig().getSite(node.site());
   }
 
   private static <T> List<T> listOthers(List<T> nodes, T excluded) {

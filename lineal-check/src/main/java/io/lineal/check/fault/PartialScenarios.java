@@ -73,8 +73,7 @@ final class PartialScenarios {
       throws IOException, InterruptedException {
     context.log.recordFault(
         Fault.Kind.REJOIN,
-        node.name(),
-        node.site(),
+        node,
         () -> {
           context.waitUntilReady();
           if (node instanceof StorageNodeConfig) {

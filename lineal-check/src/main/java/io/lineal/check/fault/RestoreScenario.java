@@ -98,15 +98,8 @@ final class RestoreScenario {
             .withSetting(Settings.GENERATION, "1");
     try (LocalCluster cluster = LocalCluster.start(options);
         LinealClient client =
-            ClientCredentials.createBuilder(cluster.getConfig())
-                .seeds(
-                    List.of(
-                        cluster
-                            .getConfig()
-                            .getStorageNodes()
-                            .getFirst()
-                            .getNativeAddress()
-                            .toString()))
+            ClientCredentials.createBuilder(
+                    cluster.getConfig(), cluster.getConfig().sites().getFirst())
                 .timeout(Limits.MAX_TIMEOUT)
                 .connect()) {
       new Restore(client, point, _ -> {})

@@ -22,11 +22,10 @@ final class SiteScenarios {
     SiteConfig site = context.config.sites().getFirst();
     SiteAdmin admin = createAdmin(context, site);
     List<NodeConfig> nodes = context.nodes.listNodes(site.id());
-    context.log.recordFault(Fault.Kind.DRAIN_SITE, site.name(), site.id(), admin::drainSite);
+    context.log.recordFault(Fault.Kind.DRAIN_SITE, site, admin::drainSite);
     context.log.recordFault(
         Fault.Kind.SWITCH_OFF_SITE,
-        site.name(),
-        site.id(),
+        site,
         () -> {
           context.nodes.sendKill(nodes);
           Thread.sleep(SWITCH_OFF_DURATION);
@@ -65,7 +64,7 @@ final class SiteScenarios {
     context.waitForEvent(
         site.name() + " to report its loss",
         () -> admin.fetchReport().hasPartitionIn(SiteReport.State.LOST));
-    context.log.recordFault(Fault.Kind.REBUILD_SITE, site.name(), site.id(), admin::rebuildSite);
+    context.log.recordFault(Fault.Kind.REBUILD_SITE, site, admin::rebuildSite);
   }
 
   private static SiteAdmin createAdmin(CheckContext context, SiteConfig site) {

@@ -52,10 +52,7 @@ final class SiteSetScenarios {
       throws IOException, InterruptedException {
     context.endpoints.removeSite(site.id());
     context.log.recordFault(
-        Fault.Kind.REMOVE_SITE,
-        site.name(),
-        site.id(),
-        () -> createAdmin(context).removeSite(site.name()));
+        Fault.Kind.REMOVE_SITE, site, () -> createAdmin(context).removeSite(site.name()));
     context.cluster.deleteSite(site.name());
     context.waitUntilReady();
   }

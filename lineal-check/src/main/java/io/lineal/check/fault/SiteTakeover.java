@@ -32,16 +32,14 @@ record SiteTakeover(CheckContext context, SiteConfig site) {
   }
 
   void killSite() throws IOException, InterruptedException {
-    context.log.recordFault(
-        Fault.Kind.LOSE_SITE, site.name(), site.id(), () -> context.nodes.sendKill(listNodes()));
+    context.log.recordFault(Fault.Kind.LOSE_SITE, site, () -> context.nodes.sendKill(listNodes()));
   }
 
   /** {@code lossTime} is no later than the first cut of the site's links. */
   void takeOverSite(Instant lossTime) throws IOException, InterruptedException {
     context.log.recordFault(
         Fault.Kind.TAKE_OVER_SITE,
-        site.name(),
-        site.id(),
+        site,
         () -> {
           for (TakeoverReport report : runCommand(List.of(site.name()))) {
             recordLostRange(report, lossTime);
@@ -96,8 +94,7 @@ record SiteTakeover(CheckContext context, SiteConfig site) {
             admin.fetchReport().partitions().stream()
                 .allMatch(partition -> partition.state() == SiteReport.State.RETIRED));
     Thread.sleep(Duration.ofSeconds(1)); // The report does not cover the standbys.
-    context.log.recordFault(
-        Fault.Kind.RETIRED_SITE, site.name(), site.id(), () -> Thread.sleep(RETIRED_DURATION));
+    context.log.recordFault(Fault.Kind.RETIRED_SITE, site, () -> Thread.sleep(RETIRED_DURATION));
   }
 
   void rejoinEmpty() throws IOException, InterruptedException {

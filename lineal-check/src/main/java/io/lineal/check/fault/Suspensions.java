@@ -5,7 +5,6 @@ import io.lineal.check.sandbox.Sandbox;
 import io.lineal.cluster.fault.Concurrently;
 import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.cluster.fault.Fault.Kind;
-import io.lineal.cluster.fault.NodeFaults;
 import io.lineal.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,11 +46,10 @@ record Suspensions(Sandbox sandbox, CheckContext context) {
             .orElseThrow(() -> new IOException(node.name() + " exited by itself"));
     context.log.recordFault(
         Kind.SUSPEND_NODE,
-        node.name(),
-        node.site(),
+        node,
         () -> {
           sandbox.getSuspender().suspendProcess(node.name(), pid, () -> Thread.sleep(duration));
-          context.cluster.waitUntilNodeReady(node.name(), NodeFaults.RECOVERY_TIMEOUT);
+          context.nodes.waitUntilReady(node.name());
         });
   }
 

@@ -124,8 +124,7 @@ final class TakeoverScenarios {
     Admin admin = context.endpoints.getClient(site.id()).getAdmin();
     context.log.recordFault(
         Fault.Kind.DRAIN_SITE,
-        site.name(),
-        site.id(),
+        site,
         () -> {
           for (int node : admin.getNodeIds()) {
             var _ = admin.runCommandAsync(node, new DrainSite()).join();

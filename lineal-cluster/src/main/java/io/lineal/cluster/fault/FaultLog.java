@@ -1,5 +1,9 @@
 package io.lineal.cluster.fault;
 
+import io.lineal.cluster.fault.Concurrently.Step;
+import io.lineal.cluster.fault.Fault.Kind;
+import io.lineal.config.NodeConfig;
+import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -31,13 +35,22 @@ public final class FaultLog {
   }
 
   /** Runs {@code step}, which must inject the fault and wait for the recovery. */
-  public void recordFault(Fault.Kind kind, String target, int site, Concurrently.Step step)
+  public void recordFault(Kind kind, String target, int site, Step step)
       throws IOException, InterruptedException {
     recordFault(kind, target, site, 0, step);
   }
 
-  public void recordFault(
-      Fault.Kind kind, String target, int site, long recordCount, Concurrently.Step step)
+  public void recordFault(Kind kind, NodeConfig node, Step step)
+      throws IOException, InterruptedException {
+    recordFault(kind, node.name(), node.site(), step);
+  }
+
+  public void recordFault(Kind kind, SiteConfig site, Step step)
+      throws IOException, InterruptedException {
+    recordFault(kind, site.name(), site.id(), step);
+  }
+
+  public void recordFault(Kind kind, String target, int site, long recordCount, Step step)
       throws IOException, InterruptedException {
     long startNanos = getElapsedNanos();
     printProgress(kind + " " + target);

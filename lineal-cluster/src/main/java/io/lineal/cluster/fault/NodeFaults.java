@@ -73,8 +73,7 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
       throws IOException, InterruptedException {
     log.recordFault(
         Kind.KILL_DURING_RECOVERY,
-        node.name(),
-        node.site(),
+        node,
         () -> {
           sendKill(List.of(node));
           cluster.startNode(node.name());
@@ -91,8 +90,7 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
   public void restartNode(NodeConfig node) throws IOException, InterruptedException {
     log.recordFault(
         Kind.RESTART,
-        node.name(),
-        node.site(),
+        node,
         () -> {
           checkRunning(node.name());
           cluster.restartNode(node.name());
@@ -108,8 +106,7 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
     Path copy = node.dataDirectory().resolveSibling(node.name() + ".old");
     log.recordFault(
         Kind.ROLL_BACK,
-        node.name(),
-        node.site(),
+        node,
         () -> {
           sendKill(List.of(node));
           copyTree(node.dataDirectory(), copy);
@@ -161,7 +158,7 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
     applyToNodes(nodes, cluster::wipeNode);
   }
 
-  private void waitUntilReady(String name) throws IOException {
+  public void waitUntilReady(String name) throws IOException {
     cluster.waitUntilNodeReady(name, recoveryTimeout);
   }
 
