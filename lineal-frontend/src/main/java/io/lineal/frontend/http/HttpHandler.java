@@ -22,7 +22,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   static final int MOVE_REQUEST_COUNT = 16;
 
   private static final Pattern PROBE_TARGET =
-      Pattern.compile("(https?://[^/]+)?/(health/\\w+|metrics|v1/status)(\\?.*)?");
+      Pattern.compile("/(health/\\w+|metrics|v1/status)(\\?.*)?");
 
   private final ConnectionGuard guard;
   private final Router router;

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -20,6 +21,8 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.io.ByteArrayOutputStream;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,11 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   /** JSON needs up to six bytes for one byte of a value. */
   static final int MAX_BODY_BYTES = 8 * Limits.MAX_RECORD_BYTES;
 
+  private static final Pattern ABSOLUTE_TARGET =
+      Pattern.compile(
+          "https?://(?<authority>[^/?#@]+)/?(?<rest>.*)",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
   private @Nullable HttpRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
@@ -37,6 +45,7 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest request) {
       head = request;
+      convertToOriginForm(request);
     }
     HttpRequest current = head;
     if (current == null) {
@@ -53,6 +62,17 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
       body = new ByteArrayOutputStream(0);
     } else if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(current)) {
       var _ = context.writeAndFlush(ResponseWriter.encodeContinue());
+    }
+  }
+
+  /** RFC 9112, 3.2.2: the authority of an absolute target replaces the Host header. */
+  private static void convertToOriginForm(HttpRequest request) {
+    if (!request.uri().startsWith("/")) {
+      Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
+      if (target.matches()) {
+        request.setUri("/" + target.group("rest"));
+        request.headers().set(HttpHeaderNames.HOST, target.group("authority"));
+      }
     }
   }
 

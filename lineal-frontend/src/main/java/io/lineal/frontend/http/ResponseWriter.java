@@ -8,13 +8,27 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 
 /**
  * Encodes a response into one buffer. Netty's encoder needs a header map and a write for the head
  * and the body each, which was a tenth of a read (journal/frontend-read-path.md).
  */
 final class ResponseWriter {
-  private static final int TYPICAL_HEAD_LENGTH = 320;
+  private static final int TYPICAL_HEAD_LENGTH = 360;
+
+  /** RFC 9110, 5.6.7. {@code RFC_1123_DATE_TIME} would omit the day's leading zero. */
+  private static final DateTimeFormatter DATE_FORMAT =
+      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
+
+  /** The {@code Date} header's line, which is formatted once per second. */
+  private record DateLine(long epochSecond, String text) {}
+
+  private static volatile DateLine dateLine = new DateLine(-1, "");
 
   private ResponseWriter() {}
 
@@ -27,6 +41,7 @@ final class ResponseWriter {
             .append(response.status().reasonPhrase())
             .append("\r\n")
             .append(response.headerLines())
+            .append(getDateLine())
             .append("cache-control: no-store\r\nx-content-type-options: nosniff\r\n");
     if (!response.status().equals(NOT_MODIFIED)) {
       head.append("content-length: ").append(response.body().length).append("\r\n");
@@ -41,6 +56,17 @@ final class ResponseWriter {
 
   static ByteBuf encodeContinue() {
     return createBuffer("HTTP/1.1 100 Continue\r\n\r\n", Bytes.EMPTY);
+  }
+
+  private static String getDateLine() {
+    long epochSecond = System.currentTimeMillis() / 1000;
+    DateLine line = dateLine;
+    if (line.epochSecond() != epochSecond) {
+      String date = DATE_FORMAT.format(Instant.ofEpochSecond(epochSecond));
+      line = new DateLine(epochSecond, "date: " + date + "\r\n");
+      dateLine = line;
+    }
+    return line.text();
   }
 
   private static ByteBuf createBuffer(String head, byte[] body) {

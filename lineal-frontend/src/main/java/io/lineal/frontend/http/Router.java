@@ -113,7 +113,10 @@ final class Router {
               .withHeader(HttpHeaderNames.ALLOW, allowed));
     }
     Parameters parameters = new Parameters(uri.parameters());
-    parameters.checkNames(route.parameterNames());
+    // Links, cache busters and probes add parameters, which only the API could misread.
+    if (path.startsWith(API_PREFIX)) {
+      parameters.checkNames(route.parameterNames());
+    }
     ApiRequest request =
         new ApiRequest(
             message,

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class HttpApiTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -132,6 +133,41 @@ final class HttpApiTest {
         sendRequest("PUT", PATH, "{}", "If-Match", "\"1\", \"2\""), 400, "one quoted version");
     assertProblem(
         sendRequest("PUT", PATH, "{}", "If-None-Match", "\"1\""), 400, "If-None-Match: *");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          If-None-Match | W/"1"           | 304
+          If-None-Match | "7", "1"        | 304
+          If-None-Match | ,W/"a,b" ,W/"1", | 304
+          If-None-Match | "7", W/"8"      | 200
+          If-None-Match | "1-gzip"        | 200
+          If-None-Match | "1" "2"         | 400
+          If-None-Match | "1              | 400
+          If-Match      | "7", "1"        | 200
+          If-Match      | W/"1"           | 412
+          """)
+  void readTakesWeakAndListedTags(String header, String tags, int expectedStatus) throws Exception {
+    sendRequest("PUT", PATH, "{}");
+
+    assertThat(sendGet(PATH, header, tags).statusCode()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void writeWithATagThatCannotMatchIsNotUnconditional() throws Exception {
+    sendRequest("PUT", PATH, "{}");
+
+    assertProblem(sendRequest("PUT", PATH, "{}", "If-Match", "W/\"1\""), 400, "without W/");
+    assertProblem(sendRequest("PUT", PATH, "{}", "If-Match", "\"x\""), 400, "one quoted version");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/?x=1", "/status.js?v=2", "/health/ready?probe", "/metrics?x=1"})
+  void pathsOutsideTheApiIgnoreParameters(String target) throws Exception {
+    assertThat(sendGet(target).statusCode()).isEqualTo(200);
   }
 
   @Test

@@ -43,6 +43,23 @@ final class HttpConnectionTest {
   }
 
   @Test
+  void absoluteTargetIsServedAndReplacesTheHostHeader() throws IOException {
+    assertThat(exchangeText(formatPut("{\"a\":\"1\"}"))).contains("200 OK");
+
+    assertThat(exchangeText("GET HTTP://localhost:1/v1/records/k?fields=a HTTP/1.1\r\n\r\n"))
+        .contains("200 OK", "\"a\":\"1\"");
+    assertThat(exchangeText("GET http://localhost HTTP/1.1\r\n\r\n")).contains("<!doctype html>");
+    assertThat(exchangeText("GET http://other.invalid/ HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        .contains("403 Forbidden");
+  }
+
+  @Test
+  void responseHasADateHeader() throws IOException {
+    assertThat(exchangeText("GET /v1/records/k HTTP/1.1\r\n\r\n"))
+        .containsPattern("\r\ndate: [A-Z][a-z]{2}, \\d\\d [A-Z][a-z]{2} 2\\d{3} [\\d:]{8} GMT\r\n");
+  }
+
+  @Test
   void losesNoRequestAroundTheMoveToAShard() throws IOException {
     for (int round = 0; round < 100; round++) {
       try (TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
