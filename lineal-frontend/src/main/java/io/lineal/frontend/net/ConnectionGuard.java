@@ -90,6 +90,11 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     return charge(bytes);
   }
 
+  /** Stops accounting for the request that is being received, whose bytes were discarded. */
+  public void releaseInput() {
+    release(claimInput());
+  }
+
   /** Returns the bytes received since the last call, which the caller must {@link #release}. */
   long claimInput() {
     long bytes = unclaimedBytes;

@@ -48,7 +48,7 @@ public final class RedisProtocol implements Listener.Protocol {
     ConnectionState state =
         new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);
     pipeline.addLast(
-        new RespDecoder(),
+        new RespDecoder(guard::releaseInput),
         new RedisHandler(guard, commands, records, slots, state, pipeline.channel().eventLoop()));
   }
 }

@@ -27,6 +27,7 @@ final class RespDecoder extends ByteToMessageDecoder {
   private static final int INCOMPLETE = -1;
   private static final short CRLF = '\r' << 8 | '\n';
 
+  private final Runnable onInputSkipped;
   private List<byte[]> words = new ArrayList<>();
   private int remainingWordCount;
   private int wordLength = INCOMPLETE;
@@ -34,6 +35,15 @@ final class RespDecoder extends ByteToMessageDecoder {
   private int scannedBytes;
   private boolean oversized;
   private boolean failed;
+
+  RespDecoder() {
+    this(() -> {});
+  }
+
+  /** {@code onInputSkipped} runs when the decoder holds nothing of the current command. */
+  RespDecoder(Runnable onInputSkipped) {
+    this.onInputSkipped = onInputSkipped;
+  }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
@@ -95,6 +105,8 @@ final class RespDecoder extends ByteToMessageDecoder {
       int skippedBytes = Math.min(wordLength, input.readableBytes());
       input.skipBytes(skippedBytes);
       wordLength -= skippedBytes;
+      words.clear();
+      onInputSkipped.run();
     }
     if (input.readableBytes() < wordLength + 2) {
       return false;

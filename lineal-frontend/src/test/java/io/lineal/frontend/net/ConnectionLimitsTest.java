@@ -141,6 +141,18 @@ final class ConnectionLimitsTest {
   }
 
   @Test
+  void valueAboveTheBudgetIsRefusedAsTooLargeAndNotAsRetryable() throws IOException {
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send(TestSocket.encodeCommand("HSET", "b", "f", "x".repeat(8 << 20)) + "PING\r\n");
+      socket.shutdownOutput();
+
+      assertThat(socket.readToEnd()).startsWith("-ERR command exceeds").endsWith("+PONG\r\n");
+      await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  @Test
   void chargesShortRequestsForTheirObjects() throws IOException {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
