@@ -6,10 +6,14 @@ import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,15 @@ public record Row(
     @Nullable String masterSite,
     RowEncoding encoding,
     @Nullable Instant expiryTime) {
+  /** ISO 8601, with an offset such as Z, +01, +0100 or +01:00, as SQL databases export it. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .parseCaseInsensitive()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .appendPattern("[ ][XXX][X]")
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
   public static final String KEY = "key";
   static final String MASTER_SITE = "master_site";
   static final String ENCODING = "lineal_encoding";
@@ -67,7 +80,7 @@ public record Row(
 
   private static Instant parseExpiryTime(String text) {
     try {
-      return Instant.parse(text.strip());
+      return TIME_FORMAT.parse(text.strip().replaceFirst(" ", "T"), Instant::from);
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
           EXPIRY_TIME + " is invalid; expected a time with a zone, such as 2030-01-31T12:00:00Z",

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.transfer.CsvDialect.Quotes;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,32 @@ final class BulkImporterTest implements BulkImporter.Listener {
     assertThat(importText(text, 1).importedCount()).isEqualTo(1);
     assertThat(client.get("u1").toMap()).isEqualTo(Map.of("name", "Zoë", "age", "1.50"));
     assertThat(client.get("u1").getMasterSite()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2030-01-31T12:00:00Z",
+        "2030-01-31 12:00:00z",
+        "2030-01-31T12:00:00.000+00:00",
+        "2030-01-31T17:30:00+0530",
+        "2030-01-31 13:00:00+01",
+        "2030-01-31 04:00:00 -0800"
+      })
+  void variantsOfAnExpiryTimeReadTheSame(String time) throws IOException {
+    assertThat(readExpiringRow(time))
+        .extracting(Row::expiryTime)
+        .isEqualTo(Instant.parse("2030-01-31T12:00:00Z"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2030-01-31 12:00:00", "2030-02-31T12:00:00Z", "01/02/2030 12:00Z"})
+  void ambiguousOrImpossibleExpiryTimeIsRejected(String time) {
+    assertThatThrownBy(() -> readExpiringRow(time)).hasMessageContaining("a time with a zone");
+  }
+
+  private @Nullable Row readExpiringRow(String time) throws IOException {
+    return openCsv(("key,lineal_expires_at\nu1," + time).getBytes(UTF_8), Quotes.AUTO).readRow();
   }
 
   @Test
