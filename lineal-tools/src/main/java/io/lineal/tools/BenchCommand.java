@@ -127,7 +127,7 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
       throw workloadOptions.createRangeError("--rate", rate, 1, MAX_RATE);
     }
     workloadOptions.checkRange("--connections", connectionCount, 0, MAX_CONNECTION_COUNT);
-    Workload workload = workloadOptions.readWorkload();
+    Workload workload = readWorkload();
     if (shareOptions != null) {
       return runShare(shareOptions, workload);
     }
@@ -147,6 +147,15 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
     try (LocalCluster cluster = LocalCluster.start(options)) {
       return runBenchmark(LinealDriver.forLocalCluster(cluster.getDirectory()), workload);
     }
+  }
+
+  private Workload readWorkload() throws IOException {
+    if (configFile != null) {
+      return workloadOptions.readWorkload(ClusterConfig.read(configFile).sites().size());
+    }
+    return directory == null
+        ? workloadOptions.readWorkload()
+        : workloadOptions.readWorkload(LocalCluster.readConfig(directory).sites().size());
   }
 
   private int runBenchmark(Driver driver, Workload workload)

@@ -19,7 +19,8 @@ public final class WorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "FILE",
-      description = "The workload file. Default: workloads/peak.toml.")
+      description =
+          "The workload file. Default: workloads/peak.toml, with the cluster's number of sites.")
   private @Nullable Path workloadFile;
 
   @Option(names = "--records", paramLabel = "N", description = "Overrides record_count.")
@@ -33,6 +34,11 @@ public final class WorkloadOptions {
 
   @Option(names = "--seed", paramLabel = "N", description = "Overrides seed.")
   private @Nullable Long seed;
+
+  /** Only the default workload is adapted to {@code siteCount}; a file states its own sites. */
+  Workload readWorkload(int siteCount) throws IOException {
+    return workloadFile == null ? readWorkload().withSiteCount(siteCount) : readWorkload();
+  }
 
   public Workload readWorkload() throws IOException {
     Workload workload =

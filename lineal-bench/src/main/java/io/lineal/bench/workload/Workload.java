@@ -1,7 +1,9 @@
 package io.lineal.bench.workload;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The traffic of a benchmark, apart from its rate. docs/benchmark.md describes each key.
@@ -85,6 +87,36 @@ public record Workload(
 
   public Workload withWarmupSeconds(int value) {
     return copyWith(seed, recordCount, durationSeconds, value);
+  }
+
+  /** Drops the last sites or repeats the last one's weight. The result has a name of its own. */
+  public Workload withSiteCount(int siteCount) {
+    if (siteCount == getSiteCount()) {
+      return this;
+    }
+    double[] weights =
+        IntStream.range(0, siteCount)
+            .mapToDouble(site -> sites.weights().get(Math.min(site, getSiteCount() - 1)))
+            .toArray();
+    double sum = Arrays.stream(weights).sum();
+    Sites newSites =
+        new Sites(
+            Arrays.stream(weights).mapToObj(weight -> weight / sum).toList(),
+            sites.remoteReadFraction(),
+            sites.remoteWriteFraction(),
+            sites.relocationsPerSecond());
+    return new Workload(
+        name + "-" + siteCount + "-sites",
+        seed,
+        recordCount,
+        durationSeconds,
+        warmupSeconds,
+        burst,
+        record,
+        keys,
+        newSites,
+        operations,
+        sizes);
   }
 
   private Workload copyWith(long newSeed, int newRecordCount, int newDuration, int newWarmup) {

@@ -28,6 +28,20 @@ class WorkloadFileTest {
   }
 
   @Test
+  void defaultWorkloadAdaptsToTheSiteCountUnderAnotherName() throws IOException {
+    Workload peak = WorkloadFile.readPeak();
+
+    assertThat(peak.withSiteCount(5)).isEqualTo(peak);
+    assertThat(peak.withSiteCount(3).name()).isEqualTo("peak-3-sites");
+    assertThat(peak.withSiteCount(3).sites().weights())
+        .map(weight -> Math.round(weight * 75))
+        .containsExactly(30L, 25L, 20L);
+    assertThat(peak.withSiteCount(6).sites().weights())
+        .map(weight -> Math.round(weight * 110))
+        .containsExactly(30L, 25L, 20L, 15L, 10L, 10L);
+  }
+
+  @Test
   void readsEveryShippedWorkload() throws IOException {
     try (Stream<Path> files = Files.list(WORKLOADS)) {
       assertThat(files)
