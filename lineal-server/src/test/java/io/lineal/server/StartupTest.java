@@ -8,11 +8,14 @@ import io.lineal.queue.QueueMismatchException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that cannot run says why, and releases what it had acquired. */
 class StartupTest {
@@ -50,6 +53,18 @@ class StartupTest {
     assertThatThrownBy(
             () -> StorageNode.start(TestConfigs.create(directory, 1, 2, 2), "site0-storage1"))
         .hasMessageContaining("created with node = site0-storage0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\u00ff\u00fe", "", "node=\\u12", "queue_incarnation=x"})
+  void damagedIdentityFileIsNamed(String content) throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 1, 1, 2);
+    Path file = Files.createDirectories(directory.resolve(NODE)).resolve("identity.properties");
+    Files.writeString(file, content, StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> StorageNode.start(config, NODE))
+        .isInstanceOf(IOException.class)
+        .hasMessageContainingAll(file + " is damaged", "restore that file");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.io.Reader;
 import java.io.StringWriter;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -142,9 +143,7 @@ public final class DataDirectory implements AutoCloseable {
       saveIdentity();
       return;
     }
-    try (Reader reader = Files.newBufferedReader(getIdentityFile())) {
-      identity.load(reader);
-    }
+    loadIdentity();
     for (Map.Entry<String, String> entry : expected.entrySet()) {
       String actual = identity.getProperty(entry.getKey());
       if (!entry.getValue().equals(actual) && !entry.getKey().equals(SITES)) {
@@ -153,6 +152,28 @@ public final class DataDirectory implements AutoCloseable {
                 .formatted(root, entry.getKey(), actual, entry.getKey(), entry.getValue()));
       }
     }
+  }
+
+  private void loadIdentity() throws IOException {
+    try (Reader reader = Files.newBufferedReader(getIdentityFile())) {
+      identity.load(reader);
+      var _ = getQueueIncarnation();
+    } catch (CharacterCodingException _) {
+      throw createDamageError("it is not UTF-8");
+    } catch (IllegalArgumentException e) {
+      throw createDamageError(String.valueOf(e.getMessage()));
+    }
+    for (String key : List.of("format", "cluster", SITE, "node")) {
+      if (!identity.containsKey(key)) {
+        throw createDamageError("it lacks the key '" + key + "'");
+      }
+    }
+  }
+
+  private IOException createDamageError(String cause) {
+    return new IOException(
+        "%s is damaged: %s; restore that file, or empty the data directory to copy the node's replicas again"
+            .formatted(getIdentityFile(), cause));
   }
 
   private void verifySiteIds(ClusterConfig config) throws IOException {
