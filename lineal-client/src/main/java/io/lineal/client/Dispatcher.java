@@ -334,18 +334,27 @@ final class Dispatcher {
     }
   }
 
-  private static <T> void completeCall(
-      ClientCall<T> call, Frame reply, Consumer<ClientCall<?>> remover) {
+  private <T> void completeCall(ClientCall<T> call, Frame reply, Consumer<ClientCall<?>> remover) {
     T result;
     try {
       result = call.createResult(reply);
     } catch (LinealException failure) {
       remover.accept(call);
-      call.completeExceptionally(failure);
+      call.completeExceptionally(nameUnreachableSites(failure, reply));
       return;
     }
     remover.accept(call);
     call.complete(result);
+  }
+
+  private LinealException nameUnreachableSites(LinealException failure, Frame reply) {
+    return failure instanceof RefusedException
+            && reply instanceof ReplyFrame frame
+            && frame.status() == Status.UNREACHABLE
+            && frame.affectedCount() != 0
+        ? RefusedException.forUnreachableSites(
+            frame.affectedCount(), router.getTopology().siteNames())
+        : failure;
   }
 
   private void releaseAdmission(ClientCall<?> call) {

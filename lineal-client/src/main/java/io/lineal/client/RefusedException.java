@@ -1,6 +1,11 @@
 package io.lineal.client;
 
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Status;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A read was not served, or a write was not and will not be applied. Retrying is safe. */
 public final class RefusedException extends LinealException {
@@ -15,6 +20,17 @@ public final class RefusedException extends LinealException {
   public RefusedException(Status status, String message) {
     super(message);
     this.status = status;
+  }
+
+  /** {@code siteMask} has a bit for each site ID. */
+  static RefusedException forUnreachableSites(int siteMask, List<String> siteNames) {
+    String names =
+        IntStream.range(0, Limits.MAX_SITE_COUNT)
+            .filter(site -> (siteMask & (1 << site)) != 0)
+            .mapToObj(site -> SiteNames.getName(siteNames, site))
+            .collect(Collectors.joining(", "));
+    return new RefusedException(
+        Status.UNREACHABLE, describeStatus(Status.UNREACHABLE) + ": " + names);
   }
 
   /** Returns the cause of the refusal. */

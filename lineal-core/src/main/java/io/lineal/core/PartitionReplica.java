@@ -26,6 +26,7 @@ import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadLevel;
@@ -69,8 +70,16 @@ public final class PartitionReplica implements Replica {
       Transport transport,
       PartitionLog log,
       RecordStore store,
-      BooleanSupplier isWarm) {
-    this.host = new Host(settings, scheduler, transport, new Metrics(), new ExpiryClock(scheduler));
+      BooleanSupplier isWarm,
+      Consumer<SlowRequest> slowRequestListener) {
+    this.host =
+        new Host(
+            settings,
+            scheduler,
+            transport,
+            new Metrics(),
+            new ExpiryClock(scheduler),
+            slowRequestListener);
     this.health = new ReplicaHealth(host, store, log);
     this.partition = Partition.open(host, health.getMonitoredStore());
     this.eligibility = new Eligibility(host, isWarm);

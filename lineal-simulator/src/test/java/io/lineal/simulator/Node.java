@@ -12,6 +12,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.format.Sweep;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
+import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -44,6 +45,7 @@ final class Node {
   private long nanosPerChange;
   private long timedChangeCount;
   private long expiryClockErrorMillis;
+  private Consumer<SlowRequest> slowRequestListener = _ -> {};
 
   Node(Cluster cluster, int id, int site) {
     this.cluster = cluster;
@@ -62,6 +64,10 @@ final class Node {
     environment.trace("%s has a clock error of %d ms", this, millis);
     expiryClockErrorMillis = millis;
     getProcess().setExpiryClockError(millis);
+  }
+
+  void setSlowRequestListener(Consumer<SlowRequest> listener) {
+    slowRequestListener = listener;
   }
 
   /** Starts a new process. The previous one must have exited. */
@@ -95,7 +101,8 @@ final class Node {
             new NodeTransport(),
             cluster.getLog(site).connect(process),
             store,
-            () -> environment.loop.getNanos() >= warmNanos);
+            () -> environment.loop.getNanos() >= warmNanos,
+            slowRequest -> slowRequestListener.accept(slowRequest));
     replica = started;
     stopping = false;
     process.deliverNow(() -> started.start(this::handleRoutingChange));

@@ -128,7 +128,8 @@ final class ReplacedSite {
             new OneWayTransport(id),
             log.connect(process),
             store,
-            () -> true);
+            () -> true,
+            _ -> {});
     processes.add(process);
     replicas.add(replica);
     process.deliverNow(() -> replica.start(() -> {}));

@@ -83,6 +83,18 @@ final class IdentityConsistencyTest {
   }
 
   @Test
+  void refusalNamesTheUnreachableSite() throws IOException {
+    try (LinealClient client = secured.createBuilder(plain).connect()) {
+      String suffix = "is unreachable: " + client.getSiteNames().get(1);
+
+      assertThatThrownBy(() -> client.get("remote")).hasMessageEndingWith(suffix);
+      assertThatThrownBy(() -> client.write("local", UPDATE.withSiteCount(2)))
+          .hasMessageEndingWith(suffix);
+      assertThat(sendRedis(plain, "HLEN remote")).endsWith(suffix);
+    }
+  }
+
+  @Test
   void noClientLowersARequiredLevel() throws IOException {
     try (LinealClient client = secured.createBuilder(strict).connect()) {
       for (ReadOptions options :

@@ -7,10 +7,12 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.core.spi.Transport.Lane;
 import io.lineal.protocol.Slots;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A replica's settings, clock and network. */
 public record Host(
@@ -18,7 +20,8 @@ public record Host(
     Scheduler scheduler,
     Transport transport,
     Metrics metrics,
-    ExpiryClock expiryClock) {
+    ExpiryClock expiryClock,
+    Consumer<SlowRequest> slowRequestListener) {
 
   private static final int MAX_SMALL_CALL_BYTES = 16 << 10;
 

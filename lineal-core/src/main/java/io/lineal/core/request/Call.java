@@ -5,14 +5,17 @@ import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.SlowRequest;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.WriteRequest;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request that a leader could not answer at once, with what is known about it so far. */
 final class Call extends IntrusiveList.Node<Call> {
-  static final int NO_SITE = -1;
+  static final int NO_SITE = SlowRequest.NO_SITE;
 
   /** The objects of a call, its responders and its entries in collections. */
   static final int OVERHEAD_BYTES = 512;
@@ -62,6 +65,16 @@ final class Call extends IntrusiveList.Node<Call> {
 
   /** Set while the call has been forwarded, or could be again. */
   @Nullable Forwarding forwarding;
+
+  /** True for a call that no client waits for. */
+  boolean isInternal;
+
+  /** Null until the call first waits. Only {@link CallTimer} uses this and the next three. */
+  @Nullable WaitCause waitCause;
+
+  long startNanos;
+  long waitStartNanos;
+  @Nullable Map<WaitCause, Long> waitNanos;
 
   private CallProgress progress = Confirmation.NONE;
   private long confirmedVersion;

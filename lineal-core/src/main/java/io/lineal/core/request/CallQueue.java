@@ -1,6 +1,7 @@
 package io.lineal.core.request;
 
 import io.lineal.core.partition.Host;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class CallQueue {
     if ((resuming || waiters.isEmpty()) && hasCapacity.getAsBoolean()) {
       return true;
     }
-    calls.suspend(call);
+    calls.suspend(call, WaitCause.QUEUEING);
     waiters.add(new Waiter(call, host.getNanos()));
     return false;
   }

@@ -2,6 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
@@ -100,7 +101,7 @@ final class Forwarder {
     RemoteSite master = replication.getSite(site);
     if (!master.isReachable()
         || replication.getMembership().getPending().getMember(site).isRecovering()) {
-      calls.fail(call, Status.UNREACHABLE); // F6
+      calls.failUnreachable(call, SiteSet.EMPTY.with(site)); // F6
       return;
     }
     if (master.getEpoch() == 0) {
@@ -242,7 +243,8 @@ final class Forwarder {
       call.confirmByRemoteMaster(RecordFormat.getVersion(reply.record(), 0));
       calls.route(call);
     } else {
-      calls.reply(call, reply.status(), 0, reply.record(), reply.record().length);
+      calls.reply(
+          call, reply.status(), reply.affectedCount(), reply.record(), reply.record().length);
     }
   }
 

@@ -1,8 +1,10 @@
 package io.lineal.core.request;
 
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
@@ -33,6 +35,7 @@ final class PendingCalls {
   private final ArrayDeque<Call> notified = new ArrayDeque<>();
   private final LoadLimiter loadLimiter = new LoadLimiter();
   private final CallBudget budget;
+  private final CallTimer timer;
   private long nextForwardId;
 
   PendingCalls(ReplicaView replica, CommitLog commitLog, Consumer<Call> router) {
@@ -41,6 +44,7 @@ final class PendingCalls {
     this.router = router;
     this.schedule = new CallSchedule(replica.host());
     this.budget = new CallBudget(replica.host().settings().memoryLimits());
+    this.timer = new CallTimer(replica.host());
     // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
     this.nextForwardId = replica.host().settings().startId();
   }
@@ -53,6 +57,10 @@ final class PendingCalls {
     } else {
       fail(call, Status.OVERLOADED);
     }
+  }
+
+  CallTimer getTimer() {
+    return timer;
   }
 
   List<Call> getAll() {
@@ -90,8 +98,9 @@ final class PendingCalls {
   }
 
   /** Keeps {@code call} from being routed until {@link #endSuspension}. */
-  void suspend(Call call) {
+  void suspend(Call call, WaitCause cause) {
     call.state = CallState.SUSPENDED;
+    timer.startWait(call, cause);
   }
 
   /** Routes {@code call} again when its record changes. */
@@ -134,7 +143,7 @@ final class PendingCalls {
 
   /** Routes {@code call} again once everything ordered so far, and one later entry, is applied. */
   void awaitBarrier(Call call) {
-    suspend(call);
+    suspend(call, WaitCause.QUEUE_COMMIT);
     commitLog.addBarrier(
         () -> {
           call.confirmByBarrier();
@@ -147,7 +156,7 @@ final class PendingCalls {
       fail(call, Status.OVERLOADED);
       return;
     }
-    suspend(call);
+    suspend(call, WaitCause.DISK_READ);
     long startNanos = replica.host().getNanos();
     replica
         .store()
@@ -193,7 +202,7 @@ final class PendingCalls {
   }
 
   void replyWithRecord(Call call, long handle) {
-    if (!finishCall(call)) {
+    if (!finishCall(call, Status.OK)) {
       return;
     }
     // E3: for a LATEST read, the master has decided whether the record has expired.
@@ -218,15 +227,20 @@ final class PendingCalls {
     fail(call, hasJumped ? Status.NOT_LEADER : Status.DEADLINE_EXCEEDED);
   }
 
+  void failUnreachable(Call call, SiteSet sites) {
+    reply(call, Status.UNREACHABLE, sites.mask(), Bytes.EMPTY, 0);
+  }
+
   void fail(Call call, Status status) {
     reply(call, status, 0, Bytes.EMPTY, 0);
   }
 
   void reply(Call call, Status status, int affectedCount, byte[] record, int length) {
-    if (!finishCall(call)) {
+    boolean isDefinite = isDefinite(call, status, record);
+    if (!finishCall(call, isDefinite ? status : Status.UNKNOWN)) {
       return;
     }
-    if (isDefinite(call, status, record)) {
+    if (isDefinite) {
       call.responder.respond(call.request.requestId(), status, affectedCount, record, length);
     } else {
       call.responder.respond(call.request.requestId(), Status.UNKNOWN, 0, Bytes.EMPTY, 0);
@@ -242,10 +256,11 @@ final class PendingCalls {
             && write.isObsoleteAt(record));
   }
 
-  private boolean finishCall(Call call) {
+  private boolean finishCall(Call call, Status status) {
     if (call.state.isFinished()) {
       return false;
     }
+    timer.finishCall(call, status);
     if (call.state == CallState.SUSPENDED) {
       call.state = CallState.FINISHED_WHILE_SUSPENDED;
     } else {

@@ -97,6 +97,7 @@ final class RecordExpirer {
             host.getSite());
     Call call = new Call(delete, (_, _, _, _, _) -> pendingKeys.remove(key), host.getSite());
     call.deletesExpired = true;
+    call.isInternal = true;
     calls.submit(call);
   }
 }

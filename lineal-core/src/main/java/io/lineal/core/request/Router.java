@@ -15,6 +15,7 @@ import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
@@ -100,7 +101,9 @@ public final class Router {
             /* siteCount= */ 1,
             targetSite);
     // As a request from another site, it is redirected, not forwarded, if the record has left.
-    calls.submit(new Call(move, responder, targetSite == host.getSite() ? namedSite : targetSite));
+    Call call = new Call(move, responder, targetSite == host.getSite() ? namedSite : targetSite);
+    call.isInternal = true;
+    calls.submit(call);
   }
 
   public void handleForward(int node, Forward forward) {
@@ -118,6 +121,7 @@ public final class Router {
   }
 
   public void handleForwardReply(ForwardReply reply) {
+    calls.getTimer().readClock();
     forwarder.handleReply(reply);
   }
 
@@ -131,6 +135,7 @@ public final class Router {
   }
 
   public void handleEntryApplied() {
+    calls.getTimer().handleEntryApplied();
     calls.routeNotified();
     resumeWrites();
   }
@@ -149,6 +154,7 @@ public final class Router {
   }
 
   public void tick() {
+    calls.getTimer().readClock();
     sequencer.tick();
     expirer.deleteExpiredRecords();
     calls.routeDueCalls();
@@ -161,16 +167,34 @@ public final class Router {
 
   /** C3: ends every call. Those whose write may have been appended end as {@code UNKNOWN}. */
   public void close() {
+    calls.getTimer().readClock();
     calls.getAll().forEach(call -> calls.fail(call, Status.NOT_LEADER));
   }
 
   private void routeCall(Call call) {
-    if (host.isExpired(call.request.deadlineNanos())) {
+    if (calls.getTimer().readClock() - call.request.deadlineNanos() >= 0) {
       calls.failExpired(call); // T2
     }
-    if (!calls.tryStartRouting(call) || !replica.state().isServing()) {
-      return;
+    if (calls.tryStartRouting(call) && replica.state().isServing()) {
+      routeByRecord(call);
     }
+    if (call.state.isRoutable()) {
+      calls.getTimer().startWait(call, getWaitCause(call));
+    }
+  }
+
+  /** For a call that is not suspended. A suspension names its own cause. */
+  private WaitCause getWaitCause(Call call) {
+    if (call.state == CallState.AWAITING_REPLY) {
+      return WaitCause.FORWARD;
+    }
+    if (!lease.isActive() || !replica.state().isServing()) {
+      return WaitCause.LEADER_CHANGE;
+    }
+    return call.forwarding == null || call.watchingKey ? WaitCause.REPLICATION : WaitCause.FORWARD;
+  }
+
+  private void routeByRecord(Call call) {
     long handle = replica.findRecord(call.getKey());
     if (handle == RecordReader.NOT_CACHED) {
       handle = findOutline(call);
@@ -289,7 +313,7 @@ public final class Router {
       calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, header);
       return;
     }
-    calls.suspend(call);
+    calls.suspend(call, WaitCause.QUEUE_COMMIT);
     submitMove(
         call.getKey(),
         namedSite,

@@ -3,15 +3,18 @@ package io.lineal.core.request;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.Records;
 import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
@@ -257,9 +260,11 @@ final class Sequencer {
       calls.fail(call, Status.OVERLOADED);
     } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
-    } else if (!hasReachableSites(write.siteCount())
-        || (movesExplicitly && !canMoveTo(write.masterSite()))) {
-      calls.fail(call, Status.UNREACHABLE);
+    } else if (write.siteCount() > 1
+        && selectSites(/* canConfirm= */ true).size() < write.siteCount() - 1) {
+      calls.failUnreachable(call, selectSites(/* canConfirm= */ false));
+    } else if (movesExplicitly && !canMoveTo(write.masterSite())) {
+      calls.failUnreachable(call, SiteSet.EMPTY.with(write.masterSite()));
     } else {
       orderWrite(call, write, previous, effect, lacksValues);
     }
@@ -269,12 +274,13 @@ final class Sequencer {
     return replication.getSite(site).isReachable() && replication.acceptsRecords(site);
   }
 
-  private boolean hasReachableSites(int siteCount) {
-    return siteCount <= 1
-        || replication.getSites().stream()
-                .filter(site -> site.isReachable() && !site.getMember().isLeaving())
-                .count()
-            >= siteCount - 1;
+  /** Returns the other sites that can confirm a write now, or those that cannot. */
+  private SiteSet selectSites(boolean canConfirm) {
+    return SiteSet.of(
+        replication.getSites().stream()
+            .filter(site -> canConfirm == (site.isReachable() && !site.getMember().isLeaving()))
+            .map(RemoteSite::getSite)
+            .toList());
   }
 
   private void orderWrite(
@@ -302,7 +308,7 @@ final class Sequencer {
         call.clientSite,
         automatic ? MovePolicy.countConsecutiveWrites(previous, call.clientSite) : 0);
 
-    calls.suspend(call);
+    calls.suspend(call, WaitCause.QUEUE_COMMIT);
     call.unresolvedAttempts++;
     Change mutation = encodeMutation(write, previous, effect, carried);
     // O1: the overlay holds the whole record, and an entry can have two encodings.
@@ -381,6 +387,7 @@ final class Sequencer {
   private void handleCommit(Call call, WriteRequest write, LocalCommit result, long heldBytes) {
     overlay.removeOldest(write.key(), heldBytes);
     orderedBytes -= heldBytes;
+    calls.getTimer().readClockOncePerEntry();
     calls.endSuspension(call);
     host.metrics().commits++;
     if (RecordFormat.getMasterSite(result.record(), 0) != host.getSite()) {

@@ -1,11 +1,15 @@
 package io.lineal.core.request;
 
+import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
+import io.lineal.core.spi.SlowRequest;
+import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
+import java.util.Map;
 
 /** R1, R3: answers {@code ANY} reads at a readable replica that does not lead. */
 public final class StaleReader {
@@ -31,15 +35,37 @@ public final class StaleReader {
     } else if (pendingLoadCount == MAX_PENDING_LOADS) {
       responder.respond(read.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
     } else {
-      pendingLoadCount++;
-      replica
-          .store()
-          .load(
-              read.key(),
-              () -> {
-                pendingLoadCount--;
-                handleRead(read, responder);
-              });
+      loadRecord(read, responder);
     }
+  }
+
+  private void loadRecord(ReadRequest read, Responder responder) {
+    pendingLoadCount++;
+    long startNanos = replica.host().getNanos();
+    replica
+        .store()
+        .load(
+            read.key(),
+            () -> {
+              pendingLoadCount--;
+              long loadNanos = replica.host().getNanos() - startNanos;
+              handleRead(
+                  read,
+                  loadNanos < SlowRequest.THRESHOLD_NANOS
+                      ? responder
+                      : reportSlowLoad(read, loadNanos, responder));
+            });
+  }
+
+  private Responder reportSlowLoad(ReadRequest read, long loadNanos, Responder responder) {
+    Host host = replica.host();
+    return (requestId, status, affectedCount, record, recordLength) -> {
+      Map<WaitCause, Long> waitNanos = Map.of(WaitCause.DISK_READ, loadNanos);
+      host.slowRequestListener()
+          .accept(
+              new SlowRequest(
+                  read, status, host.getSite(), SlowRequest.NO_SITE, loadNanos, waitNanos));
+      responder.respond(requestId, status, affectedCount, record, recordLength);
+    };
   }
 }

@@ -8,7 +8,8 @@ public interface Responder {
   /**
    * Sends a reply. It must not call back into the replica.
    *
-   * @param affectedCount for an {@code OK} update, the fields added plus the fields removed
+   * @param affectedCount for an {@code OK} update, the fields added plus the fields removed; for
+   *     {@code UNREACHABLE}, a bit for the ID of each site that is the cause
    * @param record valid only during this call: a record, a record header or nothing, as {@link
    *     Status} describes
    */

@@ -93,7 +93,8 @@ public final class ReplicaRunner {
         transport,
         log,
         store,
-        environment.isWarm());
+        environment.isWarm(),
+        _ -> {});
   }
 
   /**
