@@ -1,9 +1,11 @@
 package io.lineal.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.admin.SiteAdmin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
@@ -137,7 +139,7 @@ final class MonitoringTest {
           assertThat(page.readTexts("#queue-nodes td:nth-child(3)"))
               .hasSize(6)
               .containsOnly("ready");
-          assertThat(page.readTagNames(".charts path")).hasSize(10);
+          assertThat(page.readTagNames(".charts path")).hasSize(12);
         });
     assertThat(page.readConsole()).noneMatch(message -> message.contains(".js"));
   }
@@ -151,7 +153,7 @@ final class MonitoringTest {
           () -> {
             assertThat(readText("#summary"))
                 .contains("us-west does not reach us-east", "no node of us-east answers");
-            assertThat(page.readTexts("figure li:nth-child(2)")).hasSize(5).containsOnly("unknown");
+            assertThat(page.readTexts("figure li:nth-child(2)")).hasSize(6).containsOnly("unknown");
             assertThat(readText("#lag-values li:first-child")).matches("[1-9][0-9,]+");
             assertThat(readText("#lag-matrix"))
                 .contains("messages unknown")
@@ -159,11 +161,78 @@ final class MonitoringTest {
             assertThat(readText("#queue-nodes tr:last-child")).contains("us-east", "unknown");
           });
       waitForLookup("remote", "present (the master is silent");
+      waitUntilAsserted(
+          () -> {
+            assertThatThrownBy(() -> client.get("remote")).hasMessageContaining("us-east");
+            assertThat(readText("#failures-values li:first-child")).matches("[0-9.]*[1-9][0-9.]*");
+            assertThat(
+                    prometheus.queryValues(
+                        "lineal_failed_requests_total{status='unreachable'} > 0"))
+                .isNotEmpty();
+          });
     } finally {
       cluster.getWan().heal();
     }
     waitUntilAsserted(
         () -> assertThat(readText("#summary")).startsWith("All 4 storage nodes ready"));
+  }
+
+  @Test
+  void drainedSiteIsNamed() throws IOException {
+    SiteAdmin admin = new SiteAdmin(client, TIMEOUT, _ -> {});
+    admin.drainSite();
+    try {
+      waitUntilAsserted(
+          () -> {
+            assertThat(readText("#summary")).contains("us-west is drained");
+            assertThat(page.readTexts("#nodes td:nth-child(3)"))
+                .containsExactly("drained", "drained", "ready", "ready");
+          });
+    } finally {
+      admin.undrainSite();
+    }
+  }
+
+  @Test
+  void resultsOfVerifyAreNamedUntilALaterOneClearsThem() {
+    reportVerification(node.id(), "2", "false");
+    waitUntilAsserted(
+        () ->
+            assertThat(readText("#summary"))
+                .contains("replicas that differ in 2 keys", "the last verify missed a replica"));
+
+    reportVerification(cluster.getConfig().getSite(0).storageNodes().getLast().id(), "0", "true");
+    waitUntilAsserted(() -> assertThat(readText("#summary")).doesNotContain("verify"));
+  }
+
+  @Test
+  void chartsOfANewPageStartWithTheNodesHistory() {
+    // The page itself needs 30 s to span that time, and is reloaded at each attempt.
+    waitUntilAsserted(
+        () -> {
+          page.reload();
+          await().atMost(TIMEOUT).until(() -> !page.readTexts("#requests text").isEmpty());
+          assertThat(page.readTexts("#requests text").getLast()).matches("([3-9]\\d|\\d{3}) s ago");
+          assertThat(page.readAttributes("#requests path", "d").getLast()).matches(".*(L[^L]+){4}");
+        });
+  }
+
+  @Test
+  void hotKeyAndItsSlowRequestStayText() {
+    Key key = Key.of("<img src=x onerror=\"document.title='changed'\">hot");
+    waitUntilAsserted(
+        () -> {
+          IntStream.range(0, 200)
+              .mapToObj(_ -> client.getAsync(key, ReadOptions.ANY))
+              .toList()
+              .forEach(CompletableFuture::join);
+          client.writeAsync(key, Write.update(Map.of("a", "1")).withMasterSite(1)).join();
+          page.showDiagnosis();
+          assertThat(readText("#hot-keys")).contains("<img src=x");
+          assertThat(page.readTexts("#slow-requests tr"))
+              .anyMatch(row -> row.contains("<img src=x") && row.contains("forward to us-east"));
+        });
+    assertThat(page.readTagNames("#hot-keys td *, #slow-requests td *")).isEmpty();
   }
 
   @Test
@@ -222,6 +291,11 @@ final class MonitoringTest {
         });
     assertThat(page.readTagNames("#location *, #replicas td *")).isEmpty();
     assertThat(page.readTexts("title")).containsExactly("Lineal status");
+  }
+
+  private void reportVerification(int nodeId, String differingKeyCount, String complete) {
+    List<String> words = List.of("report-verification", "0", differingKeyCount, complete, "true");
+    client.getAdmin().runCommandAsync(nodeId, words).join();
   }
 
   private void waitForLookup(String key, String expected) {

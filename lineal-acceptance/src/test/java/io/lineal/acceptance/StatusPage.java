@@ -17,6 +17,18 @@ final class StatusPage implements AutoCloseable {
   private final ChromeDriver browser;
 
   StatusPage(Address httpAddress) {
+    this();
+    browser.get("http://" + httpAddress + "/");
+  }
+
+  /** Opens the page of a secured cluster. The browser remembers the first URL's credentials. */
+  StatusPage(Address httpAddress, String token) {
+    this();
+    browser.get("https://user:" + token + "@" + httpAddress + "/status.css");
+    browser.get("https://" + httpAddress + "/");
+  }
+
+  private StatusPage() {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(Programs.findProgram("chromium").toFile())
@@ -35,8 +47,8 @@ final class StatusPage implements AutoCloseable {
         new ChromeDriverService.Builder()
             .usingDriverExecutable(Programs.findProgram("chromedriver").toFile())
             .build();
+    options.setAcceptInsecureCerts(true); // The browser does not have the test cluster's CA.
     browser = new ChromeDriver(service, options);
-    browser.get("http://" + httpAddress + "/");
   }
 
   /**
@@ -48,6 +60,18 @@ final class StatusPage implements AutoCloseable {
 
   List<String> readTagNames(String selector) {
     return mapElements(selector, "element => element.localName");
+  }
+
+  List<String> readAttributes(String selector, String name) {
+    return mapElements(selector, "element => element.getAttribute('" + name + "')");
+  }
+
+  void reload() {
+    browser.navigate().refresh();
+  }
+
+  void showDiagnosis() {
+    browser.executeScript("document.getElementById('diagnose').click()");
   }
 
   void selectText(String selector) {

@@ -3,6 +3,7 @@ package io.lineal.cli;
 import io.lineal.admin.Json;
 import io.lineal.admin.SiteConnections;
 import io.lineal.admin.SiteConnections.Members;
+import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.SiteConfig;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -120,7 +122,8 @@ final class VerifyCommand implements Callable<Integer> {
       List<PartitionReport> reports =
           clients.isEmpty()
               ? List.of()
-              : verifySites(clients, report -> recordReport(report, unreachableSites.size()));
+              : verifySites(
+                  clients, report -> recordReport(report, clients, unreachableSites.size()));
       return VerifyReport.create(reports, unreachableSites, (System.nanoTime() - startNanos) / 1e9);
     }
   }
@@ -142,7 +145,8 @@ final class VerifyCommand implements Callable<Integer> {
     return reports;
   }
 
-  private void recordReport(PartitionReport report, int unreachableSiteCount) {
+  private void recordReport(
+      PartitionReport report, List<LinealClient> clients, int unreachableSiteCount) {
     printProgress(
         String.format(
             Locale.ROOT,
@@ -153,6 +157,29 @@ final class VerifyCommand implements Callable<Integer> {
             report.replicaCount()));
     if (metrics != null) {
       metrics.addReport(report, unreachableSiteCount);
+    }
+    sendToNodes(report, clients, report.unavailable().size() + unreachableSiteCount == 0);
+  }
+
+  /** The status page takes the newest result that any node has, so a node may miss one. */
+  private void sendToNodes(PartitionReport report, List<LinealClient> clients, boolean complete) {
+    List<String> words =
+        List.of(
+            "report-verification",
+            Integer.toString(report.partition()),
+            Long.toString(report.differingKeyCount()),
+            Boolean.toString(complete),
+            Boolean.toString(interval != null || metricsFile != null));
+    List<CompletableFuture<Boolean>> deliveries = new ArrayList<>();
+    for (LinealClient client : clients) {
+      Admin admin = client.getAdmin();
+      for (int node : admin.getReplicas(report.partition())) {
+        deliveries.add(admin.runCommandAsync(node, words).handle((_, failure) -> failure == null));
+      }
+    }
+    if (!deliveries.stream().map(CompletableFuture::join).toList().contains(true)) {
+      printProgress(
+          "No node took the result of partition " + report.partition() + " for the status page");
     }
   }
 

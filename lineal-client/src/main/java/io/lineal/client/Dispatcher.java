@@ -353,7 +353,7 @@ final class Dispatcher {
             && frame.status() == Status.UNREACHABLE
             && frame.affectedCount() != 0
         ? RefusedException.forUnreachableSites(
-            frame.affectedCount(), router.getTopology().siteNames())
+            frame.affectedCount(), selector.getTopology().siteNames())
         : failure;
   }
 

@@ -1,9 +1,12 @@
 package io.lineal.frontend;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.frontend.http.HttpProtocol;
+import io.lineal.frontend.monitor.ActivityHistory;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.monitor.PeerClient;
@@ -15,14 +18,17 @@ import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Future;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
   private final Listener http;
   private final Listener redis;
   private final HttpProtocol httpProtocol;
+  private final Future<?> sampler;
 
-  private Frontend(Listener http, Listener redis, HttpProtocol httpProtocol) {
+  private Frontend(Listener http, Listener redis, HttpProtocol httpProtocol, Future<?> sampler) {
+    this.sampler = sampler;
     this.http = http;
     this.redis = redis;
     this.httpProtocol = httpProtocol;
@@ -40,6 +46,7 @@ public final class Frontend implements AutoCloseable {
     NodeMetrics metrics = new NodeMetrics(node);
     metrics.registerListener("http", http);
     metrics.registerListener("redis", redis);
+    ActivityHistory history = new ActivityHistory();
     HttpProtocol httpProtocol =
         new HttpProtocol(
             node,
@@ -49,9 +56,11 @@ public final class Frontend implements AutoCloseable {
                 config,
                 node.view()::getPlacement,
                 new PeerClient(config, self, node.getTls(), loops.http(), loops.channelClass())),
+            history,
             loops.shards());
     RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
-    Frontend frontend = new Frontend(http, redis, httpProtocol);
+    Frontend frontend =
+        new Frontend(http, redis, httpProtocol, startSampler(node.view(), history, loops));
     try {
       http.bind(
           self.getListenAddress(self.getHttpAddress()).resolveListenAddress(),
@@ -82,6 +91,16 @@ public final class Frontend implements AutoCloseable {
     return frontend;
   }
 
+  private static Future<?> startSampler(NodeView view, ActivityHistory history, EventLoops loops) {
+    long intervalMillis = ActivityHistory.SAMPLE_INTERVAL.toMillis();
+    Runnable task =
+        () -> {
+          view.getDiagnostics().removeExpiredKeys();
+          var _ = view.collectStatus().thenAccept(history::addSample);
+        };
+    return loops.http().scheduleWithFixedDelay(task, intervalMillis, intervalMillis, MILLISECONDS);
+  }
+
   /**
    * Serves for {@code delay} more, so that load balancers and Redis clients can turn to other
    * nodes, and then lets the requests in progress end. Must not be called on an event loop.
@@ -96,6 +115,7 @@ public final class Frontend implements AutoCloseable {
   /** Closes all ports and their connections. Must not be called on an event loop. */
   @Override
   public void close() {
+    sampler.cancel(false);
     http.close();
     redis.close();
   }

@@ -2,6 +2,7 @@ package io.lineal.frontend;
 
 import io.lineal.config.Placement;
 import io.lineal.core.spi.Responder;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.status.NodeStatus;
@@ -27,6 +28,8 @@ public interface NodeView {
   CompletableFuture<NodeStatus> collectStatus();
 
   ReplicaLatencies getLatencies();
+
+  RequestDiagnostics getDiagnostics();
 
   /**
    * Passes a read to this node's replica, on its thread. If the node has no replica of the key's

@@ -15,6 +15,7 @@ import io.lineal.core.StoreStatistics;
 import io.lineal.core.TakeoverCondition;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.spi.Responder;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.protocol.Bytes;
@@ -50,6 +51,8 @@ public final class TestNode implements NodeView, AutoCloseable {
       new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
   private final EventLoopGroup shard =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final RequestDiagnostics diagnostics =
+      new RequestDiagnostics(0, site -> site == 0 ? "eu" : "us");
   private final ClusterConfig config;
   private final Frontend frontend;
   private volatile boolean ready = true;
@@ -159,6 +162,11 @@ public final class TestNode implements NodeView, AutoCloseable {
   }
 
   @Override
+  public RequestDiagnostics getDiagnostics() {
+    return diagnostics;
+  }
+
+  @Override
   public boolean isReady() {
     return ready;
   }
@@ -219,7 +227,8 @@ public final class TestNode implements NodeView, AutoCloseable {
                     replica,
                     new StoreStatistics(10, 2048, 350, 0, 64, 900, 70, 80, 3000, 2000, false))),
             List.of(),
-            List.of()));
+            List.of(),
+            null));
   }
 
   @Override

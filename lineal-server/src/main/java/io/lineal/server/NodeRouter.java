@@ -9,8 +9,10 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageValidator;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.net.HostResolver;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.Slots;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.HelloFrame;
@@ -24,6 +26,7 @@ import io.lineal.security.NodeTls;
 import io.lineal.security.Principal;
 import io.lineal.server.client.ClientConnections;
 import io.lineal.server.client.ClientService;
+import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.net.FramedConnection;
 import io.lineal.server.net.NativeListener;
 import io.lineal.server.net.NodeIdentity;
@@ -106,6 +109,10 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
             queue,
             isWarm,
             latencies,
+            new RequestDiagnostics(
+                self.site(),
+                site -> SiteNames.getName(monitor.getView().placement().siteNames(), site)),
+            directory.getMonitoringEvents(),
             NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());
@@ -238,6 +245,12 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
   @Override
   public CompletableFuture<String> collectStatusJson() {
     return requireNonNull(control).collectStatusJson();
+  }
+
+  @Override
+  public DiagnosisCommands getDiagnosisCommands() {
+    return new DiagnosisCommands(
+        environment.diagnostics(), environment.events(), config.partitionCount());
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Responder;
 import io.lineal.frontend.NodeView;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
@@ -30,12 +31,14 @@ import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import io.lineal.protocol.admin.ReplicaCommand.UndrainSite;
 import io.lineal.queue.QueueClient;
 import io.lineal.security.NodeTls;
+import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.placement.NodeCommands;
 import io.lineal.server.placement.PlacementService;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.ReplicaEnvironment;
 import io.lineal.server.replica.ReplicaManager;
 import io.lineal.server.replica.ReplicaRunner;
+import io.lineal.status.MonitoringStatus;
 import io.lineal.status.NodeStatus;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
@@ -52,6 +55,9 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   private final SiteMonitor monitor;
   private final ReplicaManager replicas;
   private final ReplicaLatencies latencies;
+  private final RequestDiagnostics diagnostics;
+  private final MonitoringEvents events;
+  private final @Nullable NodeTls tls;
   private final QueueMonitor queueMonitor;
   private final PlacementService placement;
   private final NodeCommands commands;
@@ -65,6 +71,9 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.monitor = environment.monitor();
     this.replicas = router.getReplicas();
     this.latencies = environment.latencies();
+    this.diagnostics = environment.diagnostics();
+    this.events = environment.events();
+    this.tls = tls;
     this.queueMonitor = queueMonitor;
     this.placement =
         new PlacementService(config, self, environment.controlShard(), monitor, queue, replicas);
@@ -170,6 +179,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     return latencies;
   }
 
+  @Override
+  public RequestDiagnostics getDiagnostics() {
+    return diagnostics;
+  }
+
   private NodeStatus createStatus(List<ReplicaReport> reports) {
     return new NodeStatus(
         self.name(),
@@ -184,6 +198,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
         monitor.getView().getLocalPlacement().listPreferredPartitions(self.id()),
         reports,
         latencies.getHistograms(),
-        queueMonitor.getStatuses());
+        queueMonitor.getStatuses(),
+        new MonitoringStatus(
+            diagnostics.getFailureCounts(),
+            events.listRecentFailovers(),
+            events.listVerifications(),
+            tls == null ? null : tls.getCertificateExpiry().toEpochMilli()));
   }
 }

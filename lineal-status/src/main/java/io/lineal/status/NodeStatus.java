@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of one storage node. Its JSON form is the answer to {@code GET /v1/status} and to a
@@ -23,7 +24,8 @@ public record NodeStatus(
     List<Integer> preferredPartitions,
     List<ReplicaReport> replicas,
     List<LatencyHistogram> latencies,
-    List<QueueNodeStatus> queueNodes) {
+    List<QueueNodeStatus> queueNodes,
+    @Nullable MonitoringStatus monitoring) {
   /** A node may run another build, so unknown members are ignored and absent lists are empty. */
   public static NodeStatus parseJson(String json) throws IOException {
     NodeStatus status = StatusJson.parse(json, NodeStatus.class);

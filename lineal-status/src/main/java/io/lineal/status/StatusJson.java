@@ -11,7 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 
 /** The JSON form of the documents of this package: compact, with snake_case members. */
-final class StatusJson {
+public final class StatusJson {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -23,11 +23,11 @@ final class StatusJson {
 
   private StatusJson() {}
 
-  static <T> T parse(String json, Class<T> type) throws JsonProcessingException {
+  public static <T> T parse(String json, Class<T> type) throws JsonProcessingException {
     return MAPPER.readValue(json, type);
   }
 
-  static String format(Object document) {
+  public static String format(Object document) {
     try {
       return MAPPER.writeValueAsString(document);
     } catch (JsonProcessingException e) {

@@ -2,6 +2,7 @@ package io.lineal.tools;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.lineal.admin.Json;
+import io.lineal.admin.LocalClusterFiles;
 import io.lineal.bench.Benchmark;
 import io.lineal.bench.RateSearch;
 import io.lineal.bench.distributed.ShareRun;
@@ -155,7 +156,7 @@ final class BenchCommand implements Callable<Integer>, JvmOptionsProvider {
     }
     return directory == null
         ? workloadOptions.readWorkload()
-        : workloadOptions.readWorkload(LocalCluster.readConfig(directory).sites().size());
+        : workloadOptions.readWorkload(LocalClusterFiles.readConfig(directory).sites().size());
   }
 
   private int runBenchmark(Driver driver, Workload workload)

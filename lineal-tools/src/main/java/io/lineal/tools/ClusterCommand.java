@@ -16,15 +16,9 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "cluster",
     description = "Runs all sites on this machine, with a simulated WAN between them.",
-    subcommands = {ClusterStartCommand.class, ClusterLinkCommand.class})
+    subcommands = {ClusterStartCommand.class, ClusterStatusCommand.class, ClusterLinkCommand.class})
 final class ClusterCommand {
   @Spec private CommandSpec spec;
-
-  @Command(name = "status", description = "Shows nodes, leaders, lag and cut links.")
-  void showStatus(@Mixin ClusterDirectoryOption directory, @Mixin ClusterStatusPrinter printer)
-      throws IOException {
-    printer.printStatus(spec.commandLine().getOut(), directory.attachCluster().getStatus());
-  }
 
   @Command(
       name = "start-node",

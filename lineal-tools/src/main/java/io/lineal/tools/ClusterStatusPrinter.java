@@ -22,6 +22,10 @@ final class ClusterStatusPrinter {
   @Option(names = "--json", description = "Prints one JSON document.")
   private boolean json;
 
+  boolean isJson() {
+    return json;
+  }
+
   void printStatus(PrintWriter output, ClusterStatus status) throws IOException {
     if (json) {
       Json.print(output, status);

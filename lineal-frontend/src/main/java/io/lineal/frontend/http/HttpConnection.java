@@ -9,6 +9,7 @@ import io.lineal.security.NodeTls;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Base64;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 record HttpConnection(Channel channel, Executor worker, @Nullable NodeSecurity security) {
   /**
-   * The value of {@code WWW-Authenticate}. Basic makes a browser ask for the status page's token.
+   * Adds {@code WWW-Authenticate} to a 401. Basic makes a browser ask for the status page's token.
+   * A script whose token was refused does not get it, because the dialog would hold the 401 back
+   * from the page.
    */
-  static final String CHALLENGE = "Basic realm=\"Lineal\", Bearer realm=\"Lineal\"";
+  static Response addChallenge(Response response, HttpHeaders requestHeaders) {
+    if (!response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+      return response;
+    }
+    boolean isRefusedScript =
+        requestHeaders.contains(HttpHeaderNames.AUTHORIZATION)
+            && requestHeaders.contains("sec-fetch-dest", "empty", true);
+    return response.withHeader(
+        "www-authenticate",
+        (isRefusedScript ? "" : "Basic realm=\"Lineal\", ") + "Bearer realm=\"Lineal\"");
+  }
 
   /**
    * Returns the policy of the token in {@code headers}, or else that of a node certificate.

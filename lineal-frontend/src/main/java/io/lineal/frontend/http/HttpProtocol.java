@@ -1,6 +1,7 @@
 package io.lineal.frontend.http;
 
 import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.monitor.ActivityHistory;
 import io.lineal.frontend.monitor.ClusterMonitor;
 import io.lineal.frontend.monitor.NodeMetrics;
 import io.lineal.frontend.net.ConnectionGuard;
@@ -23,6 +24,7 @@ public final class HttpProtocol implements Listener.Protocol {
       RecordService records,
       NodeMetrics metrics,
       ClusterMonitor monitor,
+      ActivityHistory history,
       EventLoopGroup shards) {
     this.shards = shards;
     security = node.security();
@@ -30,6 +32,7 @@ public final class HttpProtocol implements Listener.Protocol {
     new RecordEndpoints(node, records).addRoutes(router);
     new BatchEndpoints(node, records).addRoutes(router);
     new MonitoringEndpoints(node, metrics, monitor).addRoutes(router);
+    new DiagnosisEndpoints(node, monitor, history).addRoutes(router);
   }
 
   @Override

@@ -43,6 +43,9 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
             Map.entry("/", loadFile("status.html", "text/html; charset=utf-8")),
             Map.entry("/status.css", loadFile("status.css", "text/css; charset=utf-8")),
             Map.entry("/charts.js", loadFile("charts.js", SCRIPT_TYPE)),
+            Map.entry("/diagnosis.js", loadFile("diagnosis.js", SCRIPT_TYPE)),
+            Map.entry("/page.js", loadFile("page.js", SCRIPT_TYPE)),
+            Map.entry("/samples.js", loadFile("samples.js", SCRIPT_TYPE)),
             Map.entry("/problems.js", loadFile("problems.js", SCRIPT_TYPE)),
             Map.entry("/status.js", loadFile("status.js", SCRIPT_TYPE)));
     endpoints.forEach((path, endpoint) -> router.addRoute(GET, path, List.of(), endpoint));

@@ -85,11 +85,7 @@ final class Problem extends RuntimeException {
               writeMembers(generator);
               extraMembers.writeTo(generator);
             });
-    Response response =
-        Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
-    return response.status().equals(HttpResponseStatus.UNAUTHORIZED)
-        ? response.withHeader("www-authenticate", HttpConnection.CHALLENGE)
-        : response;
+    return Response.of(HttpResponseStatus.valueOf(statusCode), "application/problem+json", body);
   }
 
   void writeMembers(JsonGenerator generator) throws IOException {

@@ -76,7 +76,10 @@ final class Router {
     }
     return completedFuture(message)
         .thenCompose(_ -> callEndpoint(message, session, connection, results))
-        .exceptionally(failure -> Problem.from(failure).toResponse())
+        .exceptionally(
+            failure ->
+                HttpConnection.addChallenge(
+                    Problem.from(failure).toResponse(), message.head().headers()))
         .thenApply(response -> response.withHeader(SESSION_HEADER, session.getToken().encode()));
   }
 

@@ -56,9 +56,7 @@ public final class ClusterMonitor {
         siteIds.add(site);
       }
       cachedStatusNanos = now;
-      cachedStatus =
-          queryNodes(placement.get().listNodes(), "/v1/status")
-              .thenApply(nodes -> cluster.set("nodes", nodes));
+      cachedStatus = queryAllNodes("/v1/status").thenApply(nodes -> cluster.set("nodes", nodes));
     }
     return cachedStatus;
   }
@@ -84,6 +82,11 @@ public final class ClusterMonitor {
                       });
               return location.set("replicas", answers);
             });
+  }
+
+  /** Returns each node's answer to a GET of {@code target}, with its name and site. */
+  public CompletableFuture<ArrayNode> queryAllNodes(String target) {
+    return queryNodes(placement.get().listNodes(), target);
   }
 
   private CompletableFuture<ArrayNode> queryNodes(List<StorageNodeConfig> nodes, String path) {

@@ -26,6 +26,15 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     status.streamReplicas().forEach(this::addReplica);
     status.replicas().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
+    node.view().getDiagnostics().getFailureCounts().forEach(this::addFailures);
+  }
+
+  private void addFailures(String status, long count) {
+    addCounter(
+        "failed.requests",
+        "Attempts that a replica refused or left unknown",
+        Tags.of("status", status),
+        count);
   }
 
   private void addQueueNode(QueueNodeStatus queueNode) {

@@ -242,6 +242,35 @@ paths:
       summary: Show the storage nodes of all sites
       responses:
         "200": {$ref: "#/components/responses/Status"}
+  /v1/hot-keys:
+    get:
+      operationId: listHotKeys
+      summary: List the most requested keys of the last minute
+      parameters:
+        - $ref: "#/components/parameters/Scope"
+        - $ref: "#/components/parameters/EntryLimit"
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/slow-requests:
+    get:
+      operationId: listSlowRequests
+      summary: List slow requests of the last ten minutes, with what they waited for
+      parameters:
+        - $ref: "#/components/parameters/Scope"
+        - $ref: "#/components/parameters/EntryLimit"
+        - {name: min_ms, in: query, schema: {type: integer, minimum: 0, default: 0}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/history:
+    get:
+      operationId: getHistory
+      summary: Show the counters of the last five minutes
+      parameters:
+        - $ref: "#/components/parameters/Scope"
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
   /health/live:
     get:
       operationId: checkLiveness
@@ -271,6 +300,16 @@ components:
         Required by a secured cluster, except under /health. The answer is 401 without a valid
         token, and 403 if its identity lacks a right.
   parameters:
+    Scope:
+      name: scope
+      in: query
+      description: With cluster, the answer lists that of every storage node in `nodes`.
+      schema: {type: string, enum: [node, cluster], default: node}
+    EntryLimit:
+      name: limit
+      in: query
+      description: The most entries of each node.
+      schema: {type: integer, minimum: 1, maximum: 200, default: 20}
     Key:
       name: key
       in: path

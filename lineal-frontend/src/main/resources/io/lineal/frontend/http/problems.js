@@ -8,6 +8,9 @@
 
 const MAX_LAG_MILLIS = 10_000;
 const MIN_FREE_QUEUE_BYTES = 2 * 2 ** 30;
+const DAY_MILLIS = 24 * 3600 * 1000;
+const MIN_CERTIFICATE_DAYS = 30;
+const MAX_FAILOVER_COUNT = 3;
 
 /** @type {(node: StorageNode) => string[]} */
 function findNodeProblems(node) {
@@ -59,13 +62,57 @@ function findPartitionProblems(cluster, site, nodes) {
   return problems;
 }
 
+/** @type {(site: string, nodes: StorageNode[]) => string[]} */
+function findFailoverProblems(site, nodes) {
+  const failovers = nodes.flatMap((node) => node.monitoring?.recent_failovers ?? []);
+  const isFrequent = [...Map.groupBy(failovers, (failover) => failover.partition).values()].some(
+    (group) => group.length > MAX_FAILOVER_COUNT,
+  );
+  return isFrequent ? [`a partition of ${site} failed over more than three times in ten minutes`] : [];
+}
+
+/** @type {(cluster: Cluster) => string[]} */
+function findCertificateProblems(cluster) {
+  const deadlineMillis = cluster.time_millis + MIN_CERTIFICATE_DAYS * DAY_MILLIS;
+  const names = cluster.nodes
+    .filter((node) => (node.monitoring?.certificate_expiry_millis ?? Infinity) < deadlineMillis)
+    .map((node) => node.node);
+  const others = names.length > 1 ? `, like ${names.length - 1} more` : "";
+  return names.length > 0 ? [`the certificate of ${names[0]} expires within ${MIN_CERTIFICATE_DAYS} days${others}`] : [];
+}
+
+/** @type {(cluster: Cluster) => string[]} */
+function findVerificationProblems(cluster) {
+  const results = cluster.nodes
+    .flatMap((node) => node.monitoring?.verifications ?? [])
+    .sort((first, second) => first.time_millis - second.time_millis);
+  const newest = [...new Map(results.map((result) => [result.partition, result])).values()];
+  const differingKeyCount = newest.reduce((total, result) => total + result.differing_key_count, 0);
+  const periodic = newest.filter((result) => result.periodic);
+  const problems = [];
+  if (differingKeyCount > 0) {
+    problems.push(`verify found replicas that differ in ${differingKeyCount} ${differingKeyCount === 1 ? "key" : "keys"}`);
+  }
+  if (periodic.some((result) => cluster.time_millis - result.time_millis > DAY_MILLIS)) {
+    problems.push("verify has not compared a partition for over a day");
+  } else if (periodic.some((result) => !result.complete)) {
+    problems.push("the last verify missed a replica");
+  }
+  return problems;
+}
+
 /** @type {(cluster: Cluster) => string[]} */
 export function findProblems(cluster) {
   const problems = cluster.sites.flatMap((site) => {
     const nodes = cluster.nodes.filter((node) => node.site === site);
     return nodes.every((node) => node.error)
       ? [`no node of ${site} answers`]
-      : [...nodes.flatMap(findNodeProblems), ...findQueueProblems(nodes), ...findPartitionProblems(cluster, site, nodes)];
+      : [
+          ...nodes.flatMap(findNodeProblems),
+          ...findQueueProblems(nodes),
+          ...findPartitionProblems(cluster, site, nodes),
+          ...findFailoverProblems(site, nodes),
+        ];
   });
-  return [...new Set(problems)];
+  return [...new Set([...findVerificationProblems(cluster), ...findCertificateProblems(cluster), ...problems])];
 }

@@ -3,6 +3,7 @@ package io.lineal.server.client;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.protocol.admin.AdminCommand;
 import io.lineal.protocol.wire.Topology;
+import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.replica.ReplicaRunner;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ public interface ClientService {
   ConsistencyRules getConsistency();
 
   CompletableFuture<String> collectStatusJson();
+
+  DiagnosisCommands getDiagnosisCommands();
 
   /**
    * Returns the result of an admin command as JSON. Blocks.

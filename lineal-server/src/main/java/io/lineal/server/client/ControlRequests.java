@@ -8,6 +8,7 @@ import io.lineal.protocol.wire.ReplyFrame;
 import io.lineal.protocol.wire.StatusFrame;
 import io.lineal.security.AccessException;
 import io.lineal.security.Principal;
+import io.lineal.server.diagnosis.DiagnosisCommands;
 import io.lineal.server.net.Shard;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +73,11 @@ final class ControlRequests {
 
   private Frame runCommand(AdminFrame command) {
     try {
+      if (DiagnosisCommands.isCommand(command.words())) {
+        String result =
+            service.getDiagnosisCommands().runCommand(command.words(), principal.getPolicy());
+        return new StatusFrame(command.requestId(), result);
+      }
       principal.getPolicy().checkAdminCommand(command.words());
       return new StatusFrame(
           command.requestId(), service.runAdminCommand(AdminCommand.parse(command.words())));

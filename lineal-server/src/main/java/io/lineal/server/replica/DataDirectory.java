@@ -6,6 +6,7 @@ import io.lineal.config.StorageNodeConfig;
 import io.lineal.files.DurableFiles;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.SiteNames;
+import io.lineal.server.diagnosis.MonitoringEvents;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringWriter;
@@ -39,11 +40,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockFile;
+  private final MonitoringEvents monitoringEvents;
   private final Properties identity = new Properties();
 
   private DataDirectory(Path root, FileChannel lockFile) {
     this.root = root;
     this.lockFile = lockFile;
+    this.monitoringEvents = MonitoringEvents.load(root.resolve("monitoring.json"));
   }
 
   /**
@@ -67,6 +70,10 @@ public final class DataDirectory implements AutoCloseable {
       directory.close();
       throw e;
     }
+  }
+
+  public MonitoringEvents getMonitoringEvents() {
+    return monitoringEvents;
   }
 
   public Path getStoreDirectory() {
@@ -106,6 +113,7 @@ public final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    monitoringEvents.close();
     lockFile.close();
   }
 
@@ -157,7 +165,7 @@ public final class DataDirectory implements AutoCloseable {
   private void loadIdentity() throws IOException {
     try (Reader reader = Files.newBufferedReader(getIdentityFile())) {
       identity.load(reader);
-      var _ = getQueueIncarnation();
+      var _ = getQueueId();
     } catch (CharacterCodingException _) {
       throw createDamageError("it is not UTF-8");
     } catch (IllegalArgumentException e) {

@@ -13,6 +13,7 @@ import io.lineal.protocol.WriteRequest;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * The requests that one replica has not answered yet. Their memory is limited, separately for
@@ -26,8 +27,11 @@ public final class PendingRequests {
   private final IntrusiveList<Entry> entries = new IntrusiveList<>();
   private final Map<ReadLevel, Budget> readBudgets = new EnumMap<>(ReadLevel.class);
   private final Budget writeBudget = new Budget();
+  private final Consumer<Status> onOtherStatus;
 
-  PendingRequests() {
+  /** {@code onOtherStatus} gets the status of each reply that is not {@code OK}. */
+  PendingRequests(Consumer<Status> onOtherStatus) {
+    this.onOtherStatus = onOtherStatus;
     for (ReadLevel level : ReadLevel.values()) {
       readBudgets.put(level, new Budget());
     }
@@ -47,6 +51,7 @@ public final class PendingRequests {
             ? requireNonNull(readBudgets.get(read.level()))
             : writeBudget;
     if (budget.usedBytes >= MAX_BYTES_PER_KIND) {
+      onOtherStatus.accept(Status.OVERLOADED);
       Replies.deliverRefusal(responder, request, Status.OVERLOADED);
       return;
     }
@@ -96,6 +101,9 @@ public final class PendingRequests {
     public void respond(
         long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
       answered = true;
+      if (status != Status.OK) {
+        onOtherStatus.accept(status);
+      }
       if (waiting) {
         waiting = false;
         entries.remove(this);

@@ -9,10 +9,12 @@ import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.SlotRange;
 import io.lineal.core.spi.Scheduler;
+import io.lineal.frontend.diagnosis.RequestDiagnostics;
 import io.lineal.frontend.monitor.ReplicaLatencies;
 import io.lineal.protocol.Generations;
 import io.lineal.protocol.SiteNames;
 import io.lineal.queue.LogProvider;
+import io.lineal.server.diagnosis.MonitoringEvents;
 import io.lineal.server.net.Shard;
 import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.placement.ReplicaState;
@@ -48,6 +50,8 @@ public record ReplicaEnvironment(
     LogProvider queue,
     BooleanSupplier isWarm,
     ReplicaLatencies latencies,
+    RequestDiagnostics diagnostics,
+    MonitoringEvents events,
     long memoryBytes) {
   private static final SecureRandom RANDOM = new SecureRandom();
 

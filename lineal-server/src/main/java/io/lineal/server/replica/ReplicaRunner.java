@@ -49,7 +49,7 @@ public final class ReplicaRunner {
 
   private final CompletableFuture<@Nullable Throwable> termination = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> durability = new CompletableFuture<>();
-  private final PendingRequests pendingRequests = new PendingRequests();
+  private final PendingRequests pendingRequests;
 
   /** Created once: without uncommon traps, each capturing lambda costs a call into the VM. */
   private final BiConsumer<Request, Responder> requestHandler;
@@ -64,13 +64,17 @@ public final class ReplicaRunner {
   private final PartitionTransport transport;
   private final CloseableLog log;
   private final LatencySampler sampler;
+  private final HotKeySampler hotKeySampler;
   private final Replica replica;
+  private long reportedFailoverCount;
 
   /** Opens the store, which blocks, so the caller is not a shard. */
   ReplicaRunner(ReplicaEnvironment environment, int partition) throws IOException {
     this.environment = environment;
     this.partition = partition;
     this.sampler = new LatencySampler(environment.latencies());
+    this.hotKeySampler = new HotKeySampler(environment.diagnostics().getHotKeys());
+    this.pendingRequests = new PendingRequests(environment.diagnostics()::countIfFailure);
     int shardIndex = environment.getShardIndex(partition);
     this.shard = environment.shards().get(shardIndex);
     this.scheduler = new ReplicaScheduler(shard, this::terminateReplica);
@@ -94,7 +98,7 @@ public final class ReplicaRunner {
         log,
         store,
         environment.isWarm(),
-        _ -> {});
+        environment.diagnostics().getSlowRequests()::addRequest);
   }
 
   /**
@@ -142,6 +146,7 @@ public final class ReplicaRunner {
       return;
     }
     try {
+      hotKeySampler.countRequest(request);
       pendingRequests.submit(requestHandler, request, sampler.wrapResponder(request, responder));
     } catch (Throwable failure) {
       terminateReplica(failure);
@@ -221,8 +226,14 @@ public final class ReplicaRunner {
 
   /** May be called on any thread. */
   public void submitMessage(int node, Message message, Consumer<byte[]> returnPath) {
-    shard.dispatch(
-        () -> scheduler.runGuarded(() -> replica.handleMessage(node, message, returnPath)));
+    shard.dispatch(() -> scheduler.runGuarded(() -> handleMessage(node, message, returnPath)));
+  }
+
+  private void handleMessage(int node, Message message, Consumer<byte[]> returnPath) {
+    if (message instanceof Message.Forward forward) {
+      hotKeySampler.countRequest(forward.request());
+    }
+    replica.handleMessage(node, message, returnPath);
   }
 
   /** May be called on any thread. */
@@ -287,6 +298,9 @@ public final class ReplicaRunner {
         status.healthy(),
         status.epoch(),
         status.position());
+    for (; reportedFailoverCount < status.counters().failovers(); reportedFailoverCount++) {
+      environment.events().addFailover(partition);
+    }
     store.setLeading(status.leader());
     environment.publishClusterId(replica.getClusterId());
     environment.publishState(

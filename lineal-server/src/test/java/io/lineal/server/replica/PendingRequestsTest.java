@@ -21,7 +21,8 @@ class PendingRequestsTest {
   private static final Key KEY = Key.of("key");
   private static final Write LARGE_WRITE = Write.replace(Map.of("value", "x".repeat(1_000_000)));
 
-  private final PendingRequests pending = new PendingRequests();
+  private final List<Status> otherStatuses = new ArrayList<>();
+  private final PendingRequests pending = new PendingRequests(otherStatuses::add);
   private final Map<Long, Responder> admitted = new HashMap<>();
   private final Map<Long, Status> replies = new HashMap<>();
 
@@ -32,6 +33,7 @@ class PendingRequestsTest {
     }
     assertThat(admitted).hasSize(34);
     assertThat(replies.values()).hasSize(6).containsOnly(Status.OVERLOADED);
+    assertThat(otherStatuses).hasSize(6).containsOnly(Status.OVERLOADED);
 
     submitRequest(new ReadRequest(100, KEY, 0, ReadLevel.ANY, 0));
     requireNonNull(admitted.get(0L)).respond(0, Status.OK, 0, Bytes.EMPTY, 0);

@@ -1,0 +1,27 @@
+package io.lineal.server.replica;
+
+import io.lineal.frontend.diagnosis.HotKeyCounter;
+import io.lineal.protocol.Request;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Passes a sample of one replica's requests on, so that the others pay only for a decrement. */
+final class HotKeySampler {
+  private final HotKeyCounter counter;
+  private int requestsUntilSample = drawInterval();
+
+  HotKeySampler(HotKeyCounter counter) {
+    this.counter = counter;
+  }
+
+  void countRequest(Request request) {
+    if (--requestsUntilSample == 0) {
+      requestsUntilSample = drawInterval();
+      counter.recordSample(request);
+    }
+  }
+
+  /** A fixed interval could match a client's cycle of keys, and report one of them as hot. */
+  private static int drawInterval() {
+    return ThreadLocalRandom.current().nextInt(1, 2 * HotKeyCounter.MEAN_REQUESTS_PER_SAMPLE);
+  }
+}
