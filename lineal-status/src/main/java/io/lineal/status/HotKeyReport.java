@@ -9,5 +9,6 @@ import java.util.List;
  * @param requestsPerSecond the rate of all keys, listed or not
  */
 public record HotKeyReport(double windowSeconds, double requestsPerSecond, List<HotKey> keys) {
-  public record HotKey(@JsonUnwrapped KeyText keyText, double readsPerSecond, double writesPerSecond) {}
+  public record HotKey(
+      @JsonUnwrapped KeyText keyText, double readsPerSecond, double writesPerSecond) {}
 }
