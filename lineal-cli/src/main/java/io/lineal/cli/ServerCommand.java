@@ -110,6 +110,7 @@ final class ServerCommand implements Callable<Integer>, JvmOptionsProvider {
                   site.queueNodes().indexOf(self),
                   self.listenHost(),
                   self.dataDirectory(),
+                  config.settings().getMaxFileAge(),
                   security.loadTls(config, self)));
       ServerLifecycle.closeAtExit(node::close, Duration.ZERO);
       node.awaitTermination();

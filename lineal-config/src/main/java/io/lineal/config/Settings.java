@@ -74,6 +74,9 @@ public record Settings(
 
   private static final Duration MAX_TOMBSTONE_RETENTION = Duration.ofDays(3650);
 
+  private static final Duration MIN_FILE_AGE = Duration.ofMinutes(1);
+  private static final Duration MAX_FILE_AGE = Duration.ofDays(1);
+
   public static final Settings DEFAULTS =
       new Settings(
           2,
@@ -116,6 +119,13 @@ public record Settings(
     checkDuration(
         TOMBSTONE_RETENTION, tombstoneRetention, MIN_TOMBSTONE_RETENTION, MAX_TOMBSTONE_RETENTION);
     Checks.checkRange(GENERATION, generation, 0, Generations.MAX_GENERATION);
+  }
+
+  /** Returns the age at which stores and queues rewrite a file, which erases its deleted data. */
+  public Duration getMaxFileAge() {
+    return Duration.ofMillis(
+        Math.clamp(
+            tombstoneRetention.toMillis(), MIN_FILE_AGE.toMillis(), MAX_FILE_AGE.toMillis()));
   }
 
   /** Returns a copy in which {@code key} has the value that {@code text} denotes. */

@@ -3,6 +3,7 @@ package io.lineal.queue;
 import io.lineal.queue.journal.LedgerStore;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class Maintenance implements Closeable {
   private final Supplier<PeerStatus> ownStatus;
   private final MetadataStore metadataStore;
   private final SharedValue<QueueMembership> storedMembership;
+  private final Duration maxFileAge;
   private IntPredicate isHeld = _ -> false;
 
   Maintenance(
@@ -37,6 +39,7 @@ final class Maintenance implements Closeable {
       PeerRepair repair,
       Supplier<PeerStatus> ownStatus) {
     this.self = settings.getAddress();
+    this.maxFileAge = settings.maxFileAge();
     this.identity = identity;
     this.store = store;
     this.zooKeeper = zooKeeper;
@@ -72,6 +75,7 @@ final class Maintenance implements Closeable {
       metadataStore.setSite(site);
     }
     metadata.listTrimPoints().forEach(store::trim);
+    store.expireOldFile(maxFileAge);
     isHeld = partition -> metadata.isHolder(self.getBookieId(), partition);
     QueueMembership membership = metadata.membership();
     if (membership != null) {

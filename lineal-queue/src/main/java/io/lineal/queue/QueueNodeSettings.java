@@ -6,6 +6,7 @@ import io.lineal.security.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     the stored {@link QueueMembership} replaces them.
  * @param nodeIndex this node's index in {@code nodes}
  * @param listenHost the host that the ports are bound to
+ * @param maxFileAge the age at which a journal file is replaced, without its trimmed entries
  * @param tls the mutual TLS of every port, or null for plaintext
  */
 public record QueueNodeSettings(
@@ -24,6 +26,7 @@ public record QueueNodeSettings(
     int nodeIndex,
     String listenHost,
     Path dataDirectory,
+    Duration maxFileAge,
     @Nullable NodeTls tls) {
   public QueueNodeSettings {
     nodes = List.copyOf(nodes);
@@ -39,7 +42,14 @@ public record QueueNodeSettings(
   /** Creates the settings of a node without TLS that listens on its advertised host. */
   public QueueNodeSettings(
       SiteIdentity site, List<QueueNodeAddress> nodes, int nodeIndex, Path dataDirectory) {
-    this(site, nodes, nodeIndex, nodes.get(nodeIndex).host(), dataDirectory, null);
+    this(
+        site,
+        nodes,
+        nodeIndex,
+        nodes.get(nodeIndex).host(),
+        dataDirectory,
+        Duration.ofDays(1),
+        null);
   }
 
   /** Returns the address to bind for one of this node's ports. Blocks for a name lookup. */

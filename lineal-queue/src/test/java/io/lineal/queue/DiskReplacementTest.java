@@ -95,7 +95,13 @@ final class DiskReplacementTest {
   private QueueNode startAtAnotherAddress(Path dataDirectory) throws IOException {
     return QueueNode.start(
         new QueueNodeSettings(
-            TestSite.SITE, site.getAddresses(), 0, "127.0.0.2", dataDirectory, null));
+            TestSite.SITE,
+            site.getAddresses(),
+            0,
+            "127.0.0.2",
+            dataDirectory,
+            Duration.ofDays(1),
+            null));
   }
 
   private static void assertSuperseded(QueueNode node) {

@@ -103,7 +103,9 @@ final class ScratchCluster implements AutoCloseable {
       engines.add(
           resources.add(
               new StoreEngine(
-                  directories.getLast().getStoreDirectory(), config.settings().cacheBytes())));
+                  directories.getLast().getStoreDirectory(),
+                  config.settings().cacheBytes(),
+                  config.settings().getMaxFileAge())));
     }
     // Resources close in reverse order, and the stores must outlive their thread.
     Shard shard = new Shard(NAME, Duration.ZERO);

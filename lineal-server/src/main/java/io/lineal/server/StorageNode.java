@@ -114,7 +114,10 @@ public final class StorageNode implements AutoCloseable {
     DataDirectory directory = resources.add(DataDirectory.open(config, self));
     StoreEngine stores =
         resources.add(
-            new StoreEngine(directory.getStoreDirectory(), config.settings().cacheBytes()));
+            new StoreEngine(
+                directory.getStoreDirectory(),
+                config.settings().cacheBytes(),
+                config.settings().getMaxFileAge()));
     QueueClient queue =
         resources.add(
             new QueueClient(

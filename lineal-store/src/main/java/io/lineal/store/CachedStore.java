@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
 final class CachedStore implements PartitionStore {
-  /** The index cannot shrink, so a store whose index outgrows the rest exceeds its memory. */
+  /** The index cannot be evicted, so a store whose index outgrows the rest exceeds its memory. */
   private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
 
   private static final double MAX_DELTA_MEMORY_FRACTION = 0.7;
@@ -69,6 +69,7 @@ final class CachedStore implements PartitionStore {
       StoreTasks tasks,
       long memoryBytes,
       MemoryLoan loan,
+      Duration maxSegmentAge,
       Runnable onClose) {
     this.slots = slots;
     this.cache = new RecordCache(pool);
@@ -78,7 +79,7 @@ final class CachedStore implements PartitionStore {
     this.loan = loan;
     this.onClose = onClose;
     initialMetadata = log.getMetadata();
-    cleaner = new Cleaner(log, tasks, new Access());
+    cleaner = new Cleaner(log, tasks, new Access(), maxSegmentAge);
     warmer = new Warmer(log, tasks, new Access());
     fileScanner = new FileScanner(cache, log, tasks);
     writeBack = new WriteBack(cache, log, cleaner::isBehind);

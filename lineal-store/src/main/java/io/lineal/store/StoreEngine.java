@@ -17,6 +17,7 @@ import io.lineal.store.upgrade.RocksDbConversion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +45,7 @@ public final class StoreEngine implements AutoCloseable {
 
   private final Path dataDirectory;
   private final long cacheBytes;
+  private final Duration maxSegmentAge;
   private final PagePool pagePool = new PagePool();
   private final AtomicLong offeredBytes = new AtomicLong();
   private final ExecutorService readThreads = createReadThreads();
@@ -62,14 +64,17 @@ public final class StoreEngine implements AutoCloseable {
    *
    * @param cacheBytes the limit on all record caches and key indexes together; it is divided among
    *     the open stores in proportion to their slots, and committed only as it is used
+   * @param maxSegmentAge the age at which a segment is rewritten without its dead entries
    */
-  public StoreEngine(Path dataDirectory, long cacheBytes) throws IOException {
+  public StoreEngine(Path dataDirectory, long cacheBytes, Duration maxSegmentAge)
+      throws IOException {
     if (cacheBytes < MIN_CACHE_BYTES) {
       throw new IllegalArgumentException(
           "cacheBytes is " + cacheBytes + "; expected at least " + MIN_CACHE_BYTES);
     }
     this.dataDirectory = dataDirectory;
     this.cacheBytes = cacheBytes;
+    this.maxSegmentAge = maxSegmentAge;
     DurableFiles.createDirectories(dataDirectory);
     RocksDbConversion.deleteLibrary(dataDirectory);
   }
@@ -201,7 +206,14 @@ public final class StoreEngine implements AutoCloseable {
             tasks,
             writeThreads);
     return new CachedStore(
-        slots, pagePool, log, tasks, memoryBytes, new MemoryLoan(offeredBytes), onClose);
+        slots,
+        pagePool,
+        log,
+        tasks,
+        memoryBytes,
+        new MemoryLoan(offeredBytes),
+        maxSegmentAge,
+        onClose);
   }
 
   private synchronized void divideCache() {

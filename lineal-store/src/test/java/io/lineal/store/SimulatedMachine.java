@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one store on a {@link SimulatedDirectory}, on one thread and a simulated clock. */
 final class SimulatedMachine implements SystemScheduler, AutoCloseable {
   static final int SEGMENT_BYTES = 128 << 10;
+  static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
 
   private static final SlotRange SLOTS = new SlotRange(0, Slots.COUNT);
   private static final long TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
@@ -52,7 +53,14 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
     RecordLog log = RecordLog.open(directory, SLOTS, SEGMENT_BYTES, pool, tasks, disk);
     store =
         new CachedStore(
-            SLOTS, pool, log, tasks, cacheBytes, new MemoryLoan(new AtomicLong()), () -> {});
+            SLOTS,
+            pool,
+            log,
+            tasks,
+            cacheBytes,
+            new MemoryLoan(new AtomicLong()),
+            MAX_SEGMENT_AGE,
+            () -> {});
     store.setDamageListener(damagedKeys::add);
     store.start();
     blocking = new BlockingStore(store, this::runUntil);

@@ -18,7 +18,7 @@ final class StoreFixture implements AutoCloseable {
   private @Nullable Throwable failure;
 
   StoreFixture(Path dataDirectory, long cacheBytes) throws IOException {
-    engine = new StoreEngine(dataDirectory, cacheBytes);
+    engine = new StoreEngine(dataDirectory, cacheBytes, SimulatedMachine.MAX_SEGMENT_AGE);
     reader = engine.createAioReader(scheduler);
     scheduler.setPoller(reader::handleCompletions);
   }

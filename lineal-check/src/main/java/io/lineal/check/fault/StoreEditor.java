@@ -23,7 +23,9 @@ public final class StoreEditor {
     int partition = Slots.getPartition(key.getSlot(), config.partitionCount());
     SlotRange slots = SlotRange.ofPartition(partition, config.partitionCount());
     try (DataDirectory directory = DataDirectory.open(config, node);
-        StoreEngine engine = new StoreEngine(directory.getStoreDirectory(), Units.MIB);
+        StoreEngine engine =
+            new StoreEngine(
+                directory.getStoreDirectory(), Units.MIB, config.settings().getMaxFileAge());
         OfflineStore store = engine.openOffline(partition, slots)) {
       store.putAll(List.of(new ScanPage.Entry(key, record)));
       store.flush();

@@ -136,6 +136,15 @@ final class JournalWriter {
     }
   }
 
+  /** Seals {@code segment} early, if it is the one that is being written. */
+  synchronized void sealIfActive(Segment segment) throws IOException, InterruptedException {
+    if (!failed && segment == active && pool.hasAllSpares()) {
+      failed = true;
+      tryStartSegment();
+      failed = false;
+    }
+  }
+
   private void writeNextBatch() throws IOException, InterruptedException {
     List<Request> requests = takeRequests();
     List<JournalRecord> records = requests.stream().map(Request::record).toList();
@@ -172,11 +181,13 @@ final class JournalWriter {
   }
 
   private boolean ensureSpace(int batchSize) throws IOException, InterruptedException {
-    Segment previous = active;
     // The last block is reserved for the seal.
-    if (previous != null && offset + batchSize <= SEGMENT_BYTES - BLOCK_BYTES) {
-      return true;
-    }
+    return (active != null && offset + batchSize <= SEGMENT_BYTES - BLOCK_BYTES)
+        || tryStartSegment();
+  }
+
+  private boolean tryStartSegment() throws IOException, InterruptedException {
+    Segment previous = active;
     Segment spare = pool.takeSpare();
     if (spare == null) {
       return false;

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -231,6 +232,14 @@ public final class LedgerStore implements EntryStore, Closeable {
   /** Discards the partition's entries before {@code trimPoint}. */
   public void trim(EntryAddress trimPoint) {
     index.trim(trimPoint);
+  }
+
+  /**
+   * Starts to replace one file that is older than {@code maxAge}. A trimmed entry's bytes remain in
+   * a file that is reused, so only this bounds their lifetime.
+   */
+  public void expireOldFile(Duration maxAge) {
+    pool.expireOldFile(maxAge);
   }
 
   public Inventory getInventory() {

@@ -37,6 +37,8 @@ final class Segment implements Closeable {
   private final FileChannel readChannel;
   private final FileChannel writeChannel;
   private volatile Header header = Header.SPARE;
+  private volatile long createdMillis;
+  private volatile boolean expired;
 
   Segment(int number, Path path) throws IOException {
     this.number = number;
@@ -53,6 +55,19 @@ final class Segment implements Closeable {
     return header;
   }
 
+  long getCreatedMillis() {
+    return createdMillis;
+  }
+
+  /** Returns true if the file is to be deleted, because it may have bytes of trimmed entries. */
+  boolean isExpired() {
+    return expired;
+  }
+
+  void markExpired() {
+    expired = true;
+  }
+
   /** Returns false if the file has the wrong size or a corrupt header. */
   boolean loadHeader() throws IOException {
     Header loaded =
@@ -61,13 +76,14 @@ final class Segment implements Closeable {
             : null;
     if (loaded != null) {
       header = loaded;
+      createdMillis = SegmentFormat.decodeCreatedMillis(readBytes(0, BLOCK_BYTES));
     }
     return loaded != null;
   }
 
   void storeHeader(Header newHeader) throws IOException {
     header = newHeader;
-    write(SegmentFormat.encodeHeader(newHeader), 0);
+    write(SegmentFormat.encodeHeader(newHeader, createdMillis), 0);
   }
 
   /** Writes {@code blocks} at {@code offset}, and returns once the whole file is durable. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * segment = header block, batches, seal (a batch with no records)
- * header  = checksum:4 version:4 sequence:8 salt:8
+ * header  = checksum:4 version:4 sequence:8 salt:8 createdMillis:8
  * batch   = checksum:4 recordBytes:4 records, padded to a whole block
  * record  = checksum:4 payloadLength:4 ledgerId:8 entryId:8 payload, padded to 8 bytes
  * </pre>
@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch never shares a block with an earlier one, so a torn write cannot damage acknowledged
  * data. Checksums include a random salt that changes on each reuse of the file, so neither stale
  * bytes nor user data can pass for a batch.
+ *
+ * <p>{@code createdMillis} is the wall clock time at which the file was filled with zeros. It is
+ * outside the checksum, and 0 in a file of 0.1.0; a wrong value only has the file replaced early.
  */
 final class SegmentFormat {
   static final int SEGMENT_BYTES = 32 << 20;
@@ -36,9 +39,10 @@ final class SegmentFormat {
 
   private SegmentFormat() {}
 
-  static ByteBuffer encodeHeader(Header header) {
+  static ByteBuffer encodeHeader(Header header, long createdMillis) {
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
     block.putInt(4, VERSION).putLong(8, header.sequence()).putLong(16, header.salt());
+    block.putLong(HEADER_BYTES, createdMillis);
     return block.putInt(0, computeChecksum(0, block, 0, HEADER_BYTES));
   }
 
@@ -51,6 +55,10 @@ final class SegmentFormat {
       throw new IOException("segment format " + block.getInt(4) + " is not version " + VERSION);
     }
     return new Header(block.getLong(8), block.getLong(16));
+  }
+
+  static long decodeCreatedMillis(ByteBuffer block) {
+    return block.getLong(HEADER_BYTES);
   }
 
   static int getRecordSize(JournalRecord record) {

@@ -11,14 +11,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,10 +112,38 @@ final class SegmentPool implements Closeable {
     segment.delete();
   }
 
+  /**
+   * Marks one file that is older than {@code maxAge} as expired, unless one is marked already.
+   * Spares come first, so that entries are not relocated into a file that is about to expire.
+   */
+  void expireOldFile(Duration maxAge) {
+    long nowMillis = System.currentTimeMillis();
+    if (findExpired().isEmpty()) {
+      Stream.concat(spares.stream(), segments.values().stream())
+          .filter(segment -> Math.abs(nowMillis - segment.getCreatedMillis()) > maxAge.toMillis())
+          .findFirst()
+          .ifPresent(Segment::markExpired);
+    }
+  }
+
+  Optional<Segment> findExpired() {
+    return segments.values().stream().filter(Segment::isExpired).findAny();
+  }
+
+  /** Returns true if taking a spare leaves another for the next full segment. */
+  boolean hasAllSpares() {
+    return spares.size() >= MIN_SPARE_COUNT;
+  }
+
   /** Creates or deletes at most one spare. Returns true if another call has work to do at once. */
   boolean adjustSpares() throws IOException, InterruptedException {
-    if (spares.size() < MIN_SPARE_COUNT) {
+    // An expired spare is replaced before it is deleted, because the disk may be full.
+    if (spares.stream().filter(spare -> !spare.isExpired()).count() < MIN_SPARE_COUNT) {
       return tryCreateSpare();
+    }
+    Segment expired = findExpired().orElse(null);
+    if (expired != null && spares.remove(expired)) {
+      delete(expired);
     }
     if (spares.size() > MIN_SPARE_COUNT && System.nanoTime() - lastTakeNanos > IDLE_NANOS) {
       Segment surplus = spares.poll();
@@ -145,7 +176,7 @@ final class SegmentPool implements Closeable {
         offset += channel.write(zeros, offset);
         pauseAfterSlowFill(System.nanoTime() - startNanos);
       }
-      channel.write(SegmentFormat.encodeHeader(Header.SPARE), 0);
+      channel.write(SegmentFormat.encodeHeader(Header.SPARE, System.currentTimeMillis()), 0);
     }
     int number = 0;
     while (segments.containsKey(number)) {
@@ -154,6 +185,7 @@ final class SegmentPool implements Closeable {
     Path path = directory.resolve(number + SUFFIX);
     DurableFiles.move(temporary, path);
     Segment segment = new Segment(number, path);
+    segment.loadHeader();
     segments.put(number, segment);
     return segment;
   }

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 /**
  * Recycles sealed segments whose entries are trimmed. Partitions share segments, so a few entries
  * of an idle partition can keep one in use: when most of the space is unused, those are rewritten.
+ * So are the entries of an expired file.
  */
 final class SegmentReclaimer {
   /** Segments that trimming is about to empty are not worth rewriting. */
@@ -52,6 +53,13 @@ final class SegmentReclaimer {
     for (Segment segment : damaged) {
       if (sealed.contains(segment)) {
         return relocateEntries(segment, writer);
+      }
+    }
+    Segment expired = pool.findExpired().orElse(null);
+    if (expired != null) {
+      writer.sealIfActive(expired);
+      if (sealed.contains(expired)) {
+        return relocateEntries(expired, writer);
       }
     }
     long liveBytes = sealed.stream().mapToLong(index::getLiveBytes).sum();

@@ -1,5 +1,6 @@
 package io.lineal.queue.journal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +9,8 @@ import io.lineal.queue.TestFiles;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,6 +149,67 @@ final class LedgerStoreTest {
       assertThat(store.read(new EntryAddress(idleLedger, entryId)))
           .isEqualTo(createPayload(entryId, SMALL));
     }
+  }
+
+  @Test
+  void expiryOfFilesErasesTrimmedEntriesOfAnIdleJournal() throws Exception {
+    long nextLedger = LedgerIds.of(0, 2);
+    store.fence(LEDGER);
+    // Nine large entries fill one segment, which becomes a spare, and start the active one.
+    for (int entryId = 0; entryId < 9; entryId++) {
+      addEntry(nextLedger, entryId, LARGE);
+    }
+    addEntry(nextLedger, 9, SMALL);
+    store.trim(new EntryAddress(nextLedger, 9));
+    store.expireOldFile(Duration.ofDays(1));
+    assertThat(isInFiles(8)).isTrue();
+    long expiryMillis = System.currentTimeMillis();
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreException(NoSuchFileException.class)
+        .until(
+            () -> {
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - expiryMillis));
+              return !isInFiles(0) && !isInFiles(8);
+            });
+
+    closeStore();
+    openStore();
+    assertThat(damage).isEmpty();
+    assertThat(store.read(new EntryAddress(nextLedger, 9))).isEqualTo(createPayload(9, SMALL));
+    assertThat(store.addUnlessFenced(new EntryAddress(LEDGER, 0), createPayload(0, SMALL)))
+        .isNull();
+  }
+
+  @Test
+  void ageOfAFileSurvivesARestart() throws Exception {
+    addThreeSmallEntries();
+    closeStore();
+    long stopMillis = System.currentTimeMillis();
+    openStore();
+    store.trim(new EntryAddress(LEDGER, 2));
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreException(NoSuchFileException.class)
+        .until(
+            () -> {
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - stopMillis));
+              return !isInFiles(0);
+            });
+
+    assertThat(store.read(new EntryAddress(LEDGER, 2))).isEqualTo(createPayload(2, SMALL));
+  }
+
+  private boolean isInFiles(long entryId) throws IOException {
+    String prefix = new String(createPayload(entryId, 64).array(), ISO_8859_1);
+    for (Path file : TestFiles.findFiles(directory, ".*\\.segment")) {
+      if (Files.readString(file, ISO_8859_1).contains(prefix)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Test

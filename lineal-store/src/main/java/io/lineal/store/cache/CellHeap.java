@@ -117,6 +117,10 @@ final class CellHeap {
     return ALL.get(JAVA_INT_UNALIGNED, getHeaderAddress(cell) + ID);
   }
 
+  void setId(long cell, int id) {
+    ALL.set(JAVA_INT_UNALIGNED, getHeaderAddress(cell) + ID, id);
+  }
+
   int getValueLength(long cell) {
     return ALL.get(JAVA_INT_UNALIGNED, getHeaderAddress(cell) + VALUE_LENGTH);
   }

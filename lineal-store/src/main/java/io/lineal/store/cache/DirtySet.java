@@ -56,6 +56,15 @@ public final class DirtySet {
     openGroup.size++;
   }
 
+  /** Replaces an ID that the set contains by one that it does not, in the same group. */
+  void replace(int oldId, int newId) {
+    Group group =
+        closedGroups.stream().filter(closed -> closed.ids.get(oldId)).findAny().orElse(openGroup);
+    group.ids.clear(oldId);
+    group.ids.set(newId);
+    group.minId = Math.min(group.minId, newId);
+  }
+
   /** Removes an ID that the set contains. */
   void remove(int id) {
     for (Group group : closedGroups) {

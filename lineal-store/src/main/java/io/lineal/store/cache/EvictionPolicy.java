@@ -67,6 +67,22 @@ final class EvictionPolicy {
     queueSizes[getQueue(link)]--;
   }
 
+  /** Gives {@code newId} the position of {@code oldId} in its queue. */
+  void replaceId(int oldId, int newId) {
+    long link = links.getLong(QUEUE_COUNT + oldId);
+    links.setLong(QUEUE_COUNT + newId, link);
+    setNext(getPrevious(link), QUEUE_COUNT + newId);
+    setPrevious(getNext(link), QUEUE_COUNT + newId);
+  }
+
+  /** Frees the memory that a lower ID limit no longer needs. */
+  void shrinkTables() {
+    links.resize(getLinkBytes());
+    if (evictedHashes.length > 2 * entries.getIdLimit() + 1) {
+      evictedHashes = new int[1];
+    }
+  }
+
   /**
    * Considers one entry of a cache that is not empty. Returns its cell if it should be evicted, and
    * otherwise {@link RecordCache#NONE}.

@@ -10,7 +10,8 @@ import java.util.List;
 
 /**
  * Maps keys to cells by extendible hashing (Fagin et al., 1979): a directory of small
- * linear-probing tables. A full table splits alone, so growth never pauses for long.
+ * linear-probing tables. A full table splits alone, so growth never pauses for long, and two sparse
+ * siblings merge.
  *
  * <p>A bucket holds 28 bits of the hash above the cell, or 0 if it is empty. The low 12 hash bits
  * choose the bucket and the others choose the table, so neither a split nor a probe past another
@@ -28,6 +29,7 @@ final class HashIndex {
   private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
   private static final int BUCKET_MASK = BUCKET_COUNT - 1;
   private static final int MAX_TABLE_SIZE = BUCKET_COUNT * 3 / 4;
+  private static final int MAX_MERGED_SIZE = MAX_TABLE_SIZE / 2;
   private static final int MAX_PREFETCH_KEY_COUNT = 256;
 
   private final PagedBuffer buckets;
@@ -113,7 +115,9 @@ final class HashIndex {
       }
     }
     setBucket(table, gap, 0);
-    tableSizes[table]--;
+    if (--tableSizes[table] < MAX_MERGED_SIZE && tableDepths[table] > 0) {
+      mergeIfSparse(table, hash);
+    }
   }
 
   long getUsedBytes() {
@@ -143,6 +147,32 @@ final class HashIndex {
     for (long entry : splitScratch) {
       if (entry != 0) {
         insertEntry(entry);
+      }
+    }
+  }
+
+  private void mergeIfSparse(int table, int hash) {
+    int sibling = getTable(hash ^ (1 << (BUCKET_BITS + tableDepths[table] - 1)));
+    if (tableDepths[sibling] != tableDepths[table]
+        || tableSizes[table] + tableSizes[sibling] > MAX_MERGED_SIZE) {
+      return;
+    }
+    tableDepths[table]--;
+    moveEntries(sibling, table);
+    int last = --tableCount;
+    if (last != sibling) {
+      clearTable(sibling);
+      tableDepths[sibling] = tableDepths[last];
+      moveEntries(last, sibling);
+    }
+    buckets.resize(getUsedBytes());
+  }
+
+  private void moveEntries(int source, int target) {
+    Arrays.setAll(directory, index -> directory[index] == source ? target : directory[index]);
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      if (getBucket(source, bucket) != 0) {
+        insertEntry(getBucket(source, bucket));
       }
     }
   }

@@ -3,10 +3,11 @@ package io.lineal.store.cache;
 import io.lineal.protocol.Key;
 import io.lineal.store.memory.PagePool;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * The cached records of one store. Each is in a cell, whose name is valid until the next record is
- * put or removed, and has an ID, which is valid while the record is cached. A record is dirty if it
+ * put or removed, and has an ID, which is valid until the next is removed. A record is dirty if it
  * has changed since it was last written back.
  */
 public final class RecordCache {
@@ -18,9 +19,17 @@ public final class RecordCache {
   private final EntryTable entries;
   private final EvictionPolicy policy;
   private final DirtySet dirtySet = new DirtySet();
+  private final EntryTable.IdListener idListener = this::changeId;
+  private final IntConsumer onIdChange;
   private long dirtyBytes;
 
   public RecordCache(PagePool pool) {
+    this(pool, _ -> {});
+  }
+
+  /** {@code onIdChange} receives the new ID of each record that a removal gives one. */
+  public RecordCache(PagePool pool, IntConsumer onIdChange) {
+    this.onIdChange = onIdChange;
     index = new HashIndex(pool);
     entries = new EntryTable(pool);
     heap = new CellHeap(pool, this::redirectCell);
@@ -100,6 +109,9 @@ public final class RecordCache {
     index.remove(heap.getHash(cell), cell);
     entries.freeId(heap.getId(cell));
     heap.free(cell);
+    if (entries.compactIds(idListener)) {
+      policy.shrinkTables();
+    }
   }
 
   public boolean isDirty(long cell) {
@@ -193,6 +205,16 @@ public final class RecordCache {
     redirectCell(oldCell, newCell);
     heap.free(oldCell);
     return newCell;
+  }
+
+  private void changeId(int oldId, int newId) {
+    long cell = entries.getCell(newId);
+    heap.setId(cell, newId);
+    policy.replaceId(oldId, newId);
+    if (isDirty(cell)) {
+      dirtySet.replace(oldId, newId);
+    }
+    onIdChange.accept(newId);
   }
 
   private void redirectCell(long oldCell, long newCell) {

@@ -35,11 +35,11 @@ public final class Cleaner implements SegmentWalk.Visitor {
   private long stepNanos;
   private long urgencyNanos;
 
-  public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache) {
+  public Cleaner(RecordLog log, StoreTasks tasks, CacheAccess cache, Duration maxSegmentAge) {
     this.log = log;
     this.tasks = tasks;
     this.cache = cache;
-    this.policy = new CleaningPolicy(tasks, log.getSegmentBytes());
+    this.policy = new CleaningPolicy(tasks, log.getSegmentBytes(), maxSegmentAge);
     this.walk = new SegmentWalk(log, tasks, cache, this);
     stepNanos = tasks.getNanos();
   }
@@ -119,16 +119,20 @@ public final class Cleaner implements SegmentWalk.Visitor {
 
   private void cleanNextSegment() {
     boolean hasRetired = false;
+    boolean isOldest = true;
     for (Segment segment : log.getSealedSegments()) {
+      if (isOldest) {
+        segment.removalBytes = 0; // No earlier segment has a record that they must hide.
+      }
       segment.retired = segment.durable && segment.getLiveBytes() == 0;
+      isOldest &= segment.retired;
       hasRetired |= segment.retired;
     }
     long idleNanos = tasks.getNanos() - log.getCommitNanos();
     if (hasRetired && idleNanos > MAX_COMMIT_DELAY_NANOS) {
       log.commit(() -> {});
-    } else if (idleNanos > MAX_SPARE_NANOS) {
-      log.deleteSpareFiles();
     }
+    log.deleteSpareFiles(MAX_SPARE_NANOS);
     List<Segment> candidates = listCandidates();
     updateUrgency(candidates);
     Segment victim = policy.selectVictim(candidates, log.getLiveBytes());

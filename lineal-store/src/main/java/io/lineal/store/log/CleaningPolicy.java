@@ -29,15 +29,16 @@ final class CleaningPolicy {
   /** The cleaning that may be postponed, as a fraction of the live records. */
   private static final double MAX_POSTPONED_FRACTION = 0.03;
 
-  /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
-  private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(24);
-
   private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_SMALL_SEGMENT_COUNT = 32;
   private static final int SMALL_SEGMENT_DIVISOR = 16;
 
   private final StoreTasks tasks;
   private final int segmentBytes;
+
+  /** Bounds how long an overwritten value stays on disk, and how long damage goes unnoticed. */
+  private final Duration maxSegmentAge;
+
   private long oldSegmentNanos;
   private long budgetedOutdatedBytes;
   private long mergeBudgetBytes;
@@ -46,7 +47,8 @@ final class CleaningPolicy {
   private double urgency;
   private boolean behind;
 
-  CleaningPolicy(StoreTasks tasks, int segmentBytes) {
+  CleaningPolicy(StoreTasks tasks, int segmentBytes, Duration maxSegmentAge) {
+    this.maxSegmentAge = maxSegmentAge;
     this.tasks = tasks;
     this.segmentBytes = segmentBytes;
     oldSegmentNanos = tasks.getNanos();
@@ -129,7 +131,7 @@ final class CleaningPolicy {
   /** Paces old segments, because after a bulk load or a clock step all are due at once. */
   private boolean tryTakeOldSegment(Segment segment) {
     boolean due =
-        Math.abs(tasks.getWallMillis() - segment.createdMillis) > MAX_SEGMENT_AGE.toMillis()
+        Math.abs(tasks.getWallMillis() - segment.createdMillis) > maxSegmentAge.toMillis()
             && tasks.getNanos() - oldSegmentNanos > OLD_SEGMENT_INTERVAL_NANOS;
     if (due) {
       oldSegmentNanos = tasks.getNanos();

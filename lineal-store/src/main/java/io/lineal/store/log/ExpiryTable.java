@@ -34,7 +34,7 @@ public final class ExpiryTable {
   private int nextBlock;
 
   ExpiryTable(PagePool pool) {
-    cells = new RecordCache(pool);
+    cells = new RecordCache(pool, id -> earliestMillis[id / IDS_PER_BLOCK] = Long.MIN_VALUE);
   }
 
   /** Sets the expiry time of {@code key}, which may be {@code NO_EXPIRY}. */
@@ -57,6 +57,10 @@ public final class ExpiryTable {
     long cell = cells.getRecordCount() == 0 ? RecordCache.NONE : cells.find(key);
     if (cell != RecordCache.NONE) {
       cells.remove(cell);
+      int blockCount = cells.getIdLimit() / IDS_PER_BLOCK + 1;
+      if (earliestMillis.length > 4 * blockCount) {
+        earliestMillis = Arrays.copyOf(earliestMillis, 2 * blockCount);
+      }
     }
   }
 

@@ -118,7 +118,8 @@ final class LeafDirectory {
     return (long) leafCount * ELEMENT_BYTES;
   }
 
-  private long getPrevious(long position) {
+  /** Returns {@link #NONE} for the first leaf. */
+  long getPrevious(long position) {
     if (getOffset(position) > 0) {
       return position - 1;
     }

@@ -201,13 +201,24 @@ final class LeafList {
   private void mergeSparseLeaf() {
     if (leaf.getLength() == FIRST_ENTRY && leafCount > 1) {
       freeLeaf(position);
-    } else if (leaf.getLength() <= leafBytes / 3
-        && tryLoadNextLeaf()
-        && leaf.getLength() + nextLeaf.getLength() <= leafBytes) {
+    } else if (leaf.getLength() <= leafBytes / 2 && !tryMergeNextLeaf()) {
+      // A purge removes keys in order, so only the previous leaf is sparse already.
+      long previous = directory.getPrevious(position);
+      if (previous != NONE) {
+        selectLeaf(previous);
+        tryMergeNextLeaf();
+      }
+    }
+  }
+
+  private boolean tryMergeNextLeaf() {
+    boolean fits = tryLoadNextLeaf() && leaf.getLength() + nextLeaf.getLength() <= leafBytes;
+    if (fits) {
       leaf.append(nextLeaf);
       storeLeaf();
       freeLeaf(directory.getNext(position));
     }
+    return fits;
   }
 
   /** Keeps the memory dense, by moving the leaf with the highest number into the gap. */

@@ -318,7 +318,7 @@ public final class RecordLog {
           if (open != null) {
             open.durable = true;
           }
-          retired.forEach(segmentFiles::releaseFile);
+          retired.forEach(segment -> segmentFiles.releaseFile(segment, tasks.getNanos()));
           onDurable.run();
         });
   }
@@ -425,8 +425,9 @@ public final class RecordLog {
     return commitNanos;
   }
 
-  void deleteSpareFiles() {
-    segmentFiles.deleteSpares();
+  /** A spare file still has its old entries, so one that is not reused must be deleted. */
+  void deleteSpareFiles(long maxAgeNanos) {
+    segmentFiles.deleteSpares(tasks.getNanos() - maxAgeNanos);
   }
 
   private SegmentWriter.Buffer reserveRoom(int maxLength) {

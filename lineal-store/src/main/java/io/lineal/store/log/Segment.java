@@ -49,6 +49,9 @@ public final class Segment {
   /** The time before which it is not cleaned again, after damaged records have prevented that. */
   @Nullable Long retryNanos;
 
+  /** When its file became a spare. */
+  long releaseNanos;
+
   volatile @Nullable StoreFile file;
 
   Segment(int fileNumber, long ordinal, int salt, long createdMillis) {

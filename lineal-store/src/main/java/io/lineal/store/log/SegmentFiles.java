@@ -52,15 +52,16 @@ final class SegmentFiles {
   }
 
   /** Takes back the file of a segment that no durable manifest lists. */
-  void releaseFile(Segment segment) {
+  void releaseFile(Segment segment, long nowNanos) {
+    segment.releaseNanos = nowNanos;
     spares.addLast(segment);
     if (spares.size() > MAX_SPARE_COUNT) {
       deleteFile(spares.removeFirst().fileNumber);
     }
   }
 
-  void deleteSpares() {
-    while (!spares.isEmpty()) {
+  void deleteSpares(long releasedBeforeNanos) {
+    while (!spares.isEmpty() && spares.getFirst().releaseNanos - releasedBeforeNanos < 0) {
       deleteFile(spares.removeFirst().fileNumber);
     }
   }

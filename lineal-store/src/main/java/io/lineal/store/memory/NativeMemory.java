@@ -17,6 +17,7 @@ public final class NativeMemory {
 
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int ADDRESS_BITS = 48;
   private static final int VIEW_SHIFT = 30;
@@ -43,13 +44,23 @@ public final class NativeMemory {
    */
   static long allocate(long byteCount) {
     long address = allocateAligned(HUGE_PAGE_BYTES, byteCount);
+    adviseKernel(address, byteCount, MADV_HUGEPAGE);
+    createViews(address, address + byteCount);
+    return address;
+  }
+
+  /** Frees a result of {@link #allocate}. The C library alone could keep it resident. */
+  static void discard(long address, long byteCount) {
+    adviseKernel(address, byteCount, MADV_DONTNEED);
+    free(address);
+  }
+
+  private static void adviseKernel(long address, long byteCount, int advice) {
     try {
-      MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE);
+      MADVISE.invokeExact(address, byteCount, advice);
     } catch (Throwable e) {
       throw new LinkageError("the call to madvise failed", e);
     }
-    createViews(address, address + byteCount);
-    return address;
   }
 
   /** Copies from within one huge page that {@link #allocate} has returned. */

@@ -1,19 +1,21 @@
 package io.lineal.store.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * The fixed-size pages from which every cache of a process is built. It is thread-safe.
  *
  * <p>The first touch of a huge page can take milliseconds, so a background thread keeps a small
- * reserve of pages that are already faulted in.
+ * reserve of pages that are already faulted in. It returns unused chunks beyond that to the kernel.
  */
 public final class PagePool implements AutoCloseable {
   static final int PAGE_SHIFT = 18;
@@ -23,28 +25,47 @@ public final class PagePool implements AutoCloseable {
   private static final int RESERVE_PAGE_COUNT = CHUNK_BYTES / PAGE_BYTES;
   private static final int OS_PAGE_BYTES = 4096;
 
-  private final ExecutorService prefaultThread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("store-prefault").daemon().factory());
-  private final List<Long> chunks = new ArrayList<>();
-  private final Deque<Long> freePages = new ArrayDeque<>();
+  /** Far enough above the reserve that a steady cache neither frees nor faults in chunks. */
+  private static final int MAX_FREE_PAGE_COUNT = 4 * RESERVE_PAGE_COUNT;
+
+  private static final long SHRINK_DELAY_MILLIS = 1000;
+
+  private final ScheduledThreadPoolExecutor backgroundThread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().name("store-prefault").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final Set<Long> chunks = new HashSet<>();
+
+  /** Pages are taken in address order, which lets whole chunks become free. */
+  private final NavigableSet<Long> freePages = new TreeSet<>();
+
   private boolean prefaulting;
+  private boolean shrinkScheduled;
+
+  public PagePool() {
+    backgroundThread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+  }
 
   /** Returns the address of an uninitialized page. */
   synchronized long acquirePage() {
     if (freePages.isEmpty()) {
       addChunk(NativeMemory.allocate(CHUNK_BYTES));
     }
-    long page = freePages.pop();
+    long page = freePages.removeLast();
     if (freePages.size() < RESERVE_PAGE_COUNT && !prefaulting) {
       prefaulting = true;
-      prefaultThread.execute(this::prefaultChunk);
+      backgroundThread.execute(this::prefaultChunk);
     }
     return page;
   }
 
   synchronized void releasePage(long page) {
-    freePages.push(page);
+    freePages.add(page);
+    if (freePages.size() > MAX_FREE_PAGE_COUNT && !shrinkScheduled) {
+      shrinkScheduled = true;
+      var _ = backgroundThread.schedule(this::freeUnusedChunks, SHRINK_DELAY_MILLIS, MILLISECONDS);
+    }
   }
 
   public synchronized long getAllocatedBytes() {
@@ -54,7 +75,7 @@ public final class PagePool implements AutoCloseable {
   /** Frees all pages. None may be in use. */
   @Override
   public void close() {
-    prefaultThread.close();
+    backgroundThread.close();
     synchronized (this) {
       chunks.forEach(NativeMemory::free);
       chunks.clear();
@@ -77,10 +98,32 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
+  private void freeUnusedChunks() {
+    List<Long> candidates;
+    synchronized (this) {
+      shrinkScheduled = false;
+      candidates = List.copyOf(chunks);
+    }
+    for (long chunk : candidates) {
+      if (tryRemoveChunk(chunk)) {
+        NativeMemory.discard(chunk, CHUNK_BYTES);
+      }
+    }
+  }
+
+  private synchronized boolean tryRemoveChunk(long chunk) {
+    Set<Long> pages = freePages.subSet(chunk, chunk + CHUNK_BYTES);
+    if (freePages.size() <= MAX_FREE_PAGE_COUNT || pages.size() < CHUNK_BYTES / PAGE_BYTES) {
+      return false;
+    }
+    pages.clear();
+    return chunks.remove(chunk);
+  }
+
   private void addChunk(long chunk) {
     chunks.add(chunk);
     for (int offset = 0; offset < CHUNK_BYTES; offset += PAGE_BYTES) {
-      freePages.addLast(chunk + offset);
+      freePages.add(chunk + offset);
     }
   }
 }

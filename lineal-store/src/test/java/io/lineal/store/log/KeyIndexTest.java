@@ -123,6 +123,21 @@ final class KeyIndexTest {
     assertThat(index.getUsedBytes()).isLessThan(fullBytes / 20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20, 200})
+  void removalsInKeyOrderLeaveFullLeaves(int keptInterval) {
+    List<Key> keys =
+        IntStream.range(0, 100_000).mapToObj(id -> Key.of("user:" + id)).sorted().toList();
+    keys.forEach(index::addIfAbsent);
+    long fullBytes = index.getUsedBytes();
+
+    IntStream.range(0, keys.size())
+        .filter(position -> position % keptInterval != 0)
+        .forEach(position -> index.remove(keys.get(position)));
+
+    assertThat(index.getUsedBytes()).isLessThan(2 * fullBytes / keptInterval);
+  }
+
   private List<Map.Entry<Key, IndexEntry>> walkFrom(ScanPosition start) {
     List<Map.Entry<Key, IndexEntry>> entries = new ArrayList<>();
     for (ScanPosition from = start; from != null; ) {
