@@ -3,6 +3,7 @@ package io.lineal.queue.journal;
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,9 @@ import java.util.concurrent.ExecutionException;
 final class SegmentReclaimer {
   /** Segments that trimming is about to empty are not worth rewriting. */
   private static final long TOLERATED_UNUSED_BYTES = 2L * SEGMENT_BYTES;
+
+  /** More would delay the appends of the same batch, and outlive the heap's young generation. */
+  private static final int MAX_RELOCATING_BYTES = 512 << 10;
 
   private final SegmentPool pool;
   private final JournalIndex index;
@@ -71,20 +75,11 @@ final class SegmentReclaimer {
   }
 
   /** Returns false if the disk is full. */
-  private boolean relocateEntries(Segment segment, JournalWriter writer)
-      throws IOException, InterruptedException {
-    List<CompletableFuture<?>> writes = new ArrayList<>();
-    segment.scan(
-        (record, location) -> {
-          if (!record.isFence() && index.getLocation(record.getAddress()) == location) {
-            ByteBuffer copy = ByteBuffer.allocate(record.payload().remaining());
-            copy.put(record.payload()).flip();
-            writes.add(writer.submit(new JournalRecord(record.ledgerId(), record.entryId(), copy)));
-          }
-        });
-    try {
-      CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)).get();
-    } catch (ExecutionException diskFull) {
+  private boolean relocateEntries(Segment segment, JournalWriter writer) throws IOException {
+    Relocation relocation = new Relocation(writer);
+    segment.scan(relocation);
+    relocation.awaitWrites();
+    if (relocation.diskFull) {
       return false;
     }
     if (index.getLiveBytes(segment) > 0) {
@@ -92,5 +87,44 @@ final class SegmentReclaimer {
       index.markSegmentCorrupt(segment);
     }
     return true;
+  }
+
+  /** Appends the live entries of a scan again. */
+  private final class Relocation implements Segment.RecordVisitor {
+    private final JournalWriter writer;
+    private final List<CompletableFuture<?>> writes = new ArrayList<>();
+    private int pendingBytes;
+    private boolean diskFull;
+
+    Relocation(JournalWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void visit(JournalRecord record, long location) throws IOException {
+      if (diskFull || record.isFence() || index.getLocation(record.getAddress()) != location) {
+        return;
+      }
+      ByteBuffer copy = ByteBuffer.allocate(record.payload().remaining());
+      copy.put(record.payload()).flip();
+      pendingBytes += Locations.getSize(location);
+      writes.add(writer.submit(new JournalRecord(record.ledgerId(), record.entryId(), copy)));
+      if (pendingBytes > MAX_RELOCATING_BYTES) {
+        awaitWrites();
+      }
+    }
+
+    void awaitWrites() throws InterruptedIOException {
+      try {
+        CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)).get();
+      } catch (ExecutionException _) {
+        diskFull = true;
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while entries were relocated");
+      }
+      writes.clear();
+      pendingBytes = 0;
+    }
   }
 }
