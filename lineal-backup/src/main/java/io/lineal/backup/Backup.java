@@ -72,9 +72,11 @@ public final class Backup {
         if (e.getStatus() != Status.VERSION_NOT_FOUND) {
           throw e;
         }
-        // W5: no event removes a lost insert, so nothing may build on the earlier increments.
+        // No event removes a lost insert (W5) or a purged key, so the chain cannot continue.
         return writeIncrement(
-            target, /* previous= */ null, "a site rebuild has lost writes that the backup had");
+            target,
+            /* previous= */ null,
+            "the last increment is older than storage.tombstone_retention, or has writes that were lost with a site");
       }
     }
   }

@@ -31,7 +31,7 @@ final class PullCall extends ClientCall<ChangePage> {
     if (frame instanceof ReplyFrame reply && reply.status() == Status.VERSION_NOT_FOUND) {
       throw new RefusedException(
           reply.status(),
-          "the feed position covers writes that a site rebuild has lost; discard the records from this feed, and start again with a snapshot");
+          "the feed position is older than storage.tombstone_retention, or covers writes that were lost with a site; discard the records from this feed, and start again with a snapshot");
     }
     throw createRefusal(frame);
   }

@@ -4,6 +4,7 @@ import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.CopySource;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.Membership;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
@@ -205,9 +206,8 @@ public final class PartitionReplica implements Replica {
         isHealthy(),
         partition.state().getPosition(),
         partition.checkpointer().getCheckpoint().position(),
-        IntStream.range(0, partition.state().getMembership().members().size())
-            .mapToObj(partition.state().getProgress().cursor()::get)
-            .toList(),
+        listSequences(partition.state().getProgress().cursor()),
+        listSequences(partition.state().getPurge().latest().horizon()),
         leader == null ? 0 : leader.getReplication().getLogBytes(),
         leader == null ? 0 : leader.getStandbys().countSynchronized(),
         leader == null ? List.of() : leader.getReplication().getLags(),
@@ -220,6 +220,12 @@ public final class PartitionReplica implements Replica {
   @Override
   public long getClusterId() {
     return partition.state().getMembership().clusterId();
+  }
+
+  private List<Long> listSequences(SequenceVector vector) {
+    return IntStream.range(0, partition.state().getMembership().members().size())
+        .mapToObj(vector::get)
+        .toList();
   }
 
   private String describeProblems(SiteCondition condition) {

@@ -10,6 +10,7 @@ import java.util.List;
  * @param healthy H1: false while it makes no progress, for a reason that {@code problem} names
  * @param position the last applied log position
  * @param cursor for each origin site, the highest applied sequence
+ * @param purgeHorizon for each origin site, the highest sequence whose tombstone may be purged
  * @param logBytes the untrimmed log, before compression; known to the leader only
  * @param synchronizedStandbyCount the standbys that are current and healthy; known to the leader
  *     only
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     long position,
     long checkpointPosition,
     List<Long> cursor,
+    List<Long> purgeHorizon,
     long logBytes,
     int synchronizedStandbyCount,
     List<SiteLag> sites,

@@ -194,6 +194,7 @@ public final class TestNode implements NodeView, AutoCloseable {
             100,
             90,
             List.of(7L, 8L),
+            List.of(0L, 0L),
             4096,
             1,
             List.of(new ReplicaStatus.SiteLag(1, true, 250, 1500, 0.25, -1)),

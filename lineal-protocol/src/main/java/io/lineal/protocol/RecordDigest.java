@@ -10,12 +10,13 @@ import java.nio.ByteOrder;
  *
  * @param origin with {@code sequence}, the mutation that produced {@code version}
  * @param hash of the whole {@link RecordFormat} encoding
+ * @param tombstone false also if the sender is of 0.1.0, whose encoding ends before it
  */
-public record RecordDigest(long version, int origin, long sequence, long hash) {
-  /** The digest of a key that never existed. */
-  public static final RecordDigest ABSENT = new RecordDigest(0, 0, 0, 0);
+public record RecordDigest(long version, int origin, long sequence, long hash, boolean tombstone) {
+  /** The digest of a key that never existed, or was purged. */
+  public static final RecordDigest ABSENT = new RecordDigest(0, 0, 0, 0, false);
 
-  private static final int BYTES = 3 * Long.BYTES + 1;
+  private static final int BYTES = 3 * Long.BYTES + 2;
 
   // The function is part of the wire protocol.
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -28,12 +29,26 @@ public record RecordDigest(long version, int origin, long sequence, long hash) {
             version,
             RecordFormat.getOrigin(record, 0),
             RecordFormat.getSequence(record, 0),
-            HASHER.hashBytesToLong(record));
+            HASHER.hashBytesToLong(record),
+            !RecordFormat.isPresent(record, 0) && !RecordFormat.isDamaged(record, 0));
   }
 
   public static RecordDigest decode(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    return new RecordDigest(input.getLong(), input.get(), input.getLong(), input.getLong());
+    return new RecordDigest(
+        input.getLong(),
+        input.get(),
+        input.getLong(),
+        input.getLong(),
+        input.hasRemaining() && input.get() != 0);
+  }
+
+  /** Returns true if both are digests of one record, whichever release sent them. */
+  public boolean matches(RecordDigest other) {
+    return version == other.version
+        && origin == other.origin
+        && sequence == other.sequence
+        && hash == other.hash;
   }
 
   public byte[] encode() {
@@ -43,6 +58,7 @@ public record RecordDigest(long version, int origin, long sequence, long hash) {
         .put((byte) origin)
         .putLong(sequence)
         .putLong(hash)
+        .put((byte) (tombstone ? 1 : 0))
         .array();
   }
 }

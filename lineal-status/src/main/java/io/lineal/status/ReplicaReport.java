@@ -22,6 +22,7 @@ public record ReplicaReport(@JsonUnwrapped ReplicaStatus status, @Nullable Store
             0,
             0,
             List.of(),
+            List.of(),
             0,
             0,
             List.of(),

@@ -6,7 +6,7 @@ import java.util.List;
 /** The copies of one key at all replicas that answered. */
 record Comparison(Key key, List<Copy> copies) {
   boolean isEqual() {
-    return copies.stream().allMatch(copy -> copy.digest().equals(copies.getFirst().digest()));
+    return copies.stream().allMatch(copy -> copy.digest().matches(copies.getFirst().digest()));
   }
 
   boolean hasConflict() {
@@ -15,12 +15,19 @@ record Comparison(Key key, List<Copy> copies) {
 
   /**
    * Returns true if reading the key again could tell more: which replica is wrong or, without a
-   * conflict, whether a version that only one replica had is right.
+   * conflict, whether a version that only one replica had is right, or a missing record was purged.
    */
   boolean isInconclusive() {
-    return hasConflict()
-        ? findSuspects().isEmpty()
-        : copies.stream().anyMatch(copy -> countEqualCopies(copy) == 1);
+    if (hasConflict()) {
+      return findSuspects().isEmpty();
+    }
+    return copies.stream()
+        .filter(copy -> copy.digest().version() != 0)
+        .anyMatch(
+            copy ->
+                copies.stream().anyMatch(other -> other.mayHavePurged(copy))
+                    ? !copy.digest().tombstone()
+                    : countEqualCopies(copy) == 1);
   }
 
   /** Returns the replicas that conflict with a majority of equal copies, if there is one. */
@@ -34,6 +41,6 @@ record Comparison(Key key, List<Copy> copies) {
   }
 
   private long countEqualCopies(Copy copy) {
-    return copies.stream().filter(other -> other.digest().equals(copy.digest())).count();
+    return copies.stream().filter(other -> other.digest().matches(copy.digest())).count();
   }
 }

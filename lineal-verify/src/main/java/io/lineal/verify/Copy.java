@@ -2,24 +2,45 @@ package io.lineal.verify;
 
 import io.lineal.protocol.RecordDigest;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One replica's copy of one key.
  *
  * @param cursor the replica's cursor, read before {@code digest}
+ * @param purgeHorizon the replica's purge horizon, read after {@code digest} if the key is absent
  */
-record Copy(Replica replica, List<Long> cursor, RecordDigest digest) {
+record Copy(Replica replica, List<Long> cursor, List<Long> purgeHorizon, RecordDigest digest) {
   /** F8: the sequences of a site's incarnation n start at n times this. */
   static final long SEQUENCES_PER_INCARNATION = 1L << 48;
 
   /** Returns true if lag cannot explain the difference between the two copies. */
   boolean conflictsWith(Copy other) {
-    if (awaitsRebuildKnownTo(other) || other.awaitsRebuildKnownTo(this)) {
+    if (awaitsRebuildKnownTo(other)
+        || other.awaitsRebuildKnownTo(this)
+        || mayHavePurged(other)
+        || other.mayHavePurged(this)) {
       return false;
     }
     return digest.version() == other.digest.version()
-        ? !digest.equals(other.digest)
+        ? !digest.matches(other.digest)
         : hasSkipped(other) || other.hasSkipped(this);
+  }
+
+  /**
+   * Returns true if a purge explains that this replica lacks the key: {@code other} is a tombstone
+   * below the horizon, or a record whose delete its replica had possibly not applied.
+   */
+  boolean mayHavePurged(Copy other) {
+    int origin = other.digest.origin();
+    return digest.version() == 0
+        && other.digest.version() != 0
+        && origin >= 0
+        && origin < purgeHorizon.size()
+        && other.digest.sequence() <= purgeHorizon.get(origin)
+        && (other.digest.tombstone()
+            || IntStream.range(0, purgeHorizon.size())
+                .anyMatch(site -> other.getSequence(site) < purgeHorizon.get(site)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.lineal.verify;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.client.Admin;
@@ -51,8 +52,9 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
   }
 
   @Override
-  public CompletableFuture<List<Long>> fetchCursor() {
-    return sendWithRetries(() -> admin.getNodeStatusAsync(node).thenApplyAsync(this::parseCursor));
+  public CompletableFuture<Progress> fetchProgress() {
+    return sendWithRetries(
+        () -> admin.getNodeStatusAsync(node).thenApplyAsync(this::parseProgress));
   }
 
   @Override
@@ -104,14 +106,14 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
     return sendWithRetries(() -> admin.scanNodeAsync(node, position, Integer.MAX_VALUE));
   }
 
-  private List<Long> parseCursor(String json) {
+  private Progress parseProgress(String json) {
     try {
       return NodeStatus.parseJson(json)
           .streamReplicas()
           .filter(replica -> replica.partition() == partition && replica.readable())
           .findAny()
-          .orElseThrow(() -> new IllegalStateException("the replica is not readable"))
-          .cursor();
+.map(replica -> new Progress(replica.cursor(), requireNonNullElse(replica.purgeHorizon(), List.of())))
+          .orElseThrow(() -> new IllegalStateException("the replica is not readable"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

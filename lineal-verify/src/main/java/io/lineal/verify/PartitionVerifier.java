@@ -84,24 +84,29 @@ final class PartitionVerifier {
     for (int count = 0; count < MAX_RECHECK_COUNT && !inconclusive.isEmpty(); count++) {
       Thread.sleep(RECHECK_DELAY);
       throttle.waitForKeys(inconclusive.size());
-      List<Supplier<Comparison>> results = inconclusive.stream().map(this::fetchCopies).toList();
+      List<Comparison> previous = inconclusive;
       inconclusive = new ArrayList<>();
-      results.forEach(result -> addComparison(result.get()));
+      compareAgain(previous);
     }
     inconclusive.forEach(this::recordInequality);
     inconclusive.clear();
   }
 
   /** A conflict stays one, even if a later write hides it or a replica stops answering. */
-  private Supplier<Comparison> fetchCopies(Comparison previous) {
-    List<Supplier<Optional<Copy>>> requests =
-        readers.stream().map(reader -> reader.fetchCopy(previous.key())).toList();
-    return () -> {
-      Comparison current =
-          new Comparison(
-              previous.key(), requests.stream().flatMap(copy -> copy.get().stream()).toList());
-      return previous.hasConflict() && !current.hasConflict() ? previous : current;
-    };
+  private void compareAgain(List<Comparison> comparisons) {
+    List<Key> keys = comparisons.stream().map(Comparison::key).toList();
+    List<Supplier<List<Optional<Copy>>>> requests =
+        readers.stream().map(reader -> reader.fetchCopies(keys)).toList();
+    List<List<Optional<Copy>>> results = requests.stream().map(Supplier::get).toList();
+    for (int index = 0; index < keys.size(); index++) {
+      List<Copy> copies = new ArrayList<>();
+      for (List<Optional<Copy>> result : results) {
+        result.get(index).ifPresent(copies::add);
+      }
+      Comparison previous = comparisons.get(index);
+      Comparison current = new Comparison(previous.key(), copies);
+      addComparison(previous.hasConflict() && !current.hasConflict() ? previous : current);
+    }
   }
 
   private void recordInequality(Comparison comparison) {

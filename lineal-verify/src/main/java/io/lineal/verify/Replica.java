@@ -13,8 +13,15 @@ public interface Replica {
 
   int getSite();
 
-  /** Returns, for each origin site, the highest sequence that the replica has applied. */
-  CompletableFuture<List<Long>> fetchCursor();
+  /**
+   * Two sequences for each origin site.
+   *
+   * @param cursor the highest that the replica has applied
+   * @param purgeHorizon the highest whose tombstone it may have purged
+   */
+  record Progress(List<Long> cursor, List<Long> purgeHorizon) {}
+
+  CompletableFuture<Progress> fetchProgress();
 
   /** Returns a page whose entries hold encoded {@link RecordDigest}s. */
   CompletableFuture<ScanPage> scanDigests(ScanPosition position);

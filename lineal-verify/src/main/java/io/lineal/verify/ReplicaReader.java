@@ -6,6 +6,7 @@ import io.lineal.protocol.RecordDigest;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -20,16 +21,23 @@ final class ReplicaReader {
   private final Replica replica;
   private final Queue<ScanPage.Entry> entries = new ArrayDeque<>();
   private List<Long> cursor = List.of();
+  private int siteCount;
+  private List<Long> purgeHorizon = List.of();
+
+  /** False if a digest has arrived since {@link #purgeHorizon} was read. */
+  private boolean isHorizonCurrent;
+
   private @Nullable CompletableFuture<ScanPage> nextPage;
   private @Nullable String failure;
 
   /** The cursor is read before any page, so every page includes what it covers. */
   ReplicaReader(Replica replica, int firstSlot) {
     this.replica = replica;
-    waitForResult(replica.fetchCursor())
+    waitForResult(replica.fetchProgress())
         .ifPresent(
-            value -> {
-              cursor = value;
+            progress -> {
+              cursor = progress.cursor();
+              siteCount = cursor.size();
               nextPage = replica.scanDigests(ScanPosition.atSlot(firstSlot));
             });
   }
@@ -56,22 +64,31 @@ final class ReplicaReader {
         key.equals(peekKey())
             ? RecordDigest.decode(entries.remove().record())
             : RecordDigest.ABSENT;
-    return failure == null ? Optional.of(createCopy(digest)) : Optional.empty();
+    return createCopy(digest, cursor);
   }
 
-  /** Starts to read {@code key} again. The supplier waits for the result. */
-  Supplier<Optional<Copy>> fetchCopy(Key key) {
+  /** Reads {@code keys} again. The supplier waits for a result for each of them. */
+  Supplier<List<Optional<Copy>>> fetchCopies(List<Key> keys) {
+    List<Long> recheckCursor = fetchProgress().map(Replica.Progress::cursor).orElse(cursor);
     if (failure != null) {
-      return Optional::empty;
+      return () -> Collections.nCopies(keys.size(), Optional.empty());
     }
-    CompletableFuture<RecordDigest> request = replica.fetchDigest(key);
-    return () -> waitForResult(request).map(this::createCopy);
+    List<CompletableFuture<RecordDigest>> requests =
+        keys.stream().map(replica::fetchDigest).toList();
+    return () -> {
+      List<Optional<RecordDigest>> digests = requests.stream().map(this::waitForResult).toList();
+      isHorizonCurrent = false;
+      return digests.stream()
+          .map(digest -> digest.flatMap(value -> createCopy(value, recheckCursor)))
+          .toList();
+    };
   }
 
   private void addPage(ScanPage page) {
     ScanPosition next = page.next();
     nextPage = next == null ? null : replica.scanDigests(next);
     entries.addAll(page.entries());
+    isHorizonCurrent = false;
   }
 
   private <T> Optional<T> waitForResult(CompletableFuture<T> request) {
@@ -83,15 +100,29 @@ final class ReplicaReader {
     }
   }
 
+  private Optional<Replica.Progress> fetchProgress() {
+    return failure == null ? waitForResult(replica.fetchProgress()) : Optional.empty();
+  }
+
   /** An origin beyond the cursor is either damage, or a site that was added after it was read. */
-  private Copy createCopy(RecordDigest digest) {
-    if (digest.origin() >= cursor.size()) {
-      int siteCount = waitForResult(replica.fetchCursor()).map(List::size).orElse(0);
-      cursor =
-          Stream.concat(cursor.stream(), Stream.generate(() -> 0L))
-              .limit(Math.max(siteCount, cursor.size()))
-              .toList();
+  private Optional<Copy> createCopy(RecordDigest digest, List<Long> earlierCursor) {
+    if (digest.origin() >= siteCount || (digest.version() == 0 && !isHorizonCurrent)) {
+      fetchProgress()
+          .ifPresent(
+              progress -> {
+                siteCount = progress.cursor().size();
+                purgeHorizon = progress.purgeHorizon();
+                isHorizonCurrent = true;
+              });
     }
-    return new Copy(replica, cursor, digest);
+    List<Long> paddedCursor =
+        earlierCursor.size() >= siteCount
+            ? earlierCursor
+            : Stream.concat(earlierCursor.stream(), Stream.generate(() -> 0L))
+                .limit(siteCount)
+                .toList();
+    return failure == null
+        ? Optional.of(new Copy(replica, paddedCursor, purgeHorizon, digest))
+        : Optional.empty();
   }
 }

@@ -25,6 +25,7 @@ final class InMemoryReplica implements Replica {
   private final String name;
   private final int site;
   long cursor;
+  long purgeHorizon;
   int mutationsPerRequest;
   int remainingRequestCount = Integer.MAX_VALUE;
 
@@ -53,8 +54,8 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
-  public CompletableFuture<List<Long>> fetchCursor() {
-    return answerRequest(List.of(cursor));
+  public CompletableFuture<Progress> fetchProgress() {
+    return answerRequest(new Progress(List.of(cursor), List.of(purgeHorizon)));
   }
 
   @Override

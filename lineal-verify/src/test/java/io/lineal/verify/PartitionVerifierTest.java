@@ -29,11 +29,11 @@ final class PartitionVerifierTest {
               index ->
                   new Mutation(
                       createKey(index % KEY_COUNT),
-                      new RecordDigest(index / KEY_COUNT + 1, 0, index + 1, index + 1)))
+                      new RecordDigest(index / KEY_COUNT + 1, 0, index + 1, index + 1, false)))
           .toList();
 
   private static final Key KEY = createKey(7);
-  private static final RecordDigest ALTERED = new RecordDigest(3, 0, 2 * KEY_COUNT + 8, -1);
+  private static final RecordDigest ALTERED = new RecordDigest(3, 0, 2 * KEY_COUNT + 8, -1, false);
 
   /** Two sites of two replicas. */
   private final List<InMemoryReplica> replicas =
@@ -58,8 +58,8 @@ final class PartitionVerifierTest {
 
   static Stream<RecordDigest> listWrongCopies() {
     RecordDigest previousVersion = LOG.get(KEY_COUNT + 7).digest();
-    RecordDigest alteredVersion = new RecordDigest(99, 0, ALTERED.sequence(), -1);
-    RecordDigest unknownOrigin = new RecordDigest(99, 5, 1, -1);
+    RecordDigest alteredVersion = new RecordDigest(99, 0, ALTERED.sequence(), -1, false);
+    RecordDigest unknownOrigin = new RecordDigest(99, 5, 1, -1, false);
     return Stream.of(ALTERED, previousVersion, alteredVersion, unknownOrigin);
   }
 
@@ -93,7 +93,7 @@ final class PartitionVerifierTest {
     applyLog();
     for (InMemoryReplica rebuilt : replicas.subList(0, 3)) {
       rebuilt.cursor = Copy.SEQUENCES_PER_INCARNATION;
-      rebuilt.records.put(KEY, new RecordDigest(3, 0, Copy.SEQUENCES_PER_INCARNATION, -1));
+      rebuilt.records.put(KEY, new RecordDigest(3, 0, Copy.SEQUENCES_PER_INCARNATION, -1, false));
       rebuilt.records.remove(createKey(8));
     }
 
@@ -102,6 +102,32 @@ final class PartitionVerifierTest {
     assertThat(compareReplicas(replicas).differences())
         .map(Difference::key)
         .containsExactlyInAnyOrder("key-7", "key-8");
+  }
+
+  @Test
+  void missingTombstoneIsADifferenceOnlyAboveThePurgeHorizon() throws InterruptedException {
+    applyLog();
+    for (InMemoryReplica replica : replicas) {
+      replica.records.put(KEY, new RecordDigest(4, 0, MUTATION_COUNT, -1, true));
+      replica.purgeHorizon = MUTATION_COUNT - 1;
+    }
+    replicas.get(0).records.remove(KEY);
+    assertThat(compareReplicas(replicas).suspects()).containsExactly("node-0");
+
+    replicas.get(0).purgeHorizon = MUTATION_COUNT;
+    assertThat(compareReplicas(replicas).differences()).isEmpty();
+  }
+
+  @Test
+  void purgeExplainsAMissingRecordOnlyIfTheOthersMayLackItsDelete() throws InterruptedException {
+    applyLog();
+    replicas.get(0).records.remove(KEY);
+    replicas.get(0).cursor = MUTATION_COUNT + 1;
+    replicas.get(0).purgeHorizon = MUTATION_COUNT + 1;
+    assertThat(compareReplicas(replicas).differences()).isEmpty();
+
+    replicas.forEach(replica -> replica.cursor = MUTATION_COUNT + 1);
+    assertThat(compareReplicas(replicas).suspects()).containsExactly("node-0");
   }
 
   @Test
