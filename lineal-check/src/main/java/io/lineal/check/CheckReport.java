@@ -60,6 +60,15 @@ public record CheckReport(
     counts.putAll(HistoryChecker.countRequiredCalls(history));
     counts.putAll(SiteCheck.countCalls(history));
     counts.putAll(runCounts);
+    return createUnchecked(history, violations, problems, counts);
+  }
+
+  /** Takes only the faults and their write gaps from {@code history}. */
+  static CheckReport createUnchecked(
+      History history,
+      List<Violation> violations,
+      List<String> problems,
+      Map<String, Long> counts) {
     WriteGaps gaps = new WriteGaps(history);
     List<FaultResult> faults =
         history.faults().stream()

@@ -143,9 +143,11 @@ public final class CheckRun implements AutoCloseable {
               options.seed());
       Concurrently.Step faults = () -> scenario.injectFaults(context, options.duration());
       CheckReport report =
-          run.runAndCheck(
-              clusterOptions.secure() ? () -> run.probeAccessDuring(faults) : faults,
-              () -> run.runFinalChecks(context));
+          scenario.purgesKeys()
+              ? run.runWithoutWorkload(faults, context)
+              : run.runAndCheck(
+                  clusterOptions.secure() ? () -> run.probeAccessDuring(faults) : faults,
+                  () -> run.runFinalChecks(context));
       if (report.evidenceDirectory() != null) {
         keepLogs(cluster, Path.of(report.evidenceDirectory()));
       }
@@ -190,6 +192,19 @@ public final class CheckRun implements AutoCloseable {
         .progress()
         .accept(String.format(Locale.ROOT, "Checking %,d calls", history.calls().size()));
     CheckReport report = CheckReport.create(history, violations, problems, collectCounts());
+    return keepEvidence(report, history);
+  }
+
+  private CheckReport runWithoutWorkload(Concurrently.Step faults, CheckContext context)
+      throws IOException, InterruptedException {
+    runStep(faults);
+    runStep(() -> runFinalChecks(context));
+    History history = recorder.createHistory(Set.of(), audits);
+    return keepEvidence(
+        CheckReport.createUnchecked(history, violations, problems, collectCounts()), history);
+  }
+
+  private CheckReport keepEvidence(CheckReport report, History history) throws IOException {
     if (report.passed()) {
       return report;
     }

@@ -41,6 +41,15 @@ public enum Scenario {
   EXPIRY(
       "Lets records expire during failovers, a cut and a restart of all nodes (one round)",
       ExpiryScenario::runRound),
+  PURGE_RECREATE(
+      "Creates keys again during their purge, through failovers and restarts (one round)",
+      PurgeScenario::failNodes),
+  PURGE_CUT_OFF(
+      "Cuts a site off, and stops a node, for longer than the tombstone retention (one round)",
+      PurgeScenario::cutSiteOff),
+  PURGE_CLOCK_STEPS(
+      "Steps one node's clock, then all, while keys expire and are purged (root; one round)",
+      PurgeScenario::stepClocks),
   RESIZE(
       "Adds three storage nodes, removes them, and replaces a queue node",
       MembershipScenarios::resizeSite),
@@ -174,7 +183,7 @@ public enum Scenario {
       case CUT_FROM_QUEUE, CUT_FROM_SITES, CUT_FROM_STANDBY, REUSED_ADDRESS ->
           Set.of(Feature.FIREWALL);
       case NEW_ADDRESS -> Set.of(Feature.FIREWALL, Feature.HOST_NAMES);
-      case SUSPENDED_LEADER -> Set.of(Feature.SUSPENSIONS);
+      case SUSPENDED_LEADER, PURGE_CLOCK_STEPS -> Set.of(Feature.SUSPENSIONS);
       case SUSPENDED_CLIENT -> Set.of(Feature.FIREWALL, Feature.SUSPENSIONS);
       case RANDOM -> Set.of(Feature.DISKS, Feature.FIREWALL, Feature.SUSPENSIONS);
       default -> Set.of();
@@ -200,12 +209,23 @@ public enum Scenario {
     };
   }
 
+  /**
+   * Returns true if the scenario sends and checks its own traffic. The check of a history needs
+   * each key's versions to count from 1, which a purge ends.
+   */
+  public boolean purgesKeys() {
+    return this == PURGE_RECREATE || this == PURGE_CUT_OFF || this == PURGE_CLOCK_STEPS;
+  }
+
   /** Small logs and histories make checkpoints, trimming and copies happen within a short run. */
   public Map<String, String> getSettings() {
     if (this == BACKUP_RESTORE) {
       // The incremental backup must read from the logs, so the in-memory history is small and the
       // logs are not trimmed.
       return Map.of("replication.history_size", "4MiB", "storage.cache_size", "256MiB");
+    }
+    if (purgesKeys()) {
+      return PurgeScenario.SETTINGS;
     }
     return loadsRecords()
         ? Map.of()
@@ -221,6 +241,10 @@ public enum Scenario {
   /** Runs at least one round, and returns when the cluster has recovered from the last one. */
   public void injectFaults(CheckContext context, Duration duration)
       throws IOException, InterruptedException {
+    if (purgesKeys()) {
+      round.runRound(context);
+      return;
+    }
     if (runsOnceAfterDuration()) {
       Thread.sleep(duration);
       round.runRound(context);

@@ -175,7 +175,7 @@ public final class Endpoints implements AutoCloseable {
         Path.of(""));
   }
 
-  int computePartition(String key) {
+  public int computePartition(String key) {
     return Slots.getPartition(Key.of(key).getSlot(), config.partitionCount());
   }
 

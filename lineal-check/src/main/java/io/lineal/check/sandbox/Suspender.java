@@ -1,6 +1,7 @@
 package io.lineal.check.sandbox;
 
 import static io.lineal.check.sandbox.Programs.runProgram;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lineal.admin.Polling;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +18,8 @@ import java.util.List;
 
 /**
  * Suspends single processes as a machine is suspended: their monotonic clocks stop too. Linux
- * cannot change those for a running process, so each one preloads suspension.c.
+ * cannot change those for a running process, so each one preloads suspension.c. That also steps its
+ * wall clock.
  */
 public final class Suspender {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
@@ -39,7 +42,7 @@ public final class Suspender {
   List<String> createCommandPrefix(String name) throws IOException {
     Path file = directory.resolve(name);
     if (!Files.exists(file)) {
-      Files.write(file, new byte[Long.BYTES]);
+      Files.write(file, new byte[2 * Long.BYTES]);
     }
     return List.of("env", "LD_PRELOAD=" + library, "SUSPENSION_FILE=" + file);
   }
@@ -60,6 +63,19 @@ public final class Suspender {
       total.putLong(0, total.getLong(0) + System.nanoTime() - startNanos);
       Files.write(file, total.array(), WRITE);
       runProgram("sh", "-c", "kill -s CONT " + pid);
+    }
+  }
+
+  /**
+   * Makes the wall clock of the process {@code name} differ from the machine's by {@code offset}.
+   */
+  public void setClockOffset(String name, Duration offset) throws IOException {
+    // A store into a mapping is atomic for the running process, unlike a write.
+    try (FileChannel channel = FileChannel.open(directory.resolve(name), READ, WRITE)) {
+      channel
+          .map(FileChannel.MapMode.READ_WRITE, 0, 2 * Long.BYTES)
+          .order(ByteOrder.nativeOrder())
+          .putLong(Long.BYTES, offset.toNanos());
     }
   }
 

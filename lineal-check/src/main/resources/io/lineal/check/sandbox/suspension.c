@@ -1,7 +1,8 @@
 /*
  * A library for LD_PRELOAD that subtracts the time spent in suspensions from the monotonic clocks,
  * as Linux does for a suspended machine. CLOCK_REALTIME and CLOCK_BOOTTIME count that time.
- * SUSPENSION_FILE holds the nanoseconds, and changes only while the process is stopped.
+ * SUSPENSION_FILE holds the nanoseconds, which change only while the process is stopped, and then
+ * the nanoseconds by which the wall clock is stepped.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -20,15 +21,17 @@ static int (*next_clock_gettime)(clockid_t, struct timespec *);
 static int (*next_cond_clockwait)(pthread_cond_t *, pthread_mutex_t *, clockid_t,
                                   const struct timespec *);
 static const volatile int64_t *suspended_nanos;
+static const volatile int64_t *step_nanos;
 
 __attribute__((constructor)) static void initialize_library(void) {
   next_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
   next_cond_clockwait = dlsym(RTLD_NEXT, "pthread_cond_clockwait");
   int file = open(getenv("SUSPENSION_FILE"), O_RDONLY | O_CLOEXEC);
-  suspended_nanos = mmap(NULL, sizeof(int64_t), PROT_READ, MAP_SHARED, file, 0);
+  suspended_nanos = mmap(NULL, 2 * sizeof(int64_t), PROT_READ, MAP_SHARED, file, 0);
   if (suspended_nanos == MAP_FAILED) {
     abort();
   }
+  step_nanos = suspended_nanos + 1;
 }
 
 static int is_monotonic(clockid_t clock) {
@@ -51,6 +54,8 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   } while (nanos != *suspended_nanos);
   if (result == 0 && is_monotonic(clock)) {
     add_nanos(time, -nanos);
+  } else if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+    add_nanos(time, *step_nanos);
   }
   return result;
 }
@@ -61,6 +66,8 @@ int pthread_cond_clockwait(pthread_cond_t *condition, pthread_mutex_t *mutex, cl
   struct timespec converted = *deadline;
   if (is_monotonic(clock) && converted.tv_sec < MIN_REALTIME_SECONDS) {
     add_nanos(&converted, *suspended_nanos);
+  } else if (clock == CLOCK_REALTIME) {
+    add_nanos(&converted, -*step_nanos);
   }
   return next_cond_clockwait(condition, mutex, clock, &converted);
 }

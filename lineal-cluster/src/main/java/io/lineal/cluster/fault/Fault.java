@@ -62,6 +62,7 @@ public record Fault(
     NO_QUEUE_MAJORITY,
     SUSPEND_NODE,
     SUSPEND_CLIENT,
+    STEP_CLOCK,
     /** The time from the end of a node's fault until it has all its work again. */
     REJOIN(Outage.BOUNDED),
     /** The whole run against a cluster whose faults another program injects. */
