@@ -53,6 +53,7 @@ class LagSummaryTest {
         0,
         0,
         List.of(sequence, 0L),
+        List.of(),
         0,
         1,
         List.of(origins),

@@ -1,6 +1,5 @@
 package io.lineal.verify;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lineal.client.Admin;
@@ -112,7 +111,7 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
           .streamReplicas()
           .filter(replica -> replica.partition() == partition && replica.readable())
           .findAny()
-.map(replica -> new Progress(replica.cursor(), requireNonNullElse(replica.purgeHorizon(), List.of())))
+.map(replica -> new Progress(replica.cursor(), replica.purgeHorizon()))
           .orElseThrow(() -> new IllegalStateException("the replica is not readable"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

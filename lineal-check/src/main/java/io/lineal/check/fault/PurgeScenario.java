@@ -28,6 +28,8 @@ final class PurgeScenario {
       Map.of(
           Settings.TOMBSTONE_RETENTION,
           RETENTION.toSeconds() + "s",
+          Settings.FEED_RETENTION,
+          RETENTION.toSeconds() + "s",
           "queue.retention_size",
           "8MiB",
           "replication.history_size",
