@@ -132,11 +132,12 @@ public final class ChangeFeed {
    * Waits for the next batch of any partition. An idle partition has an empty one every 50 ms.
    * Failovers and overload only cause a delay.
    *
-   * @throws RefusedException with {@link Status#VERSION_NOT_FOUND} if a site rebuild has lost a
-   *     write that the position covers, and with {@link Status#INVALID} if another cluster issued
-   *     the position. The consumer must then discard its records, and start again with a snapshot.
-   *     After any other status the position stays valid, and the call may be repeated: the identity
-   *     lacks a right, or a partition has been unavailable for two minutes.
+   * @throws RefusedException with {@link Status#VERSION_NOT_FOUND} if the position precedes a
+   *     purged delete, or a site rebuild has lost a write that the position covers, and with {@link
+   *     Status#INVALID} if another cluster issued the position. The consumer must then discard its
+   *     records, and start again with a snapshot. After any other status the position stays valid,
+   *     and the call may be repeated: the identity lacks a right, or a partition has been
+   *     unavailable for two minutes.
    */
   public ChangeBatch nextBatch() throws InterruptedException {
     Answer answer = awaitPage();

@@ -111,7 +111,7 @@ public record NodeReplica(Admin admin, int node, int partition) implements Repli
           .streamReplicas()
           .filter(replica -> replica.partition() == partition && replica.readable())
           .findAny()
-.map(replica -> new Progress(replica.cursor(), replica.purgeHorizon()))
+          .map(replica -> new Progress(replica.cursor(), replica.purgeHorizon()))
           .orElseThrow(() -> new IllegalStateException("the replica is not readable"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
