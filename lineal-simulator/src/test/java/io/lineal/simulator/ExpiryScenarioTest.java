@@ -102,6 +102,17 @@ class ExpiryScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void forwardStepOfAllClocksExpiresNothingAtOnce() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    insertExpiring(OTHER_KEY, 9);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+
+    runSeconds(4);
+
+    assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isTrue();
+  }
+
+  @Test
   void correctionOfAllClocksKeepsTheRecordsWrittenWhileTheyWereBehind() {
     cluster.timelines.expiryChecker.setStepTolerance(4000);
     cluster.nodes.forEach(node -> node.setExpiryClockError(-YEAR_MILLIS));

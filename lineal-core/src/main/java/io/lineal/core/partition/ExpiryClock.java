@@ -53,7 +53,9 @@ public final class ExpiryClock {
   /** Returns the lower estimate of the current time, up to which records have expired. */
   public long getEarliestMillis() {
     long limitMillis = slewedMillis + MAX_RATE * (getUptimeMillis() - tickUptimeMillis);
-    return Math.min(computeLowerMedian(), limitMillis + TOLERANCE_MILLIS);
+    long medianMillis = computeLowerMedian();
+    // A larger step gets no tolerance, or that much of every time to live would end at once.
+    return medianMillis <= limitMillis + TOLERANCE_MILLIS ? medianMillis : limitMillis;
   }
 
   /** Returns the upper estimate of the current time, at which a time to live starts. */
