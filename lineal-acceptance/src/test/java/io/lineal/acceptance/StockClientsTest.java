@@ -39,7 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 
-/** Runs redis-cli, valkey-benchmark and ioredis through moves and failovers. */
+/** Runs redis-cli, valkey-benchmark, ioredis and node-redis through moves and failovers. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class StockClientsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -101,23 +101,29 @@ final class StockClientsTest {
     programs.clear();
   }
 
-  /** One test runs both clients, because the victim's restart takes most of its time. */
+  /** One test runs three clients, because the victim's restart takes most of its time. */
   @Test
-  void ioredisAndRedisCliFollowAMoveAFailoverAndTheReturn() throws Exception {
+  void ioredisNodeRedisAndRedisCliFollowAMoveAFailoverAndTheReturn() throws Exception {
     String cliKey = findKey("cli:");
     String key = findKey("ioredis:");
     Program ioredis =
         startProgram("node", "src/test/js/ioredis-writers.cjs", survivorPort, key, "ioredis:other");
     waitForWrites(Key.of(key), ioredis);
+    String nodeRedisKey = findKey("node-redis:");
+    Program nodeRedis =
+        startProgram("node", "src/test/js/node-redis-writer.cjs", survivorPort, nodeRedisKey);
+    waitForWrites(Key.of(nodeRedisKey), nodeRedis);
     assertThat(incrementWithRedisCli(cliKey)).isEqualTo("1");
 
     client.move(cliKey, 1);
     client.move(key, 1);
+    client.move(nodeRedisKey, 1);
     assertThat(incrementWithRedisCli(cliKey)).isEqualTo("2");
 
     cluster.killNode(victim.name());
     assertThat(incrementWithRedisCli(cliKey)).isEqualTo("3");
     waitForWrites(Key.of(key), ioredis);
+    waitForWrites(Key.of(nodeRedisKey), nodeRedis);
 
     cluster.startNode(victim.name());
     waitForPreferredLeaders();
