@@ -71,6 +71,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Redis strings, and clients without cluster support](redis-strings.md)
 - [The CPU cost of a read through Redis and HTTP](frontend-read-path.md)
 - [A thousand clients with one request each](many-connections.md)
+- [Hot keys, slow requests and the status page's headline](diagnosis.md)
 
 ## Feeds, backups and bulk files
 
