@@ -111,6 +111,7 @@ class PrefixCommandTest {
       cluster.killNode(node.name());
     }
     cluster.startNode(secured.getNode().name());
+    cluster.waitUntilNodeListens(secured.getNode().name(), SecuredCluster.TIMEOUT);
     assertThat(listPrefixes()).hasSize(2);
     String token = secured.readAdminToken();
     LinealClient west = clients.getFirst();
