@@ -120,6 +120,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Failing disks, links, addresses and clocks in `lineal check`](fault-sandbox.md)
 - [Tests that fail on 0.1.0](regression-tests.md)
 - [The time of CI](ci-time.md)
+- [A server archive without the test tools](server-archive.md)
 - [Our assumptions against the libraries' sources](library-assumptions.md)
 - [Review of the operations features](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)
