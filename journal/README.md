@@ -117,6 +117,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [The simulator: what it found, and what it can find](simulator.md)
 - [The fault check](fault-check.md)
+- [One fault framework for `bench` and `check`](one-fault-framework.md)
 - [Failing disks, links, addresses and clocks in `lineal check`](fault-sandbox.md)
 - [Tests that fail on 0.1.0](regression-tests.md)
 - [The time of CI](ci-time.md)
