@@ -145,7 +145,7 @@ public final class Benchmark {
     }
     loadUsers(state, incompleteUsers);
     if (incompleteUsers.length <= workload.recordCount() / USERS_PER_REREAD) {
-      scan.readIncompleteUsers(driver);
+      scan.readIncompleteUsers();
     } else {
       state = new ExpectedState(workload, rate, ownership);
       scan = InitialScan.scanStore(driver, state);

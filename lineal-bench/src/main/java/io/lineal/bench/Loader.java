@@ -128,7 +128,7 @@ final class Loader implements AutoCloseable {
     Write write =
         Write.replace(codec.encodeFields(user, codec.createWriteId(), allFields))
             .ifVersion(version)
-            .withMasterSite(home);
+            .withMasterSite(driver.toSiteId(home));
     return connections.get(version == 0 ? driver.getInsertSite(key) : home).writeRecord(key, write);
   }
 

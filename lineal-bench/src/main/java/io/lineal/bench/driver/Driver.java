@@ -13,6 +13,18 @@ import java.util.Optional;
 public interface Driver extends AutoCloseable {
   int getSiteCount();
 
+  /**
+   * Converts the site ID in a record or a result. The benchmark numbers the sites from 0, while IDs
+   * have gaps once a site is removed.
+   */
+  default int toSiteIndex(int siteId) {
+    return siteId;
+  }
+
+  default int toSiteId(int siteIndex) {
+    return siteIndex;
+  }
+
   Duration getRoundTrip(int firstSite, int secondSite);
 
   /** Returns the time within which every request ends, and after which no write commits. */

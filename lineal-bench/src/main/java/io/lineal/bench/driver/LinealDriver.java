@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class LinealDriver implements Driver {
   private final ClusterConfig config;
   private final Share share;
+  private final int[] siteIds;
   private final @Nullable LocalResources resources;
 
   /** One client per site, for status requests and scans. */
@@ -54,14 +55,10 @@ public final class LinealDriver implements Driver {
     this.config = config;
     this.share = share;
     this.resources = resources;
-    if (config.getSiteNames().size() != config.sites().size()) {
-      throw new IOException(
-          "the benchmark needs site IDs from 0 without gaps, but the cluster has "
-              + config.sites().stream().map(SiteConfig::id).toList());
-    }
+    this.siteIds = config.sites().stream().mapToInt(SiteConfig::id).toArray();
     for (SiteConfig site : config.sites()) {
       try {
-        clients.add(createBuilder(site.id()).connect());
+        clients.add(createBuilder(toSiteIndex(site.id())).connect());
       } catch (LinealException e) {
         close();
         throw new IOException(
@@ -83,7 +80,7 @@ public final class LinealDriver implements Driver {
       SiteReport report = new SiteAdmin(client).fetchReport();
       for (SiteReport.PartitionReport partition : report.partitions()) {
         if (report.site().equals(partition.insertSite())) {
-          sites[partition.partition()] = client.getSite();
+          sites[partition.partition()] = toSiteIndex(client.getSite());
         }
       }
     }
@@ -106,8 +103,22 @@ public final class LinealDriver implements Driver {
   }
 
   @Override
+  public int toSiteIndex(int siteId) {
+    int index = Arrays.binarySearch(siteIds, siteId);
+    if (index < 0) {
+      throw new IllegalStateException("the configuration has no site with id = " + siteId);
+    }
+    return index;
+  }
+
+  @Override
+  public int toSiteId(int siteIndex) {
+    return siteIds[siteIndex];
+  }
+
+  @Override
   public Duration getRoundTrip(int firstSite, int secondSite) {
-    return config.getRoundTrip(firstSite, secondSite);
+    return config.getRoundTrip(toSiteId(firstSite), toSiteId(secondSite));
   }
 
   @Override
@@ -230,7 +241,7 @@ public final class LinealDriver implements Driver {
   }
 
   private ClientBuilder createBuilder(int site) {
-    return ClientCredentials.createBuilder(config, config.getSite(site));
+    return ClientCredentials.createBuilder(config, config.sites().get(site));
   }
 
   private List<NodeReplica> listReplicas(int partition) {

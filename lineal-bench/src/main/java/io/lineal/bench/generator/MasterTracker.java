@@ -51,6 +51,10 @@ final class MasterTracker {
     return LOCAL_READ;
   }
 
+  int toSiteIndex(int siteId) {
+    return driver.toSiteIndex(siteId);
+  }
+
   long getOneWayNanos(int otherSite) {
     return roundTripNanos[site][otherSite] / 2;
   }

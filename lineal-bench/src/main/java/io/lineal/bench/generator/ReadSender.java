@@ -150,7 +150,8 @@ final class ReadSender {
       int user = (int) keyId;
       if (isUser && type == OperationType.READ_LATEST) {
         finalRoute =
-            masters.reviseRoute(route, user, scheduledNanos, record.getMasterSite(), false);
+            masters.reviseRoute(
+                route, user, scheduledNanos, masters.toSiteIndex(record.getMasterSite()), false);
         recordMaster(user, record, nowNanos);
       } else if (isUser
           && type == OperationType.READ_SESSION
@@ -164,7 +165,7 @@ final class ReadSender {
 
     private void recordMaster(int user, VersionedRecord record, long nowNanos) {
       int version = (int) state.toRelativeVersion(user, record.getVersion());
-      masters.recordAnswer(user, version, record.getMasterSite(), nowNanos);
+      masters.recordAnswer(user, version, masters.toSiteIndex(record.getMasterSite()), nowNanos);
     }
   }
 }

@@ -67,7 +67,7 @@ final class SharedCounters {
     /** Follows the counter's master, and returns the route by which the increment is judged. */
     private synchronized Route recordCommit(
         Worker worker, MasterTracker masters, WriteResult result, long scheduledNanos) {
-      int answerSite = result.masterSite();
+      int answerSite = driver.toSiteIndex(result.masterSite());
       Route route;
       if (masters.isWithinLag(
           TimeUnit.NANOSECONDS.toMillis(scheduledNanos - moveNanos), previousSite)) {

@@ -139,8 +139,9 @@ final class WriteSender {
         @Nullable WriteResult result, @Nullable Throwable failure, long nowNanos) {
       if (result != null && result.changed()) {
         long version = toRelativeVersion(result.version());
-        checker.checkCommit(sent, masters.getAcknowledgingSite(result.masterSite()), version);
-        recordCommit(result, (int) version, nowNanos);
+        int masterSite = masters.toSiteIndex(result.masterSite());
+        checker.checkCommit(sent, masters.getAcknowledgingSite(masterSite), version);
+        recordCommit(result, masterSite, (int) version, nowNanos);
       } else if (result != null) {
         long version = toRelativeVersion(result.version());
         checker.checkUnchanged(sent, version);
@@ -158,8 +159,9 @@ final class WriteSender {
       return state.toRelativeVersion(state.findRow(sent.keyId()), version);
     }
 
-    private void recordCommit(WriteResult result, int relativeVersion, long nowNanos) {
-      Route finalRoute = reviseRoute(result.masterSite(), true);
+    private void recordCommit(
+        WriteResult result, int masterSite, int relativeVersion, long nowNanos) {
+      Route finalRoute = reviseRoute(masterSite, true);
       Tally tally = worker.recordAnswer(finalRoute, scheduledNanos, nowNanos);
       tally.addCount(Counter.COMMITS, 1);
       if (isNewKey()) {
@@ -168,7 +170,7 @@ final class WriteSender {
         masters.recordCommit(
             getUser(),
             masters.createCommit(
-                relativeVersion, result.masterSite(), siteVersion, scheduledNanos, nowNanos),
+                relativeVersion, masterSite, siteVersion, scheduledNanos, nowNanos),
             tally);
       }
       if (type == OperationType.DELETE) {
@@ -179,7 +181,8 @@ final class WriteSender {
       }
     }
 
-    private void recordNoChange(Counter counter, long version, int masterSite, long nowNanos) {
+    private void recordNoChange(Counter counter, long version, int masterSiteId, long nowNanos) {
+      int masterSite = masters.toSiteIndex(masterSiteId);
       worker
           .recordAnswer(reviseRoute(masterSite, false), scheduledNanos, nowNanos)
           .addCount(counter, 1);

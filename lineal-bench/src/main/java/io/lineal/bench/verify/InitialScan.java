@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
 public final class InitialScan {
   private final ExpectedState state;
   private final int userCount;
-  private final boolean fixedMasters;
+  private final Driver driver;
   private final BitSet incompleteUsers = new BitSet();
 
-  private InitialScan(ExpectedState state, boolean fixedMasters) {
+  private InitialScan(ExpectedState state, Driver driver) {
     this.state = state;
-    this.fixedMasters = fixedMasters;
+    this.driver = driver;
     userCount = state.getWorkload().recordCount();
     IntStream.range(0, userCount).filter(state::ownsRow).forEach(incompleteUsers::set);
   }
@@ -32,7 +32,7 @@ public final class InitialScan {
   }
 
   private static InitialScan scanPartitions(Driver driver, ExpectedState state) {
-    InitialScan scan = new InitialScan(state, driver.hasFixedMasters());
+    InitialScan scan = new InitialScan(state, driver);
     Scans.runInParallel(
         driver.listOwnPartitions().stream()
             .map(partition -> selectReplica(driver, partition))
@@ -50,7 +50,7 @@ public final class InitialScan {
   }
 
   /** Learns the users that were incomplete again, after their load has reached every replica. */
-  public void readIncompleteUsers(Driver driver) throws IOException {
+  public void readIncompleteUsers() throws IOException {
     ReadChecker checker = new ReadChecker(state);
     try (Connection connection = driver.connect(0)) {
       for (int user : getIncompleteUsers()) {
@@ -75,9 +75,10 @@ public final class InitialScan {
       state.reserveInsertId(keyId);
     } else if (keyId != KeySpace.FOREIGN_ID && keyId < userCount) {
       int user = (int) keyId;
-      state.initializeUser(user, record.getVersion(), record.getMasterSite());
-      if (!fixedMasters) {
-        state.getHomes().setHome(user, record.getMasterSite());
+      int masterSite = driver.toSiteIndex(record.getMasterSite());
+      state.initializeUser(user, record.getVersion(), masterSite);
+      if (!driver.hasFixedMasters()) {
+        state.getHomes().setHome(user, masterSite);
       }
       int fieldCount = checker.decodeRecord(keyId, record);
       // A corrupt record is a violation, which loading must not hide.
