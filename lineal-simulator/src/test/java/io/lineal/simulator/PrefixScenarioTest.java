@@ -49,6 +49,16 @@ class PrefixScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void orderThatNamesAnUnusedSiteChangesNothing() {
+    setHomeSite("a", 1);
+
+    cluster.prefixOperator.sendOrder(2, "b", /* homeSite= */ 9);
+    environment.loop.runFor(2 * SECOND);
+
+    assertThat(getPrefixes(0)).containsExactly(new PrefixStatus("a", 1, 1, false));
+  }
+
+  @Test
   void prefixMovesWhileTheDefaultInsertSiteIsCutOff() {
     setHomeSite("a", 1);
     var _ = cluster.network.isolateSite(0);

@@ -4,6 +4,7 @@ import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.KeyPrefix;
+import io.lineal.core.format.Membership;
 import io.lineal.core.message.Message.PrefixRequest;
 import io.lineal.core.partition.Host;
 import io.lineal.core.partition.ReplicaView;
@@ -48,11 +49,18 @@ final class PrefixEditor {
     if (record.masterSite() == host.getSite()
         && record.version() == request.recordVersion()
         && request.homeSite() != (exists ? record.homeSite() : InsertRecord.NO_HOME_SITE)
-        && !membership.getPending().isRemovedSite(request.homeSite())
+        && isValidHomeSite(request.homeSite())
         && (exists || table.getPrefixRecords().size() < Limits.MAX_PREFIX_COUNT)) {
       membership.updateInsertTable(
           current -> current.withHomeSite(request.prefix(), request.homeSite()));
     }
+  }
+
+  /** A site that has a name but was never added would leave the prefix moving for ever. */
+  private boolean isValidHomeSite(int site) {
+    Membership pending = membership.getPending();
+    return site == InsertRecord.NO_HOME_SITE
+        || (pending.getMember(site).isKnown() && !pending.isRemovedSite(site));
   }
 
   List<PrefixStatus> describePrefixes() {
