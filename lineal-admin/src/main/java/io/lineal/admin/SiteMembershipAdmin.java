@@ -14,8 +14,12 @@ import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
+import io.lineal.security.Identity;
+import io.lineal.security.SecurityDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -121,10 +125,7 @@ public record SiteMembershipAdmin(
   }
 
   private void checkRemainingSites(List<LinealClient> others) throws IOException {
-    config
-        .settings()
-        .consistency()
-        .checkSiteCount("without the site, writes.default_sites", others.size());
+    checkDefaultSiteCounts(others.size());
     for (LinealClient other : others) {
       SiteReport report = new SiteAdmin(other).fetchReport();
       if (report.hasPartitionIn(State.SERVING) || report.hasPartitionIn(State.LEADERLESS)) {
@@ -132,6 +133,27 @@ public record SiteMembershipAdmin(
       }
     }
     throw new IOException("no other site can master records; undrain one first");
+  }
+
+  /** A host that has only the CA's certificate cannot check the identities. */
+  private void checkDefaultSiteCounts(int siteCount) {
+    config
+        .settings()
+        .consistency()
+        .checkSiteCount("without the site, writes.default_sites", siteCount);
+    List<Identity> identities =
+        SecurityDirectory.find(config)
+            .filter(directory -> Files.isReadable(directory.getIdentityFile()))
+            .map(SecurityDirectory::readIdentities)
+            .orElse(List.of());
+    for (Identity identity : identities) {
+      if (!identity.isExpired(Instant.now())) {
+        identity
+            .consistency()
+            .checkSiteCount(
+                "without the site, default_sites of identity " + identity.name(), siteCount);
+      }
+    }
   }
 
   private static boolean hasLeft(SiteConfig site, List<LinealClient> others) throws IOException {

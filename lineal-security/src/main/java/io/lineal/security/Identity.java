@@ -48,7 +48,7 @@ public record Identity(
     return rights.stream().sorted().map(Right::toString).toList();
   }
 
-  boolean isExpired(Instant now) {
+  public boolean isExpired(Instant now) {
     return expiry != null && !now.isBefore(expiry);
   }
 }

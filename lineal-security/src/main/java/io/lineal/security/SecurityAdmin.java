@@ -112,7 +112,7 @@ public final class SecurityAdmin implements Closeable {
   }
 
   public List<Identity> readIdentities() {
-    return IdentityFile.readIdentities(directory.getIdentityFile());
+    return directory.readIdentities();
   }
 
   public void addIdentity(Identity identity) throws IOException {

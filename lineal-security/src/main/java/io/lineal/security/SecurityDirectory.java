@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -31,6 +32,10 @@ public record SecurityDirectory(Path root) {
 
   public Path getIdentityFile() {
     return root.resolve("identities.toml");
+  }
+
+  public List<Identity> readIdentities() {
+    return IdentityFile.readIdentities(getIdentityFile());
   }
 
   /** Returns the file with the token of a local cluster's first identity. */

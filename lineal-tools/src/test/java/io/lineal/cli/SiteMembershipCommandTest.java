@@ -3,6 +3,8 @@ package io.lineal.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lineal.admin.LocalClusterFiles;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Session;
@@ -72,6 +74,7 @@ class SiteMembershipCommandTest {
     }
     assertThat(runBackup()).contains("000002: incremental");
     secured.runCommand("verify").assertSuccess();
+    checkBenchmarkWithGapsInSiteIds();
     checkRestarts();
   }
 
@@ -82,11 +85,30 @@ class SiteMembershipCommandTest {
     assertThat(runSiteCommand("add", "sa-east")).contains("SERVING");
     assertThat(runSiteCommand("remove", "us-west")).contains("us-west (id = 0): REMOVED");
     assertThat(runSiteCommand("add", "us-west")).contains("us-west (id = 3): SERVING");
+    checkIdentityThatNeedsAllSitesPreventsRemoval();
     assertThat(runSiteCommand("remove", "sa-east")).contains("REMOVED");
 
     await().until(() -> client.getSiteNames().equals(List.of("", STAYING_SITE, "", "us-west")));
     secured.runCommand("move", "user0", "sa-east").assertFailure(2, "[us-east, us-west]");
     secured.runCommand("set", "user0", "a=b", "--sites", "3").assertFailure(1, "siteCount is 3");
+  }
+
+  private void checkIdentityThatNeedsAllSitesPreventsRemoval() {
+    secured.runCommand("identity", "add", "billing", "--default-sites", "3").assertSuccess();
+    secured
+        .runCommand("site", "remove", "--site", "sa-east")
+        .assertFailure(1, "default_sites of identity billing");
+    secured.runCommand("identity", "remove", "billing").assertSuccess();
+  }
+
+  /** Ignores the exit code, which also depends on latencies. */
+  private void checkBenchmarkWithGapsInSiteIds() throws IOException {
+    CommandResult result =
+        secured.runCommand(
+            "bench", "--records=500", "--rate=300", "--warmup=0", "--duration=3", "--json");
+    JsonNode report = new ObjectMapper().readTree(result.output());
+    assertThat(report.path("violation_count").asLong(-1)).as(result.errors()).isZero();
+    assertThat(report.at("/counts/commits").asLong()).isPositive();
   }
 
   private void checkRestarts() throws IOException {
