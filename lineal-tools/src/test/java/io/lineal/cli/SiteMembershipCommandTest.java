@@ -103,9 +103,24 @@ class SiteMembershipCommandTest {
 
   /** Ignores the exit code, which also depends on latencies. */
   private void checkBenchmarkWithGapsInSiteIds() throws IOException {
+    Path workload =
+        Files.writeString(
+            directory.resolve("workload.toml"),
+            """
+            record_count = 500
+            duration_seconds = 3
+            warmup_seconds = 0
+            [sites]
+            weights = [0.5, 0.5]
+            remote_write_fraction = 0.3
+            [operations]
+            read_latest = 0.3
+            update = 0.4
+            conditional_update = 0.2
+            insert = 0.1
+            """);
     CommandResult result =
-        secured.runCommand(
-            "bench", "--records=500", "--rate=300", "--warmup=0", "--duration=3", "--json");
+        secured.runCommand("bench", "--workload", workload, "--rate=300", "--json");
     JsonNode report = new ObjectMapper().readTree(result.output());
     assertThat(report.path("violation_count").asLong(-1)).as(result.errors()).isZero();
     assertThat(report.at("/counts/commits").asLong()).isPositive();
