@@ -165,7 +165,7 @@ final class Timeline {
     int lostCount = 0;
     for (Commit lost = latest; !kept.descendsFrom(lost); lost = requireNonNull(lost.previous)) {
       // The reissues of a finalizer that was lost too are no writes, so no range reports them.
-      if (!lost.isReissue()) {
+      if (!lost.isReissue() || lost.ids.stream().anyMatch(survives)) {
         checkReported(lost, ranges);
       }
       lostCount++;
