@@ -511,3 +511,11 @@ of another owner, and `1831e5f` removed it. Every changed test is at least as st
 **The benchmark's check for late moves is less strict.** On a key that two sites wrote at once, it no longer counts a user's writes that overlap each other, so such a
 user can need over five writes to become local. The exemption lasts until the key is idle for 12 s, while M7 ends 10 s after the last overlap. The benchmark
 would therefore miss a busy record that never moves again. Nothing changed for a user who writes one at a time.
+
+### Checks that changed with takeovers and prefixes
+
+| Change | As strict as before? |
+| --- | --- |
+| `93f71caa`: the simulator requires no reported range for a lost reissue | No. It exempted every reissue, also one that survives. Now only those in a lost range, or of a replaced finalizer, are exempt. The writes below a reissue were always checked |
+| `b9836d9f`: one "may be lost" line per partition after a rejoin | Yes. It is the same with one partition, and a range for the rejoin itself would still fail it |
+| `d04995eb`: the simulator's `isInTransit` uses the key's own insert record | Yes, because it is the same without prefixes. A prefix's record never has version 0, so that step skips absent keys under a prefix; `checkPrefixesServeAlone` covers those |

@@ -50,6 +50,28 @@ These were weighed on paper; only the last of each group was built.
 Some failures were the simulator's own. It took for errors a mutation in the entry that retires its site, a new log that discards
 a lost site's insert table, and the loss of a lost finalizer's reissues, which are no writes. Its last feed check used the clock of site 0 after that was gone.
 
+## Later failures
+
+Four seeds failed at `0a4b0782` with `-Dsimulator.prefixProbability=1 -Dsimulator.takeoverProbability=0.5 -Dsimulator.siteChangeProbability=0.5`.
+They pass later, but so would any seed whose draws have changed. Each was therefore replayed at that commit, and its final state compared with the fixes.
+
+| Seeds | State | Fix |
+| --- | --- | --- |
+| 9094, 12252 | A feed's end was the base sequence, and a raised record had the next one | `18d99d92` |
+| 10927 | After a takeover, a standby counted as impaired for not reaching a site that its leader reached | `86e44e7a` |
+| 29546 | The finalizer's log was nearly full, so it paused its merge until another site had checkpointed its mutations. Those followed a lost import, so no site could before the end | `f9ac18c9`. `FullLogTakeoverScenarioTest` fails without it |
+
+**A rejoin made every survivor take a site copy.** The new incarnation's base sealed them, and only a copy passed a seal. The copy brought nothing, but paused
+their streams: with `interrupted-takeover`, seed 151, six `SITES 2` writes ended as `UNKNOWN`.
+
+| Option | Verdict |
+| --- | --- |
+| Pass the base whenever a serving incarnation has no lost range | A new log replaces its ranges apart from its members (A1), so a missing range proves nothing |
+| **The rejoin logs a range of the kind `EMPTY_REJOIN`** | Built. Sites and feeds pass it like an empty takeover, and the status omits it |
+
+The rejoin logs an ordinary range if it has reissued any record. K8 should leave none, and a temporary assertion found none in 7,000 seeds.
+Seed 151 then passed with 40 copies, five per partition, which is what the rejoining site alone takes.
+
 ## Planted bugs
 
 Each ran alone against `TakeoverScenarioTest`, and against seeds with `-Dsimulator.takeoverProbability=1 -Dsimulator.siteCount=5`
