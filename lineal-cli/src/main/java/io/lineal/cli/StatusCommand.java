@@ -20,13 +20,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
+/** Public because {@code cluster status --config}, in the tools, runs it too. */
 @Command(
     name = "status",
     description = {
       "Shows the nodes, leaders and lag of every site, or with --site or --address of one.",
       "The exit code is 1 if a node, a leader, a standby or a link is missing."
     })
-final class StatusCommand implements Callable<Integer> {
+public final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-24s %-12s %-21s %-21s %-21s %s";
 
   record Report(boolean ready, List<SiteOverview> sites) {}

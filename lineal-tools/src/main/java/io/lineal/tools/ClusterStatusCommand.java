@@ -1,7 +1,7 @@
 package io.lineal.tools;
 
-import static java.util.Objects.requireNonNull;
-
+import io.lineal.cli.Lineal;
+import io.lineal.cli.StatusCommand;
 import io.lineal.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,7 +48,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
     if (printer.isJson()) {
       arguments.add("--json");
     }
-    return requireNonNull(spec.root().subcommands().get("status"))
+    return Lineal.createCommandLine(new StatusCommand())
+        .setOut(spec.commandLine().getOut())
+        .setErr(spec.commandLine().getErr())
         .execute(arguments.toArray(String[]::new));
   }
 }

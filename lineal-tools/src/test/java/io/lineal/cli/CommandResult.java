@@ -14,11 +14,12 @@ record CommandResult(int exitCode, String output, String errors) {
   static CommandResult runCommand(Object... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     int exitCode =
-        Lineal.createCommandLine()
+        Lineal.createCommandLine(Lineal.createRootCommand(words))
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
-            .execute(Stream.of(arguments).map(Object::toString).toArray(String[]::new));
+            .execute(words);
     return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 

@@ -177,12 +177,13 @@ async function pollCluster() {
   try {
     /** @type {Cluster} */
     const cluster = await fetchJson("v1/cluster");
+    renderSummary(cluster);
     if (getSamples().length === 0) {
       // Without the history, the charts start now.
       await fetchJson("v1/history?scope=cluster").then((history) => addHistory(cluster, history), console.warn);
     }
     addSample(cluster);
-    [renderSummary, renderLagMatrix, renderNodes, renderQueueNodes].forEach((render) => render(cluster));
+    [renderLagMatrix, renderNodes, renderQueueNodes].forEach((render) => render(cluster));
     renderSiteList("legend", cluster.sites);
     METRICS.forEach(renderChart);
     document.body.classList.remove("stale");
