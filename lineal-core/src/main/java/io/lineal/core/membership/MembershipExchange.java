@@ -292,9 +292,15 @@ final class MembershipExchange {
     long lastSequence = replica.state().getProgress().required().get(origin);
     long baseSequence = membership.getOwnMember().getBaseSequence();
     List<RemoteSite> importers = listEstablishedSites();
-    return importers.stream()
-            .anyMatch(site -> site.getStatus().checkpointed().covers(origin, lastSequence))
+    return importers.stream().anyMatch(site -> getDurableSequence(site) >= lastSequence)
         || importers.stream().noneMatch(site -> site.hasApplied(origin, baseSequence));
+  }
+
+  /** B9: after the seal, a standby that leads next cannot fetch an import by reference again. */
+  private long getDurableSequence(RemoteSite site) {
+    return host.settings().importsByValue()
+        ? site.getStatus().checkpointed().get(host.getSite())
+        : site.getStatus().durableSequence();
   }
 
   /**

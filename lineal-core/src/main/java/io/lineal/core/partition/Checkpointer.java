@@ -1,6 +1,7 @@
 package io.lineal.core.partition;
 
 import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
@@ -131,8 +132,8 @@ public final class Checkpointer {
   }
 
   /**
-   * Returns true if a leaving site's mutations are not all checkpointed. Its removal waits for
-   * that, because a restart could not fetch them again afterwards (A4).
+   * Returns true if a leaving or exporting site's mutations are not all checkpointed. Its removal
+   * or rebuild waits for that, because a restart could not fetch them again afterwards (A4, F8).
    */
   private boolean isAwaitedByLeavingSite() {
     Membership membership = state.getMembership();
@@ -140,7 +141,8 @@ public final class Checkpointer {
         .anyMatch(
             site ->
                 site != host.getSite()
-                    && membership.getMember(site).isLeaving()
+                    && (membership.getMember(site).isLeaving()
+                        || membership.getMember(site).phase() == Member.Phase.EXPORTING)
                     && !completed
                         .progress
                         .cursor()
