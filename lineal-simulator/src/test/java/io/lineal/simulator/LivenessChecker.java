@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.format.LogEntry;
-import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.Sweep;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -26,7 +25,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a cluster recovers once its faults have ended. */
@@ -83,14 +81,7 @@ final class LivenessChecker {
             .timelines
             .getMembership(node.site)
             .purge()
-            .allowsCopy(getCursor(node), getCursor(leader));
-  }
-
-  private static SequenceVector getCursor(Node node) {
-    List<Long> sequences = node.getStatus().cursor();
-    SequenceVector cursor = new SequenceVector();
-    IntStream.range(0, sequences.size()).forEach(site -> cursor.set(site, sequences.get(site)));
-    return cursor;
+            .allowsCopy(node.getCursor(), leader.getCursor());
   }
 
   void checkConvergence() {

@@ -19,6 +19,7 @@ import io.lineal.protocol.RecordFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** A storage node: a disk, and the process that currently runs the real replica on it. */
 final class Node {
@@ -163,6 +164,14 @@ final class Node {
 
   ReplicaStatus getStatus() {
     return replica.getStatus();
+  }
+
+  SequenceVector getCursor() {
+    List<Long> sequences = getStatus().cursor();
+    SequenceVector cursor = new SequenceVector();
+    IntStream.range(0, sequences.size())
+        .forEach(origin -> cursor.set(origin, sequences.get(origin)));
+    return cursor;
   }
 
   long getClusterId() {

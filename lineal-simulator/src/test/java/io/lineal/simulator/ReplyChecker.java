@@ -2,6 +2,7 @@ package io.lineal.simulator;
 
 import static io.lineal.simulator.EventLoop.SECOND;
 import static io.lineal.simulator.Violation.require;
+import static java.util.Objects.requireNonNull;
 
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Key;
@@ -208,6 +209,7 @@ final class ReplyChecker {
         "%s got %s",
         read,
         reply);
+    checkNotBroughtBack(attempt, reply.getVersion());
     requireAtLeast("replica went back", key, version, attempt.nodeFloor);
     switch (read.level()) {
       case ANY -> {}
@@ -244,6 +246,24 @@ final class ReplyChecker {
     timelines.expiryChecker.requireUnexpired(
         "expired record read at LATEST", version, attempt.startMillis);
     return version.number();
+  }
+
+  /** G5, G6: a replica whose cursor covers a purged delete returns no earlier version. */
+  private void checkNotBroughtBack(Attempt attempt, long version) {
+    for (Commit commit = timelines.getTimeline(attempt.key).getLatest();
+        version > 0 && commit.version.number() > version;
+        commit = requireNonNull(commit.previous)) {
+      require(
+          !commit.released
+              || !attempt.node.getCursor().covers(commit.origin, commit.sequence)
+              || isTakenOver(attempt.node),
+          "record brought back",
+          "%s returned version %d of %s after %s",
+          attempt.node,
+          version,
+          attempt.key,
+          commit);
+    }
   }
 
   /** G7: version 0 stands for the oldest released tombstone that meets all {@code floors}. */

@@ -3,10 +3,8 @@ package io.lineal.core.catchup;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Progress;
-import io.lineal.core.format.PurgeRound;
-import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RecentWrite;
-import io.lineal.core.format.Sweep;
+import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
 import io.lineal.core.partition.Host;
@@ -21,7 +19,6 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +29,6 @@ public final class CopySource {
   private static final int MAX_REMOTE_SCAN_BYTES = Transport.CATCH_UP_MESSAGE_BYTES / 2;
   private static final int MAX_LOCAL_SCAN_BYTES = 128 << 10;
   private static final int MIN_SCANS_PER_PAGE = 3;
-  private static final int HEADER_PAGE_KEY_COUNT = 64;
   // X6: the rate of a copy in file order, relative to that of one to another site.
   private static final int FILE_RATE_FACTOR = 3;
 
@@ -110,24 +106,6 @@ public final class CopySource {
     }
   }
 
-  private List<Key> listKeys(ScanPosition from, ScanPosition to) {
-    PurgeRound round = replica.state().getPurge().completed();
-    List<Key> keys = new ArrayList<>();
-    for (ScanPosition position = from; position != null; ) {
-      ScanPage page = replica.store().scanHeaders(position, HEADER_PAGE_KEY_COUNT);
-      for (ScanPage.Entry entry : page.entries()) {
-        if (!to.hasPassed(entry.key())) {
-          return keys;
-        }
-        if (!Sweep.isMarker(entry.record()) && !round.coversTombstone(entry.record())) {
-          keys.add(entry.key());
-        }
-      }
-      position = page.next();
-    }
-    return keys;
-  }
-
   private void finishScan() {
     activeScanCount--;
     startWaitingScans();
@@ -149,6 +127,9 @@ public final class CopySource {
     private final ByteSink copies;
     private final long deadlineNanos;
     private FilePosition filePosition;
+
+    /** G6: the keys of the last scan, if the receiver may lack a purged delete. */
+    private @Nullable SweepBuilder sweep;
 
     private PageScan(int node, CopyRequest request) {
       this.node = node;
@@ -172,9 +153,9 @@ public final class CopySource {
       if (!filePosition.isFinished()) {
         scanFiles();
       } else if (isLocal()) {
-        scanRecords(from);
+        scanRecords(from, filePosition.address());
       } else {
-        host.scheduler().executeInBackground(() -> scanRecords(from));
+        host.scheduler().executeInBackground(() -> scanRecords(from, filePosition.address()));
       }
     }
 
@@ -219,15 +200,25 @@ public final class CopySource {
       return copies.size() + scanBytes > pageBytes || host.hasReached(deadlineNanos);
     }
 
-    private void scanRecords(ScanPosition from) {
+    private void scanRecords(ScanPosition from, long minAddress) {
+      SequenceVector cursor = replica.state().getProgress().cursor().copy();
+      cursor.raiseTo(request.base());
       replica
           .store()
           .scan(
               from,
-              filePosition.address(),
+              minAddress,
               scanBytes,
               this::isMissing,
               page -> {
+                sweep =
+                    replica.state().getPurge().needsSweep(request.base())
+                        ? new SweepBuilder(replica, from, clampToRange(page.next()))
+                        : null;
+                if (sweep != null && sweep.hasUnscannedChange(page, cursor)) {
+                  scanRecords(from, /* minAddress= */ 0);
+                  return;
+                }
                 int previousSize = copies.size();
                 addRecords(from, page);
                 rateLimiter.runAfterBytes(
@@ -235,12 +226,18 @@ public final class CopySource {
               });
     }
 
+    private ScanPosition clampToRange(@Nullable ScanPosition position) {
+      return position == null || position.slot() >= request.endSlot()
+          ? ScanPosition.atSlot(request.endSlot())
+          : position;
+    }
+
     private void addRecords(ScanPosition from, ScanPage page) {
       copies.ensureCapacity(pageBytes); // Only now, since many pages can wait for their first scan.
       ScanPosition reached = from;
       for (ScanPage.Entry entry : page.entries()) {
         if (entry.key().getSlot() >= request.endSlot()) {
-          addSweep(from, null);
+          addSweep(null);
           sendPage(null);
           return;
         }
@@ -250,7 +247,7 @@ public final class CopySource {
           return;
         }
         if (copy == null) {
-          addSweep(from, reached);
+          addSweep(reached);
           sendPage(reached);
           return;
         }
@@ -259,7 +256,7 @@ public final class CopySource {
       }
       ScanPosition next =
           page.next() == null || page.next().slot() >= request.endSlot() ? null : page.next();
-      addSweep(from, next);
+      addSweep(next);
       if (next == null || isPageDue()) {
         sendPage(next);
       } else {
@@ -280,13 +277,9 @@ public final class CopySource {
           : createCopy(entry.key(), entry.record());
     }
 
-    /** G6: lists the keys of a scanned range, if the receiver may lack a purged delete. */
-    private void addSweep(ScanPosition from, @Nullable ScanPosition reached) {
-      PurgeState purge = replica.state().getPurge();
-      if (purge.needsSweep(request.base())) {
-        ScanPosition to = reached == null ? ScanPosition.atSlot(request.endSlot()) : reached;
-        Change.createSweep(new Sweep(purge.completed(), from, to, listKeys(from, to)))
-            .write(copies);
+    private void addSweep(@Nullable ScanPosition reached) {
+      if (sweep != null) {
+        sweep.createSweep(clampToRange(reached)).write(copies);
       }
     }
 

@@ -39,7 +39,7 @@ public record Sweep(PurgeRound round, ScanPosition from, ScanPosition to, List<K
   }
 
   private static byte[] readKeyBytes(ByteBuffer input) {
-    byte[] key = new byte[input.getShort()];
+    byte[] key = new byte[input.getChar()];
     input.get(key);
     return key;
   }

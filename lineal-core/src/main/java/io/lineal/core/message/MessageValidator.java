@@ -175,6 +175,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
   private void checkSweep(Sweep sweep) {
     checkVectors(sweep.round().horizon(), sweep.round().end());
     checkPosition(sweep.from());
+    checkRange("the end slot of a sweep", sweep.to().slot(), sweep.from().slot(), slots.endSlot());
   }
 
   private void checkRecord(byte[] bytes, int offset, int length, boolean isDelta) {

@@ -9,6 +9,7 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SequenceVector;
@@ -226,7 +227,18 @@ class MessageCodecTest {
             .limit(random.nextInt(3))
             .toList(),
         drawLong(),
-        PurgeState.NONE);
+        random.nextBoolean() ? PurgeState.NONE : drawPurgeState());
+  }
+
+  private PurgeState drawPurgeState() {
+    PurgeRound completed =
+        new PurgeRound(random.nextInt(1, 1000), drawLong(), drawLong(), drawVector(), drawVector());
+    PurgeRound latest =
+        new PurgeRound(completed.number() + 1, drawLong(), drawLong(), drawVector(), drawVector());
+    PurgeState open =
+        new PurgeState(
+            completed, latest, drawSiteSet(), drawSiteSet(), drawVector(), drawSiteSet());
+    return random.nextBoolean() ? open : open.completeRound();
   }
 
   private SiteSet drawSiteSet() {
