@@ -1,0 +1,70 @@
+# Purging tombstones
+
+A deleted key stayed for ever. An erased e-mail address was still on the disks of five sites, and after 20 million deletes an export of
+10,000 live records took 176 s instead of 6. A tombstone cannot simply be dropped, because it has three jobs: it names the key's master,
+it holds the last version, and it overwrites the record in a replica that catches up by a copy. The rules are
+[G1 to G9](../docs/protocol.md#tombstone-purge). The options without figures were rejected by reasoning, and not built.
+
+## Giving up mastership
+
+| Option | Result |
+| --- | --- |
+| Each replica drops a tombstone at a fixed age | For a moment one site sends the key's writes to its master and another to the insert site, so two sites write it |
+| One logged move per key to the insert site | 20 million deletes cost 20 million more mutations at every site, and in every feed |
+| A round that hands over every tombstone below a cursor | **Chosen.** A few changes of the membership per round, whatever the number of keys |
+
+The membership is in every log entry, so the purge's state is too: nothing before the first round, and then 107 bytes with five sites, or at most
+about 260 while a round is open (counted from the format). A request has no further message, disk read or allocation, except that a write
+to a purged tombstone that is not cached loads it.
+
+## Versions
+
+A floor per key would be a tombstone again. A round raises one offset per partition to the highest version that it purges, and every later insert starts
+above it. So a key that was written a million times raises the first versions of its whole partition by a million. That is
+harmless, since a generation has 10^12 versions, but applications see first versions other than 1.
+
+## Age
+
+A tombstone has no time, and those of release 0.1.0 could not have got one. A wall-clock time would also let one clock step purge everything.
+Each replica instead samples its cursor eight times per retention, on the monotonic clock. Two first versions were wrong:
+
+- The samples were only in memory. A cluster that restarts more often than the retention would never have purged. Checkpoints now store their ages.
+- Only the coordinator counted. After a long cut, a round started as soon as the site was reachable, and the feeds of that site were refused before they had
+  the deletes. Now every site must have had the horizon for the retention. The coordinator picks one that is a sample older, so that
+  the others normally prepare at once. The price is that a new site, or a leader with a new disk, delays the purge by one retention.
+
+## Replicas that were away
+
+Every site takes part in a round, but a dead standby or an old disk does not, and it may still have the record.
+
+| Option | Result |
+| --- | --- |
+| Wait for every replica | One dead node blocks the purge, and an old disk can still return later |
+| Wipe such a replica | With imports by reference it may be the only one with its site's own writes |
+| The source lists its keys, and the receiver drops the others | **Chosen.** It reads only the key index, and only copies to a replica below the horizon have the lists |
+
+The receiver writes a marker instead of removing the record, because a crash can make it replay the key's deltas. A leader that has itself
+restarted from before a round cannot tell what was purged, so its standbys cannot copy from it until it has reached another site.
+That needs imports by reference, an old disk, an empty disk and a cut at once.
+
+## Defects of the first version
+
+The first version failed 15 of 500 seeds. Most failures were checks that did not know about released tombstones. These were real:
+
+| Defect | Found by |
+| --- | --- |
+| A write to a released tombstone that was not cached used its outline, and waited for ever | Simulator |
+| A drain ended before the other sites knew the site's release, so they kept forwarding to it | Simulator |
+| A standby restarted its copy without end if its leader was below the end of the round | Simulator |
+| The key index showed the stored placeholder of a damaged live record as a tombstone, so a replica would have removed it | Reading. The simulated store was more exact than the real one; both now share a contract test |
+| A tombstone that the coordinator had not seen could be above the floor, and its version be used again | Reading. A round now covers only versions up to its floor |
+| A failed condition on version 0 was reported as definite, although another attempt could commit after the release | Reading |
+| A key that was inserted between a copy's scan and its key list kept its purged record at the receiver | Reading |
+
+The longer runs also found an older defect. A site that exports its log started its rebuild once another site's leader had checkpointed it. With imports by
+reference, a failover there then lost five writes. It now waits for all replicas of that site.
+
+## Limits
+
+- A record of a lost range, which a replica hides, is not removed from its disk.
+- The Java client of 0.1.0 still takes a failed condition on version 0 as definite. That is wrong only if it has another attempt in flight while the key's tombstone is released.
