@@ -58,9 +58,20 @@ public final class StandbyFeed {
     return node;
   }
 
-  /** Returns true if the standby's disk is so slow that nothing should wait for it. */
+  /**
+   * Returns true if nothing should wait for the standby, because its disk is too slow or its copy
+   * cannot start.
+   */
   public boolean isStalled() {
-    return status != null && status.storeImpaired();
+    return status != null && (status.storeImpaired() || isCopyBlocked(status));
+  }
+
+  /**
+   * G6: the standby of a new or rebuilding site can copy only after its leader's copy has ended.
+   */
+  private boolean isCopyBlocked(StandbyStatus latest) {
+    return latest.copying()
+        && !state.getPurge().allowsCopy(latest.checkpointed(), state.getProgress().cursor());
   }
 
   /** Returns true if the standby's last status reported no impairment. */
