@@ -56,6 +56,7 @@ The first version failed 15 of 500 seeds. Most failures were checks that did not
 | A write to a released tombstone that was not cached used its outline, and waited for ever | Simulator |
 | A drain ended before the other sites knew the site's release, so they kept forwarding to it | Simulator |
 | A standby restarted its copy without end if its leader was below the end of the round | Simulator |
+| The fix for that made the standby wait, and a new site's leader then waited for that standby, so its first copy almost stopped | Simulator, in 1 of 11,500 seeds |
 | The key index showed the stored placeholder of a damaged live record as a tombstone, so a replica would have removed it | Reading. The simulated store was more exact than the real one; both now share a contract test |
 | A tombstone that the coordinator had not seen could be above the floor, and its version be used again | Reading. A round now covers only versions up to its floor |
 | A failed condition on version 0 was reported as definite, although another attempt could commit after the release | Reading |

@@ -98,7 +98,10 @@ final class Cluster {
     return new SimulatedLog(
         environment,
         configuration.rates(),
-        entry -> timelines.recordEntry(site, entry),
+        entry -> {
+          timelines.recordEntry(site, entry);
+          timelines.purgeChecker.checkCompletion(this, site);
+        },
         entry -> checkTrimmedEntry(site, entry));
   }
 

@@ -32,6 +32,9 @@ final class Commit {
   /** G3: true for a tombstone that a release covers. It is released if its successors are lost. */
   boolean coveredByRelease;
 
+  /** G3: the master's sequence in the earliest release that covers the tombstone. */
+  long releaseSequence = Long.MAX_VALUE;
+
   /**
    * An origin and a sequence. Only in a takeover is {@code author} another site than the origin.
    */

@@ -1,8 +1,11 @@
 package io.lineal.simulator;
 
 import io.lineal.core.format.Change;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.PurgeState;
+import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Key;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,6 +26,8 @@ final class PurgeChecker {
   private Runnable onPrepared = () -> {};
   private final Set<Map.Entry<Long, Integer>> preparations = new HashSet<>();
 
+  private long completedRound;
+
   private record Release(long round, int site, long sequence) {}
 
   PurgeChecker(Environment environment, Timelines timelines) {
@@ -40,7 +45,6 @@ final class PurgeChecker {
         && preparations.add(Map.entry(purge.latest().number(), site))) {
       onPrepared.run();
     }
-    environment.count(Coverage.PURGE_COMPLETED, purge.completed().number());
     for (int master : purge.released().toList()) {
       if (releases.add(
           new Release(purge.latest().number(), master, purge.releaseSequences().get(master)))) {
@@ -54,12 +58,65 @@ final class PurgeChecker {
           // Which of a lost site's versions will be the latest is not known yet.
           Timeline timeline = timelines.getTimeline(key);
           for (Commit commit : timeline.getCommits()) {
-            if (isCovered(commit, master, purge.latest())) {
+            // A horizon beyond a lost range does not cover the writes that were lost in it.
+            if (isCovered(commit, master, purge.latest())
+                && !timeline.isLost(commit.version.number())) {
               releaseTombstone(commit, isLost || commit == timeline.getLatest());
+              commit.releaseSequence =
+                  Math.min(commit.releaseSequence, purge.releaseSequences().get(master));
             }
           }
         }
       }
+    }
+  }
+
+  /** G4: checks a round when the first site logs its completion. */
+  void checkCompletion(Cluster cluster, int site) {
+    Membership membership = timelines.getMembership(site);
+    PurgeRound round = membership.purge().completed();
+    if (round.number() <= completedRound) {
+      return;
+    }
+    completedRound = round.number();
+    environment.count(Coverage.PURGE_COMPLETED);
+    // The same entry can learn of a site that joins, and so takes a copy.
+    for (int member : SiteSet.select(id -> membership.getMember(id).isServing()).toList()) {
+      Violation.require(
+          cluster.getNodes(member).stream()
+              .anyMatch(node -> hasEverCheckpointed(node, round.end())),
+          "round completed too early",
+          "site %d has not checkpointed the end of %s",
+          member,
+          round);
+    }
+    timelines.getKeys().forEach(key -> checkEnd(key, round));
+  }
+
+  private static boolean hasEverCheckpointed(Node node, SequenceVector sequences) {
+    return SiteSet.select(origin -> sequences.get(origin) > 0).stream()
+        .allMatch(origin -> node.hasEverCheckpointed(origin, sequences.get(origin)));
+  }
+
+  /**
+   * The end covers each write that follows an absent key, or a covered tombstone, up to the floor.
+   */
+  private void checkEnd(Key key, PurgeRound round) {
+    for (Commit commit = timelines.getTimeline(key).getLatest();
+        commit.previous != null;
+        commit = commit.previous) {
+      boolean isInsert = commit.previous == Commit.NEVER_EXISTED || commit.previous.released;
+      boolean precedesRelease =
+          isInsert
+              ? commit.version.number() <= round.versionFloor()
+              : isCovered(commit.previous, commit.origin, round);
+      Violation.require(
+          !precedesRelease || round.end().covers(commit.origin, commit.sequence),
+          "end too early",
+          "%s has %s, beyond %s",
+          key,
+          commit,
+          round);
     }
   }
 

@@ -4,17 +4,21 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.feed.FeedCursor;
+import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -126,6 +130,48 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void takeoverLogsTheReleaseThatOnlyTheLostSiteKnew() {
+    crashMasterAtItsRelease();
+
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(2, SiteSet.EMPTY.with(1));
+    waitForPurge(() -> cluster.timelines.takeoverChecker.isTakenOver(1));
+    withdraw.run();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(2, KEY))).isZero();
+    assertThat(awaitVersion(update(2, KEY, "name"))).isGreaterThan(DELETE_VERSION);
+  }
+
+  @Test
+  void rebuildLogsTheReleaseThatOnlyTheLostSiteKnew() {
+    crashMasterAtItsRelease();
+
+    cluster.replaceLog(1);
+    restartWithEmptyDisks(cluster.getNodes(1));
+    cluster.operator.rebuild(1);
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+
+    assertThat(awaitVersion(readAny(2, KEY))).isZero();
+    assertThat(awaitVersion(update(2, KEY, "name"))).isGreaterThan(DELETE_VERSION);
+  }
+
+  @Test
+  void feedFromBeforeTheDeleteIsRefusedOnceItsSiteHasPrepared() {
+    Node leader = cluster.selectLeader(2);
+    FeedCursor position = new FeedCursor(leader.getClusterId(), leader.getCursor(), null);
+    deleteKey(KEY);
+    environment.loop.runFor(RETENTION);
+    assertThat(pullFeed(2, position)).isEqualTo(Status.OK);
+
+    waitForPurge(() -> getPurge(2).released().contains(2));
+    cluster.getNodes(0).forEach(Node::crash);
+
+    assertThat(pullFeed(2, position)).isEqualTo(Status.VERSION_NOT_FOUND);
+    assertThat(getPurge(2).isRoundOpen()).isTrue();
+  }
+
+  @Test
   void addedSiteCreatesThePurgedKeyAboveItsOldVersions() {
     purgeKey();
 
@@ -178,6 +224,26 @@ class PurgeScenarioTest extends ScriptedScenario {
 
     assertThat(getPurge(1).completed().versionFloor()).isEqualTo(DELETE_VERSION - 1);
     assertThat(awaitVersion(update(1, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  private void crashMasterAtItsRelease() {
+    deleteKey(KEY);
+    waitForPurge(() -> getPurge(0).prepared().contains(1) && getPurge(2).prepared().contains(1));
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source.site == 1 && target.site != 1, /* buffersMessages= */ false);
+    waitUntil(() -> getPurge(1).released().contains(1));
+    cluster.getNodes(1).forEach(Node::crash);
+    heal.run();
+  }
+
+  private Status pullFeed(int site, FeedCursor position) {
+    List<Status> statuses = new ArrayList<>();
+    FeedSource.Pull pull =
+        new FeedSource.Pull(position, Start.CURRENT, _ -> statuses.add(Status.OK), statuses::add);
+    cluster.selectLeader(site).run(replica -> replica.handlePull(pull));
+    waitUntil(() -> !statuses.isEmpty());
+    return statuses.getFirst();
   }
 
   private void purgeKey() {

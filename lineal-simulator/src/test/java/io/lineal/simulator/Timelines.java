@@ -246,6 +246,13 @@ final class Timelines {
               commit ->
                   commit.version.number() + computeReissueIncrease(site, copy, commit.version)
                       == number);
+      require(
+          !base.released || takeoverChecker.isTakenOver(site),
+          "released tombstone reissued",
+          "site %d raised %s of %s",
+          site,
+          base,
+          copy.getKey());
       timeline.addCommit(
           new Commit(
               base.version.moveTo(copy.getNextMasterSite()).withNumber(number),
@@ -348,6 +355,12 @@ final class Timelines {
   private void extendTimeline(Key key, Change mutation) {
     Timeline timeline = getTimeline(key);
     Commit previous = timeline.getLatest();
+    if (mutation.getOrigin() == previous.version.masterSite()
+        && mutation.getAfterSequence() > 0
+        && mutation.getSequence() <= previous.releaseSequence) {
+      // G8: a fenced site that is cut off does not know the release that was logged for it.
+      previous.released = false;
+    }
     boolean isInherited =
         previous.previous != null
             && !previous.released

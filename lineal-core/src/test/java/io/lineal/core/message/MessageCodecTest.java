@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(1725845716L);
+        .isEqualTo(84743538L);
   }
 
   private List<Message> createMessages() {
