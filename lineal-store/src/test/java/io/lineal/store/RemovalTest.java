@@ -13,6 +13,7 @@ import io.lineal.protocol.ScanPage;
 import io.lineal.store.memory.PagePool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -91,6 +92,22 @@ final class RemovalTest {
         .noneMatch(name -> new String(directory.getBytes(name), ISO_8859_1).contains("erased@"));
   }
 
+  /** Cleaning for space is then always due, and never selects a segment that is nearly all live. */
+  @Test
+  void oldSegmentIsRewrittenUnderSustainedWrites() {
+    int coldKeyCount = 300;
+    IntStream.range(0, coldKeyCount).forEach(this::putRecord);
+    machine.blocking.flush();
+    byte[] oldSegment = directory.getBytes("0.segment").clone();
+    overwriteRandomKeys(coldKeyCount, /* stepCount= */ 100);
+
+    machine.stepWallClock(MAX_SEGMENT_AGE);
+    overwriteRandomKeys(coldKeyCount, /* stepCount= */ 100);
+
+    assertThat(directory.listFiles())
+        .noneMatch(name -> Arrays.equals(directory.getBytes(name), oldSegment));
+  }
+
   @Test
   void poolReturnsUnusedChunks() throws InterruptedException {
     for (int index = 0; index < 200; index++) {
@@ -104,6 +121,18 @@ final class RemovalTest {
       Thread.sleep(100);
     }
     assertThat(pool.getAllocatedBytes()).isLessThanOrEqualTo(96 << 20);
+  }
+
+  private void overwriteRandomKeys(int firstIndex, int stepCount) {
+    for (int count = 0; count < stepCount; count++) {
+      random.ints(2000, firstIndex, firstIndex + 30_000).forEach(this::putRecord);
+      machine.store.flush(/* durationNanos= */ 0, () -> {});
+      machine.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  private void putRecord(int index) {
+    machine.blocking.put(createKey(index), createRecord(createKey(index), 1, 1000));
   }
 
   private List<Key> putExpiringRecords(int firstIndex, int count) {

@@ -29,6 +29,12 @@ final class CleaningPolicy {
   /** The cleaning that may be postponed, as a fraction of the live records. */
   private static final double MAX_POSTPONED_FRACTION = 0.03;
 
+  /**
+   * Under sustained writes, cleaning for space is always due, and never selects a segment that is
+   * nearly all live. Old segments therefore get a share of the victims.
+   */
+  private static final int EMPTIEST_VICTIMS_PER_OLD_ONE = 3;
+
   private static final long OLD_SEGMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_SMALL_SEGMENT_COUNT = 32;
   private static final int SMALL_SEGMENT_DIVISOR = 16;
@@ -40,6 +46,7 @@ final class CleaningPolicy {
   private final Duration maxSegmentAge;
 
   private long oldSegmentNanos;
+  private long emptiestVictimCount;
   private long budgetedOutdatedBytes;
   private long mergeBudgetBytes;
   private long deadBytes;
@@ -104,13 +111,26 @@ final class CleaningPolicy {
         candidates.stream()
             .min(Comparator.comparingDouble(CleaningPolicy::getLiveFraction))
             .orElse(null);
-    if (emptiest != null && dueBytes > segmentBytes) {
-      mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
-      return emptiest;
+    if (emptiest == null || dueBytes <= segmentBytes) {
+      markSmallSegments(candidates);
+      return selectMarkedOrOld(candidates);
     }
-    markSmallSegments(candidates);
+    Segment old =
+        emptiestVictimCount >= EMPTIEST_VICTIMS_PER_OLD_ONE && !behind
+            ? selectMarkedOrOld(candidates)
+            : null;
+    if (old != null) {
+      return old;
+    }
+    emptiestVictimCount++;
+    mergeBudgetBytes = Math.clamp(mergeBudgetBytes - emptiest.getLiveBytes(), 0, liveBytes);
+    return emptiest;
+  }
+
+  private @Nullable Segment selectMarkedOrOld(List<Segment> candidates) {
     for (Segment segment : candidates) {
       if (segment.needsCleaning || tryTakeOldSegment(segment)) {
+        emptiestVictimCount = 0;
         return segment;
       }
     }
