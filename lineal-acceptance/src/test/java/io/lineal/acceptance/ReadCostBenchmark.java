@@ -7,7 +7,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.config.Address;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.DeadlineClock;
@@ -108,7 +108,7 @@ final class ReadCostBenchmark {
   }
 
   private double measureMicros(Protocol protocol, int depth) throws Exception {
-    Duration startCpuTime = cluster.getCpuTime(Role.STORAGE);
+    Duration startCpuTime = cluster.getCpuTime(ProcessRole.STORAGE);
     List<Future<Long>> readCounts = new ArrayList<>();
     for (int index = 0; index < CONNECTION_COUNT; index++) {
       int shard = index % SHARD_COUNT;
@@ -118,7 +118,7 @@ final class ReadCostBenchmark {
     for (Future<Long> count : readCounts) {
       readCount += count.get();
     }
-    return cluster.getCpuTime(Role.STORAGE).minus(startCpuTime).toNanos() / 1e3 / readCount;
+    return cluster.getCpuTime(ProcessRole.STORAGE).minus(startCpuTime).toNanos() / 1e3 / readCount;
   }
 
   /** Sends {@code depth} requests at a time, and returns the number of replies. */

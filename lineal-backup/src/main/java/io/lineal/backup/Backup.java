@@ -92,7 +92,7 @@ public final class Backup {
   }
 
   private Result writeIncrement(
-      Path target, @Nullable Manifest previous, @Nullable String restartCause)
+      Path target, @Nullable IncrementManifest previous, @Nullable String restartCause)
       throws IOException, InterruptedException {
     int partitionCount = client.getAdmin().getPartitionCount();
     FeedPosition position =
@@ -112,9 +112,9 @@ public final class Backup {
               .filter(_ -> missingSites.isEmpty())
               .orElse(feed.getWatermark())
               .toEpochMilli();
-      Manifest manifest =
-          new Manifest(
-              Manifest.FORMAT_VERSION,
+      IncrementManifest manifest =
+          new IncrementManifest(
+              IncrementManifest.FORMAT_VERSION,
               previous == null
                   ? new RestoreAdmin(client.getAdmin()).fetchGeneration()
                   : previous.generation(),

@@ -9,14 +9,14 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** One finished run of a backup: a directory with a file of events for each partition. */
-public record Increment(Path directory, Manifest manifest) {
+public record Increment(Path directory, IncrementManifest manifest) {
   static Increment read(Path directory) throws IOException {
     if (Files.notExists(directory)) {
       throw new DamagedBackupException(directory + " is missing");
     }
-    Path manifestFile = directory.resolve(Manifest.FILE_NAME);
+    Path manifestFile = directory.resolve(IncrementManifest.FILE_NAME);
     Checksums.read(directory).verifyFile(manifestFile);
-    return new Increment(directory, Manifest.read(manifestFile));
+    return new Increment(directory, IncrementManifest.read(manifestFile));
   }
 
   static Path getEventFile(Path directory, int partition) {

@@ -58,7 +58,7 @@ final class IncrementWriter implements Closeable {
   }
 
   /** Makes the increment durable, and then visible. */
-  Increment commit(Manifest manifest) throws IOException {
+  Increment commit(IncrementManifest manifest) throws IOException {
     Checksums checksums = new Checksums();
     for (PartitionFile file : files) {
       file.writer().close();
@@ -68,7 +68,7 @@ final class IncrementWriter implements Closeable {
     byte[] json = manifest.encode();
     MessageDigest digest = Checksums.createDigest();
     digest.update(json);
-    Path manifestFile = Files.write(partialDirectory.resolve(Manifest.FILE_NAME), json);
+    Path manifestFile = Files.write(partialDirectory.resolve(IncrementManifest.FILE_NAME), json);
     checksums.addFile(manifestFile, digest);
     DurableFiles.sync(manifestFile);
     DurableFiles.sync(

@@ -178,7 +178,7 @@ public final class RestorePoint {
     return directory;
   }
 
-  Manifest getManifest() {
+  IncrementManifest getManifest() {
     return increments.getLast().manifest();
   }
 
@@ -207,7 +207,7 @@ public final class RestorePoint {
     long fromMillis = 0;
     long untilMillis = -1;
     for (Increment increment : increments) {
-      Manifest manifest = increment.manifest();
+      IncrementManifest manifest = increment.manifest();
       if (manifest.restorableUntilMillis() < manifest.restorableFromMillis()) {
         continue;
       }

@@ -20,7 +20,7 @@ final class TimeRange {
   private long maxEntryMillis;
 
   /** Continues from {@code previous}, which is null for a full increment. */
-  TimeRange(int partitionCount, @Nullable Manifest previous) {
+  TimeRange(int partitionCount, @Nullable IncrementManifest previous) {
     pageMillis = new long[partitionCount];
     previousUntilMillis = previous == null ? 0 : previous.restorableUntilMillis();
     fromMillis =

@@ -160,8 +160,9 @@ class RestorePointTest {
              "skipped_partition_count": 0}
             """);
 
-    assertThat(Manifest.read(file))
-        .isEqualTo(new Manifest(2, 0, List.of("west"), 1, "", "p", 1, 2, 0, 3, 4, 0, List.of()));
+    assertThat(IncrementManifest.read(file))
+        .isEqualTo(
+            new IncrementManifest(2, 0, List.of("west"), 1, "", "p", 1, 2, 0, 3, 4, 0, List.of()));
   }
 
   /** Returns each key's version and field names. */
@@ -196,8 +197,8 @@ class RestorePointTest {
         writer.writeEntries(entry.key().getBytes()[0] % PARTITION_COUNT, List.of(entry));
       }
       writer.commit(
-          new Manifest(
-              Manifest.FORMAT_VERSION,
+          new IncrementManifest(
+              IncrementManifest.FORMAT_VERSION,
               0,
               List.of("west"),
               PARTITION_COUNT,

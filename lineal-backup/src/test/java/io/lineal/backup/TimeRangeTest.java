@@ -19,8 +19,8 @@ class TimeRangeTest {
   private final TimeRange range =
       new TimeRange(
           2,
-          new Manifest(
-              Manifest.FORMAT_VERSION,
+          new IncrementManifest(
+              IncrementManifest.FORMAT_VERSION,
               0,
               List.of(),
               2,

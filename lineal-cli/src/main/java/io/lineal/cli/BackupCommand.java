@@ -1,7 +1,7 @@
 package io.lineal.cli;
 
 import io.lineal.backup.Backup;
-import io.lineal.backup.Manifest;
+import io.lineal.backup.IncrementManifest;
 import io.lineal.client.LinealClient;
 import io.lineal.server.process.JvmOptions;
 import java.io.IOException;
@@ -74,7 +74,7 @@ final class BackupCommand extends ClientCommand implements JvmOptionsProvider {
   }
 
   private static Report createReport(Backup.Result result) {
-    Manifest manifest = result.increment().manifest();
+    IncrementManifest manifest = result.increment().manifest();
     boolean hasRange = manifest.restorableFromMillis() <= manifest.restorableUntilMillis();
     return new Report(
         result.increment().directory().toString(),

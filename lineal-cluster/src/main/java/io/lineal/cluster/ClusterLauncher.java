@@ -92,13 +92,14 @@ final class ClusterLauncher {
       List<ProcessSpec> specs, Function<StatusCollector, List<String>> problemFinder)
       throws IOException {
     Duration timeout = LocalCluster.START_TIMEOUT;
-    List<ProcessSpec> first = specs.stream().filter(spec -> spec.role() != Role.STORAGE).toList();
+    List<ProcessSpec> first =
+        specs.stream().filter(spec -> spec.role() != ProcessRole.STORAGE).toList();
     for (ProcessSpec spec : first) {
       processes.startProcess(spec);
     }
     waitForNoProblems(first, timeout, StatusCollector::collectQueueProblems);
     for (ProcessSpec spec : specs) {
-      if (spec.role() == Role.STORAGE) {
+      if (spec.role() == ProcessRole.STORAGE) {
         processes.startProcess(spec);
       }
     }
@@ -116,7 +117,7 @@ final class ClusterLauncher {
             specs.stream()
                 .filter(
                     spec ->
-                        spec.role() == Role.STORAGE
+                        spec.role() == ProcessRole.STORAGE
                             && !NodeProbe.isListening(spec.addresses().getLast()))
                 .map(spec -> spec.name() + " does not listen")
                 .toList());

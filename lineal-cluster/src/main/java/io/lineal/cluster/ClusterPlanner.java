@@ -114,13 +114,13 @@ final class ClusterPlanner {
    * not in use.
    */
   static NodeConfig planNode(
-      ClusterConfig config, int site, Role role, ClusterDirectory directory) {
+      ClusterConfig config, int site, ProcessRole role, ClusterDirectory directory) {
     SiteConfig existing = config.getSite(site);
     SitePlanner planner =
         createSitePlanner(config, site, existing.name(), getFirstPort(config, existing), directory);
     int id = findNextNodeId(config);
     int maxCount =
-        role == Role.STORAGE
+        role == ProcessRole.STORAGE
             ? SitePlanner.computeMaxStorageNodeCount(planner.respPortCount())
             : SitePlanner.MAX_QUEUE_NODE_COUNT;
     List<String> usedNames = config.getNodes().stream().map(NodeConfig::name).toList();
@@ -128,7 +128,7 @@ final class ClusterPlanner {
     return IntStream.range(0, maxCount)
         .<NodeConfig>mapToObj(
             index ->
-                role == Role.STORAGE
+                role == ProcessRole.STORAGE
                     ? planner.createStorageNode(id, index)
                     : planner.createQueueNode(index))
         .filter(node -> !usedNames.contains(node.name()))

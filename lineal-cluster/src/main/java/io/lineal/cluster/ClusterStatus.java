@@ -61,7 +61,7 @@ public record ClusterStatus(
   /** {@code pid} is null for a node that is down; the addresses are null for a queue node. */
   public record Node(
       String name,
-      Role role,
+      ProcessRole role,
       @Nullable Long pid,
       boolean ready,
       String dataDirectory,

@@ -190,7 +190,7 @@ public final class LocalCluster implements AutoCloseable {
   /**
    * Creates a node at the site of {@code admin}, makes it a member and starts it. It does not wait.
    */
-  public synchronized NodeConfig addNode(NodeAdmin admin, Role role) throws IOException {
+  public synchronized NodeConfig addNode(NodeAdmin admin, ProcessRole role) throws IOException {
     int site = admin.client().getSite();
     NodeConfig node;
     try (Closeable _ = directory.acquireLock()) {
@@ -297,7 +297,7 @@ public final class LocalCluster implements AutoCloseable {
     NodeConfig node = config.getNode(name);
     List<ProcessSpec> siteSpecs =
         specs.stream()
-            .filter(spec -> spec.role() != Role.PROXY)
+            .filter(spec -> spec.role() != ProcessRole.PROXY)
             .filter(spec -> config.getNode(spec.name()).site() == node.site())
             .toList();
     launcher.waitForNoProblems(siteSpecs, timeout, _ -> new Preflight(config, node).findProblems());
@@ -336,26 +336,26 @@ public final class LocalCluster implements AutoCloseable {
     return findProcess(name).stream().mapToLong(ProcessHandle::pid).findFirst();
   }
 
-  public List<Long> getPids(Role role) {
+  public List<Long> getPids(ProcessRole role) {
     return findProcesses(role).stream().map(ProcessHandle::pid).toList();
   }
 
   /** Returns the user and system time of the running processes of {@code role}. */
-  public Duration getCpuTime(Role role) {
+  public Duration getCpuTime(ProcessRole role) {
     return findProcesses(role).stream()
         .flatMap(process -> process.info().totalCpuDuration().stream())
         .reduce(Duration.ZERO, Duration::plus);
   }
 
-  public long getResidentBytes(Role role) {
+  public long getResidentBytes(ProcessRole role) {
     return findProcesses(role).stream().mapToLong(ProcessStatistics::getResidentBytes).sum();
   }
 
   /** Returns the size of the files in the data directories of {@code role}. */
-  public long getDiskBytes(Role role) throws IOException {
+  public long getDiskBytes(ProcessRole role) throws IOException {
     long totalBytes = 0;
     for (NodeConfig node : config.getNodes()) {
-      totalBytes += Role.of(node) == role ? FileTrees.computeSize(node.dataDirectory()) : 0;
+      totalBytes += ProcessRole.of(node) == role ? FileTrees.computeSize(node.dataDirectory()) : 0;
     }
     return totalBytes;
   }
@@ -371,7 +371,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops every process and keeps the data. Storage nodes go first, as they need the queue. */
   public void stop() throws IOException {
-    processes.terminateProcesses(findProcesses(Role.STORAGE), STOP_GRACE_PERIOD);
+    processes.terminateProcesses(findProcesses(ProcessRole.STORAGE), STOP_GRACE_PERIOD);
     processes.terminateProcesses(processes.findProcesses().values(), STOP_GRACE_PERIOD);
   }
 
@@ -407,7 +407,7 @@ public final class LocalCluster implements AutoCloseable {
         .orElseThrow(() -> new IOException("%s in %s is down".formatted(name, directory.root())));
   }
 
-  private List<ProcessHandle> findProcesses(Role role) {
+  private List<ProcessHandle> findProcesses(ProcessRole role) {
     return processes.findProcesses(
         specs.stream().filter(spec -> spec.role() == role).map(ProcessSpec::name).toList());
   }

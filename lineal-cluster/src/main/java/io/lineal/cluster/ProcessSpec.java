@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 record ProcessSpec(
     String name,
-    Role role,
+    ProcessRole role,
     List<Address> addresses,
     List<Integer> cpus,
     List<String> jvmOptions,
@@ -45,7 +45,7 @@ record ProcessSpec(
                 processes.add(
                     new ProcessSpec(
                         LocalCluster.PROXY_NAME,
-                        Role.PROXY,
+                        ProcessRole.PROXY,
                         List.of(address, WanProxy.getControlAddress(address)),
                         cpuPlan.cpus(),
                         JvmOptions.forProxy(machine, WanProxy.MAX_DIRECT_BYTES),
@@ -66,7 +66,7 @@ record ProcessSpec(
       processes.add(
           new ProcessSpec(
               node.name(),
-              Role.of(node),
+              ProcessRole.of(node),
               node.getAllAddresses(),
               cpuPlan.getNodeCpus(),
               JvmOptions.forNode(config, node, machine),

@@ -186,7 +186,7 @@ final class StatusCollector {
     StorageNodeConfig storage = node instanceof StorageNodeConfig value ? value : null;
     return new ClusterStatus.Node(
         node.name(),
-        Role.of(node),
+        ProcessRole.of(node),
         findPid(node.name()),
         readyNodes.contains(node.name()),
         node.dataDirectory().toString(),

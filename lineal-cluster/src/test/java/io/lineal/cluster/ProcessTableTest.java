@@ -96,7 +96,7 @@ class ProcessTableTest {
   private static ProcessSpec createSpec(String name, Class<?> mainClass) {
     return new ProcessSpec(
         name,
-        Role.STORAGE,
+        ProcessRole.STORAGE,
         List.of(),
         ThreadScheduling.getProcessCpus(),
         JvmOptions.forWatchdog(),

@@ -146,7 +146,7 @@ public final class RecordFormat {
     return field.getValueOffset();
   }
 
-  /** Returns the stand-in for a damaged record, of which only these three values are known. */
+  /** Returns the placeholder for a damaged record, of which only these three values are known. */
   public static byte[] createDamaged(long version, int origin, long sequence) {
     byte[] header = createHeader(version, 0);
     setLastMutation(header, origin, sequence);

@@ -57,7 +57,7 @@ final class ScratchCluster implements AutoCloseable {
           Settings.SUSPICION_TIMEOUT,
           "100ms");
 
-  private final Resources resources = new Resources();
+  private final ResourceStack resources = new ResourceStack();
   private final List<LinealClient> clients = new ArrayList<>();
   private final @Nullable NodeSecurity security;
 
@@ -107,7 +107,7 @@ final class ScratchCluster implements AutoCloseable {
                   config.settings().cacheBytes(),
                   config.settings().getMaxFileAge())));
     }
-    // Resources close in reverse order, and the stores must outlive their thread.
+    // ResourceStack close in reverse order, and the stores must outlive their thread.
     Shard shard = new Shard(NAME, Duration.ZERO);
     NodeThreads threads = resources.add(new NodeThreads(shard, List.of(shard)));
     for (StorageNodeConfig node : config.getStorageNodes()) {

@@ -47,7 +47,7 @@ public final class StorageNode implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration JOIN_RETRY_DELAY = Duration.ofMillis(100);
 
-  private final Resources resources = new Resources();
+  private final ResourceStack resources = new ResourceStack();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final ClusterConfig config;
   private final StorageNodeConfig self;

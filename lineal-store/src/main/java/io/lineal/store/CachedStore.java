@@ -172,7 +172,7 @@ final class CachedStore implements PartitionStore {
 
   @Override
   public byte @Nullable [] findOutline(Key key, int deltaLength) {
-    // The index lags behind a cached stand-in, which the core treats as not cached.
+    // The index lags behind a cached placeholder, which the core treats as not cached.
     IndexEntry entry = cache.find(key) == RecordCache.NONE ? log.getIndex().find(key) : null;
     return entry == null || (deltaLength > 0 && areDeltasAbove(OUTLINE_DELTA_FRACTION))
         ? null
@@ -264,7 +264,7 @@ final class CachedStore implements PartitionStore {
     long cell = cache.find(key);
     if (cell != RecordCache.NONE && cache.isDirty(cell)) {
       cache.read(cell, 0, header, 0, header.length);
-    } else if (entry.isStandIn()) {
+    } else if (entry.isPlaceholder()) {
       return RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
     } else {
       entry.writeHeader(header);
@@ -430,7 +430,7 @@ final class CachedStore implements PartitionStore {
     @Override
     public void addRecord(Key key, byte[] record, int length) {
       if (RecordFormat.isDamaged(record, 0)) {
-        reportDamage(key); // The listener may not be set yet, so only a load caches a stand-in.
+        reportDamage(key); // The listener may not be set yet, so only a load caches a placeholder.
         return;
       }
       cache.addClean(key, record, length);
@@ -440,7 +440,7 @@ final class CachedStore implements PartitionStore {
     @Override
     public boolean tryWriteBack(Key key) {
       long cell = cache.find(key);
-      if (cell == RecordCache.NONE || (loader.isStandIn(key) && !cache.isDirty(cell))) {
+      if (cell == RecordCache.NONE || (loader.isPlaceholder(key) && !cache.isDirty(cell))) {
         return false;
       }
       writeBack.writeRecord(key, cell);

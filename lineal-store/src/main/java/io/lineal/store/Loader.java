@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 final class Loader {
   /** After this, a damaged record is read from the disk again, whose error may have ended. */
-  private static final long STAND_IN_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long PLACEHOLDER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final RecordCache cache;
   private final RecordLog log;
@@ -30,7 +30,7 @@ final class Loader {
   private final Evictor evictor;
   private final Consumer<Key> onDamage;
   private final Map<Key, List<Runnable>> waiters = new HashMap<>();
-  private final Set<Key> standInKeys = new HashSet<>();
+  private final Set<Key> placeholderKeys = new HashSet<>();
 
   Loader(
       RecordCache cache, RecordLog log, StoreTasks tasks, Evictor evictor, Consumer<Key> onDamage) {
@@ -54,8 +54,8 @@ final class Loader {
   }
 
   /** Returns true if the key's cached record may stand in for one that is still on the disk. */
-  boolean isStandIn(Key key) {
-    return standInKeys.contains(key);
+  boolean isPlaceholder(Key key) {
+    return placeholderKeys.contains(key);
   }
 
   private void retryLoad(Key key) {
@@ -71,8 +71,8 @@ final class Loader {
       if (length > 0 && cache.find(key) == RecordCache.NONE) {
         cache.addClean(key, record, length);
         evictor.scheduleIfNeeded();
-        if (!intact && standInKeys.add(key)) {
-          tasks.schedule(STAND_IN_NANOS, () -> dropStandIn(key));
+        if (!intact && placeholderKeys.add(key)) {
+          tasks.schedule(PLACEHOLDER_NANOS, () -> dropPlaceholder(key));
         }
         if (length == RecordFormat.HEADER_BYTES && RecordFormat.isDamaged(record, 0)) {
           onDamage.accept(key);
@@ -88,8 +88,8 @@ final class Loader {
     }
   }
 
-  private void dropStandIn(Key key) {
-    standInKeys.remove(key);
+  private void dropPlaceholder(Key key) {
+    placeholderKeys.remove(key);
     long cell = cache.find(key);
     if (cell != RecordCache.NONE && !cache.isDirty(cell)) {
       cache.remove(cell);

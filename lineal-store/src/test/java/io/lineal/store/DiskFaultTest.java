@@ -87,9 +87,9 @@ final class DiskFaultTest {
     assertThat(machine.blocking.get(key)).isEqualTo(createRecord(key, 1, RECORD_BYTES));
   }
 
-  /** The core treats a stand-in as not cached, and would order a write from a stale outline. */
+  /** The core treats a placeholder as not cached, and would order a write from a stale outline. */
   @Test
-  void changedStandInHasNoOutline() throws IOException {
+  void changedPlaceholderHasNoOutline() throws IOException {
     directory.getBytes("0.segment")[100] ^= 1;
     restartMachine();
     Key key = verifyRecords(machine).getFirst();
@@ -99,9 +99,9 @@ final class DiskFaultTest {
     assertThat(machine.store.findOutline(key, 0)).isNull();
   }
 
-  /** The core takes a stand-in for a tombstone unless its listener has reported damage. */
+  /** The core takes a placeholder for a tombstone unless its listener has reported damage. */
   @Test
-  void listenerThatIsSetAfterWarmingIsToldOfStandIn() throws IOException {
+  void listenerThatIsSetAfterWarmingIsToldOfPlaceholder() throws IOException {
     Key key = createKey(0);
     machine.blocking.put(key, RecordFormat.createDamaged(2, 1, 2));
     machine.blocking.flush();
@@ -116,7 +116,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void cleanerDoesNotReplaceUnreadableRecordByItsCachedStandIn() throws IOException {
+  void cleanerDoesNotReplaceUnreadableRecordByItsCachedPlaceholder() throws IOException {
     directory.getBytes("0.segment")[100] ^= 1;
     restartMachine();
     Key key = verifyRecords(machine).getFirst();
@@ -155,12 +155,12 @@ final class DiskFaultTest {
 
     restartMachine();
 
-    long standInCount =
+    long placeholderCount =
         IntStream.range(0, deltaCount)
             .mapToObj(index -> machine.blocking.get(createKey(index)))
             .filter(record -> Arrays.equals(record, RecordFormat.createDamaged(2, 1, 2)))
             .count();
-    assertThat(standInCount).isBetween(1L, 10L);
+    assertThat(placeholderCount).isBetween(1L, 10L);
   }
 
   @Test
@@ -173,7 +173,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void cleanerReportsTheStandInThatItMakesOfADamagedDelta() throws IOException {
+  void cleanerReportsThePlaceholderThatItMakesOfADamagedDelta() throws IOException {
     restartWithDamagedDelta();
     machine.runFor(Duration.ofSeconds(1));
     machine.damagedKeys.clear();
@@ -185,7 +185,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void damagedDeltaGivesStandInOfItsVersion() throws IOException {
+  void damagedDeltaGivesPlaceholderOfItsVersion() throws IOException {
     Key key = createKey(0);
     byte[] delta = createRecordWithField(2, "changed value");
 
@@ -420,7 +420,9 @@ final class DiskFaultTest {
     }
   }
 
-  /** Checks that each record is its first version or a stand-in for it, and returns those keys. */
+  /**
+   * Checks that each record is its first version or a placeholder for it, and returns those keys.
+   */
   private static List<Key> verifyRecords(SimulatedMachine opened) {
     List<ScanPage.Entry> entries = opened.blocking.scanAll(1 << 20, (_, _) -> true);
     assertThat(entries.size()).isGreaterThanOrEqualTo(RECORD_COUNT);

@@ -203,7 +203,8 @@ public abstract class RecordStoreContract {
   }
 
   @Test
-  protected void headerScanTellsTombstonesFromStandInsBeforeAndAfterACrash() throws IOException {
+  protected void headerScanTellsTombstonesFromPlaceholdersBeforeAndAfterACrash()
+      throws IOException {
     BlockingStore store = openBlockingStore();
     byte[] record = createExpiringRecord(1, RecordFormat.NO_EXPIRY);
     store.put(createKey(0), record);

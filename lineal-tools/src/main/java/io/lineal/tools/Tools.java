@@ -4,7 +4,7 @@ import io.lineal.admin.NodeAdmin;
 import io.lineal.cli.LocalClusterEditor;
 import io.lineal.cli.ToolProvider;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,12 +25,12 @@ public final class Tools implements ToolProvider {
   private record Editor(LocalCluster cluster) implements LocalClusterEditor {
     @Override
     public NodeConfig addStorageNode(NodeAdmin admin) throws IOException {
-      return cluster.addNode(admin, Role.STORAGE);
+      return cluster.addNode(admin, ProcessRole.STORAGE);
     }
 
     @Override
     public NodeConfig addQueueNode(NodeAdmin admin) throws IOException {
-      return cluster.addNode(admin, Role.QUEUE);
+      return cluster.addNode(admin, ProcessRole.QUEUE);
     }
 
     @Override

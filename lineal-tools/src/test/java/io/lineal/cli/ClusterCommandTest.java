@@ -11,7 +11,7 @@ import io.lineal.client.LinealException;
 import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.wan.LinkStatus;
 import io.lineal.config.NodeConfig;
 import io.lineal.tools.SiteClients;
@@ -170,7 +170,8 @@ class ClusterCommandTest {
   }
 
   private void assertNoProcessRuns() {
-    assertThat(Role.values()).allSatisfy(role -> assertThat(cluster.getPids(role)).isEmpty());
+    assertThat(ProcessRole.values())
+        .allSatisfy(role -> assertThat(cluster.getPids(role)).isEmpty());
   }
 
   private CommandResult runClusterCommand(String subcommand, Object... arguments) {

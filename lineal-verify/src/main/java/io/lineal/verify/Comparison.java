@@ -4,7 +4,7 @@ import io.lineal.protocol.Key;
 import java.util.List;
 
 /** The copies of one key at all replicas that answered. */
-record Comparison(Key key, List<Copy> copies) {
+record Comparison(Key key, List<ReplicaDigest> copies) {
   boolean isEqual() {
     return copies.stream().allMatch(copy -> copy.digest().matches(copies.getFirst().digest()));
   }
@@ -40,7 +40,7 @@ record Comparison(Key key, List<Copy> copies) {
         .toList();
   }
 
-  private long countEqualCopies(Copy copy) {
+  private long countEqualCopies(ReplicaDigest copy) {
     return copies.stream().filter(other -> other.digest().matches(copy.digest())).count();
   }
 }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** One storage node's replica of one partition, reached through a client of its site. */
-public record NodeReplica(Admin admin, int node, int partition) implements Replica {
+public record NodeReplica(Admin admin, int node, int partition) implements ComparedReplica {
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final long RETRY_DELAY_MILLIS = 500;
 

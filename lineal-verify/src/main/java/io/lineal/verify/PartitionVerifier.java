@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Compares the replicas of one partition while they are written, by merging their scans. It needs
- * no snapshot and no bound on lag: see {@link Copy#conflictsWith}.
+ * no snapshot and no bound on lag: see {@link ReplicaDigest#conflictsWith}.
  */
 final class PartitionVerifier {
   private static final int KEYS_PER_THROTTLE_WAIT = 256;
@@ -35,7 +35,7 @@ final class PartitionVerifier {
   private long unattributedKeyCount;
 
   PartitionVerifier(
-      int partition, int firstSlot, List<? extends Replica> replicas, Throttle throttle) {
+      int partition, int firstSlot, List<? extends ComparedReplica> replicas, Throttle throttle) {
     this.partition = partition;
     this.readers = replicas.stream().map(replica -> new ReplicaReader(replica, firstSlot)).toList();
     this.throttle = throttle;
@@ -63,7 +63,7 @@ final class PartitionVerifier {
   }
 
   private Comparison takeCopies(Key key) {
-    List<Copy> copies = new ArrayList<>();
+    List<ReplicaDigest> copies = new ArrayList<>();
     readers.forEach(reader -> reader.takeCopy(key).ifPresent(copies::add));
     return new Comparison(key, copies);
   }
@@ -79,7 +79,10 @@ final class PartitionVerifier {
     }
   }
 
-  /** Reads at one moment are more likely to find equal versions than the pages of a scan. */
+  /**
+   * Reads each inconclusive key again at all replicas at once, which is more likely to find equal
+   * versions than the pages of a scan.
+   */
   private void recheckKeys() throws InterruptedException {
     for (int count = 0; count < MAX_RECHECK_COUNT && !inconclusive.isEmpty(); count++) {
       Thread.sleep(RECHECK_DELAY);
@@ -92,15 +95,18 @@ final class PartitionVerifier {
     inconclusive.clear();
   }
 
-  /** A conflict stays one, even if a later write hides it or a replica stops answering. */
+  /**
+   * Compares a key again. A conflict in {@code previous} is kept, even if a later write hides it or
+   * a replica stops answering.
+   */
   private void compareAgain(List<Comparison> comparisons) {
     List<Key> keys = comparisons.stream().map(Comparison::key).toList();
-    List<Supplier<List<Optional<Copy>>>> requests =
-        readers.stream().map(reader -> reader.fetchCopies(keys)).toList();
-    List<List<Optional<Copy>>> results = requests.stream().map(Supplier::get).toList();
+    List<Supplier<List<Optional<ReplicaDigest>>>> requests =
+        readers.stream().map(reader -> reader.fetchReplicaDigests(keys)).toList();
+    List<List<Optional<ReplicaDigest>>> results = requests.stream().map(Supplier::get).toList();
     for (int index = 0; index < keys.size(); index++) {
-      List<Copy> copies = new ArrayList<>();
-      for (List<Optional<Copy>> result : results) {
+      List<ReplicaDigest> copies = new ArrayList<>();
+      for (List<Optional<ReplicaDigest>> result : results) {
         result.get(index).ifPresent(copies::add);
       }
       Comparison previous = comparisons.get(index);

@@ -32,11 +32,11 @@ public record Repairer(Verifier verifier, Consumer<String> progress) {
    * site may become the source of the copy, so all must be known to be right.
    */
   static Optional<String> findObstacle(
-      Replica suspect, List<? extends Replica> replicas, PartitionReport report) {
+      ComparedReplica suspect, List<? extends ComparedReplica> replicas, PartitionReport report) {
     if (report.unattributedKeyCount() > 0) {
       return Optional.of(report.unattributedKeyCount() + " differing keys have no majority");
     }
-    for (Replica source : replicas) {
+    for (ComparedReplica source : replicas) {
       if (source.getSite() == suspect.getSite() && !source.equals(suspect)) {
         if (report.suspects().contains(source.getName())) {
           return Optional.of("its source %s differs too".formatted(source.getName()));

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one replica's digests in key order, a page ahead. After a failure it yields no copies. */
 final class ReplicaReader {
-  private final Replica replica;
+  private final ComparedReplica replica;
   private final Queue<ScanPage.Entry> entries = new ArrayDeque<>();
   private List<Long> cursor = List.of();
   private int siteCount;
@@ -31,7 +31,7 @@ final class ReplicaReader {
   private @Nullable String failure;
 
   /** The cursor is read before any page, so every page includes what it covers. */
-  ReplicaReader(Replica replica, int firstSlot) {
+  ReplicaReader(ComparedReplica replica, int firstSlot) {
     this.replica = replica;
     waitForResult(replica.fetchProgress())
         .ifPresent(
@@ -42,7 +42,7 @@ final class ReplicaReader {
             });
   }
 
-  Replica getReplica() {
+  ComparedReplica getReplica() {
     return replica;
   }
 
@@ -59,17 +59,17 @@ final class ReplicaReader {
   }
 
   /** Returns the copy of {@code key}, which must not follow {@link #peekKey}, and passes it. */
-  Optional<Copy> takeCopy(Key key) {
+  Optional<ReplicaDigest> takeCopy(Key key) {
     RecordDigest digest =
         key.equals(peekKey())
             ? RecordDigest.decode(entries.remove().record())
             : RecordDigest.ABSENT;
-    return createCopy(digest, cursor);
+    return createReplicaDigest(digest, cursor);
   }
 
   /** Reads {@code keys} again. The supplier waits for a result for each of them. */
-  Supplier<List<Optional<Copy>>> fetchCopies(List<Key> keys) {
-    List<Long> recheckCursor = fetchProgress().map(Replica.Progress::cursor).orElse(cursor);
+  Supplier<List<Optional<ReplicaDigest>>> fetchReplicaDigests(List<Key> keys) {
+    List<Long> recheckCursor = fetchProgress().map(ComparedReplica.Progress::cursor).orElse(cursor);
     if (failure != null) {
       return () -> Collections.nCopies(keys.size(), Optional.empty());
     }
@@ -79,7 +79,7 @@ final class ReplicaReader {
       List<Optional<RecordDigest>> digests = requests.stream().map(this::waitForResult).toList();
       isHorizonCurrent = false;
       return digests.stream()
-          .map(digest -> digest.flatMap(value -> createCopy(value, recheckCursor)))
+          .map(digest -> digest.flatMap(value -> createReplicaDigest(value, recheckCursor)))
           .toList();
     };
   }
@@ -100,12 +100,13 @@ final class ReplicaReader {
     }
   }
 
-  private Optional<Replica.Progress> fetchProgress() {
+  private Optional<ComparedReplica.Progress> fetchProgress() {
     return failure == null ? waitForResult(replica.fetchProgress()) : Optional.empty();
   }
 
   /** An origin beyond the cursor is either damage, or a site that was added after it was read. */
-  private Optional<Copy> createCopy(RecordDigest digest, List<Long> earlierCursor) {
+  private Optional<ReplicaDigest> createReplicaDigest(
+      RecordDigest digest, List<Long> earlierCursor) {
     if (digest.origin() >= siteCount || (digest.version() == 0 && !isHorizonCurrent)) {
       fetchProgress()
           .ifPresent(
@@ -122,7 +123,7 @@ final class ReplicaReader {
                 .limit(siteCount)
                 .toList();
     return failure == null
-        ? Optional.of(new Copy(replica, paddedCursor, purgeHorizon, digest))
+        ? Optional.of(new ReplicaDigest(replica, paddedCursor, purgeHorizon, digest))
         : Optional.empty();
   }
 }

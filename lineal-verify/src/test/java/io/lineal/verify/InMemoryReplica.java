@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A replica of one origin's mutations. It applies some of them after each request. */
-final class InMemoryReplica implements Replica {
+final class InMemoryReplica implements ComparedReplica {
   private static final int PAGE_SIZE = 3;
 
   record Mutation(Key key, RecordDigest digest) {}

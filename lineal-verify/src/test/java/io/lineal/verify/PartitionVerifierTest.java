@@ -92,13 +92,14 @@ final class PartitionVerifierTest {
   void rebuildIsNoDifferenceUntilTheReplicaHasCopiedIt() throws InterruptedException {
     applyLog();
     for (InMemoryReplica rebuilt : replicas.subList(0, 3)) {
-      rebuilt.cursor = Copy.SEQUENCES_PER_INCARNATION;
-      rebuilt.records.put(KEY, new RecordDigest(3, 0, Copy.SEQUENCES_PER_INCARNATION, -1, false));
+      rebuilt.cursor = ReplicaDigest.SEQUENCES_PER_INCARNATION;
+      rebuilt.records.put(
+          KEY, new RecordDigest(3, 0, ReplicaDigest.SEQUENCES_PER_INCARNATION, -1, false));
       rebuilt.records.remove(createKey(8));
     }
 
     assertThat(compareReplicas(replicas).differences()).isEmpty();
-    replicas.get(3).cursor = Copy.SEQUENCES_PER_INCARNATION;
+    replicas.get(3).cursor = ReplicaDigest.SEQUENCES_PER_INCARNATION;
     assertThat(compareReplicas(replicas).differences())
         .map(Difference::key)
         .containsExactlyInAnyOrder("key-7", "key-8");

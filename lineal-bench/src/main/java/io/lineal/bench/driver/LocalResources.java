@@ -2,8 +2,8 @@ package io.lineal.bench.driver;
 
 import io.lineal.cluster.FileTrees;
 import io.lineal.cluster.LocalCluster;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.ProcessStatistics;
-import io.lineal.cluster.Role;
 import io.lineal.config.StorageNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,9 +22,9 @@ final class LocalResources {
 
   LocalResources(LocalCluster cluster) {
     this.cluster = cluster;
-    storage = new ProcessGroup(Role.STORAGE, cluster.getConfig().getStorageNodes().size());
-    queue = new ProcessGroup(Role.QUEUE, cluster.getConfig().getQueueNodes().size());
-    proxy = new ProcessGroup(Role.PROXY, 1);
+    storage = new ProcessGroup(ProcessRole.STORAGE, cluster.getConfig().getStorageNodes().size());
+    queue = new ProcessGroup(ProcessRole.QUEUE, cluster.getConfig().getQueueNodes().size());
+    proxy = new ProcessGroup(ProcessRole.PROXY, 1);
   }
 
   ResourceSample sampleResources() throws IOException {
@@ -37,8 +37,8 @@ final class LocalResources {
         proxy.getCpuSeconds(),
         storage.getResidentBytes(),
         queue.getResidentBytes(),
-        cluster.getDiskBytes(Role.STORAGE),
-        cluster.getDiskBytes(Role.QUEUE),
+        cluster.getDiskBytes(ProcessRole.STORAGE),
+        cluster.getDiskBytes(ProcessRole.QUEUE),
         FileTrees.readDeviceWrittenBytes(cluster.getDirectory()),
         cluster.getWan().getForwardedBytes());
   }
@@ -72,11 +72,11 @@ final class LocalResources {
 
   /** The processes of one role. One that has exited keeps its last CPU time. */
   private final class ProcessGroup {
-    private final Role role;
+    private final ProcessRole role;
     private final int expectedCount;
     private final Map<ProcessHandle, Long> cpuNanos = new HashMap<>();
 
-    ProcessGroup(Role role, int expectedCount) {
+    ProcessGroup(ProcessRole role, int expectedCount) {
       this.role = role;
       this.expectedCount = expectedCount;
     }

@@ -8,7 +8,7 @@ import io.lineal.bench.fault.SiteCut.Interruption;
 import io.lineal.bench.report.Report;
 import io.lineal.bench.workload.Workload;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
@@ -104,8 +104,8 @@ public final class FaultBenchmark {
       case CUT_SITE_TWICE -> new SiteCut(context, Interruption.CUT_AGAIN);
       case CUT_LINK -> new LinkCut(context);
       case LOSE_SITE -> new SiteLoss(context);
-      case RESIZE_STORAGE -> new MembershipChange(context, Role.STORAGE);
-      case REPLACE_QUEUE -> new MembershipChange(context, Role.QUEUE);
+      case RESIZE_STORAGE -> new MembershipChange(context, ProcessRole.STORAGE);
+      case REPLACE_QUEUE -> new MembershipChange(context, ProcessRole.QUEUE);
     };
   }
 }

@@ -5,7 +5,7 @@ import io.lineal.bench.generator.Counter;
 import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.MembershipFaults;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class MembershipChange extends FaultMeasurement {
   private static final double MAX_P99_TO_LIMIT = 2;
 
-  private final Role role;
+  private final ProcessRole role;
   private List<Probe> writers = List.of();
   private final Tally changeTally = new Tally();
   private final Tally laterTally = new Tally();
   private volatile @Nullable Interval change;
 
-  MembershipChange(BenchContext context, Role role) {
+  MembershipChange(BenchContext context, ProcessRole role) {
     super(context);
     this.role = role;
   }
@@ -42,11 +42,12 @@ final class MembershipChange extends FaultMeasurement {
   List<Figure> injectFault() throws IOException, InterruptedException {
     int site = context.site.id();
     NodeAdmin admin = new NodeAdmin(context.probes.getClient(site), _ -> {});
-    int addedCount = role == Role.STORAGE ? context.site.storageNodes().size() : 1;
+    int addedCount = role == ProcessRole.STORAGE ? context.site.storageNodes().size() : 1;
     List<NodeConfig> added = createFaults(admin).addNodes(role, addedCount, _ -> {});
     long addedNanos = System.nanoTime();
     createFaults(admin)
-        .removeNodes(role == Role.STORAGE ? added : List.of(context.findZooKeeperLeader(site)));
+        .removeNodes(
+            role == ProcessRole.STORAGE ? added : List.of(context.findZooKeeperLeader(site)));
     Interval period = Interval.endNow(context.getLoad().startNanos());
     change = period;
     return List.of(

@@ -4,7 +4,7 @@ import io.lineal.bench.generator.LatencyClass;
 import io.lineal.bench.generator.Tally;
 import io.lineal.bench.report.Report;
 import io.lineal.cluster.ClusterStatus;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.wan.LinkStatus;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.SiteConfig;
@@ -126,7 +126,7 @@ final class SiteCut extends FaultMeasurement {
                 "messages behind at the end of the cut", observer.countMessagesBehind(status)),
             Figure.create(
                 "mean disk use of a queue node by then, MB",
-                context.cluster.getDiskBytes(Role.QUEUE)
+                context.cluster.getDiskBytes(ProcessRole.QUEUE)
                     / 1e6
                     / context.config.getQueueNodes().size()),
             Figure.createWithMax(

@@ -1,7 +1,7 @@
 package io.lineal.bench.fault;
 
 import io.lineal.cluster.ClusterStatus;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -68,8 +68,8 @@ final class SiteObserver {
     }
     nextPrintNanos = System.nanoTime() + PRINT_INTERVAL.toNanos();
     long residentBytes =
-        context.cluster.getResidentBytes(Role.STORAGE)
-            + context.cluster.getResidentBytes(Role.QUEUE);
+        context.cluster.getResidentBytes(ProcessRole.STORAGE)
+            + context.cluster.getResidentBytes(ProcessRole.QUEUE);
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     context.log.printProgress(
         String.format(

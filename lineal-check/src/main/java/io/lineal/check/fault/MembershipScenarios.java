@@ -1,7 +1,7 @@
 package io.lineal.check.fault;
 
 import io.lineal.admin.NodeAdmin;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.MembershipFaults;
 import io.lineal.cluster.fault.MembershipFaults.Interruption;
 import io.lineal.config.NodeConfig;
@@ -31,9 +31,9 @@ final class MembershipScenarios {
 
   static void resizeSite(CheckContext context) throws IOException, InterruptedException {
     MembershipScenarios round = new MembershipScenarios(context);
-    round.membership.removeNodes(round.addNodes(Role.STORAGE, ADDED_NODE_COUNT, _ -> {}));
+    round.membership.removeNodes(round.addNodes(ProcessRole.STORAGE, ADDED_NODE_COUNT, _ -> {}));
     NodeConfig replaced = context.drawElement(round.getSite().queueNodes());
-    var _ = round.addNodes(Role.QUEUE, 1, _ -> {});
+    var _ = round.addNodes(ProcessRole.QUEUE, 1, _ -> {});
     round.membership.removeNodes(List.of(replaced));
   }
 
@@ -50,7 +50,7 @@ final class MembershipScenarios {
   private void interruptStorageMoves() throws IOException, InterruptedException {
     List<NodeConfig> added =
         addNodes(
-            Role.STORAGE,
+            ProcessRole.STORAGE,
             1,
             target -> {
               for (NodeConfig node : List.of(target, getSite().storageNodes().getFirst())) {
@@ -68,7 +68,7 @@ final class MembershipScenarios {
     List<QueueNodeConfig> original = getSite().queueNodes();
     var _ =
         addNodes(
-            Role.QUEUE,
+            ProcessRole.QUEUE,
             1,
             target -> {
               context.waitForEvent(
@@ -88,7 +88,7 @@ final class MembershipScenarios {
         "a replica to be moving", () -> admin.listNodes().movingReplicaCount() > 0);
   }
 
-  private List<NodeConfig> addNodes(Role role, int count, Interruption interruption)
+  private List<NodeConfig> addNodes(ProcessRole role, int count, Interruption interruption)
       throws IOException, InterruptedException {
     List<NodeConfig> nodes = membership.addNodes(role, count, interruption);
     checkDataMoved(admin.listNodes(), nodes);

@@ -2,7 +2,7 @@ package io.lineal.cluster.fault;
 
 import io.lineal.admin.NodeAdmin;
 import io.lineal.cluster.LocalCluster;
-import io.lineal.cluster.Role;
+import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.NodeConfig;
 import java.io.IOException;
@@ -20,7 +20,7 @@ public record MembershipFaults(
   }
 
   /** Adds {@code count} nodes, runs {@code interruption}, and waits until their data has moved. */
-  public List<NodeConfig> addNodes(Role role, int count, Interruption interruption)
+  public List<NodeConfig> addNodes(ProcessRole role, int count, Interruption interruption)
       throws IOException, InterruptedException {
     int site = admin.client().getSite();
     List<NodeConfig> nodes = new ArrayList<>();

@@ -141,13 +141,13 @@ public final class FeedSource {
         List.of(),
         new FeedCursor(state.getMembership().clusterId(), cursor, snapshot),
         skipped,
-        getMark());
+        getWatermarkedCursor());
   }
 
   /** The replica's cursor at one moment, and the time up to which that covers every commit. */
-  private record Mark(SequenceVector cursor, long watermarkMillis) {}
+  private record WatermarkedCursor(SequenceVector cursor, long watermarkMillis) {}
 
-  private Mark getMark() {
+  private WatermarkedCursor getWatermarkedCursor() {
     long watermarkMillis =
         computeWatermarkMillis(
             host.getSite(),
@@ -165,7 +165,7 @@ public final class FeedSource {
     for (int origin : findUnfinishedLostSites().toList()) {
       watermarkMillis = Math.min(watermarkMillis, state.getLastCommitTimeMillis(origin) - 1);
     }
-    return new Mark(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
+    return new WatermarkedCursor(state.getProgress().cursor(), Math.max(watermarkMillis, 0));
   }
 
   /** Returns the lost sites of which other survivors may have writes that this replica lacks. */
@@ -177,7 +177,11 @@ public final class FeedSource {
         .filter(origin -> pending.isRetired(origin, state.getProgress().cursor().get(origin)));
   }
 
-  /** W5: a successor's first mutations can arrive before the status that has the lost range. */
+  /**
+   * Returns true if {@code position} is ahead of this replica in the stream of a lost site whose
+   * lost range is not known here yet. The pull must wait, because the successor's first mutations
+   * can arrive before the status that has that range (W5).
+   */
   private boolean mayCoverLostWrites(SequenceVector position) {
     return findUnfinishedLostSites().stream()
         .anyMatch(origin -> !state.getProgress().cursor().covers(origin, position.get(origin)));
@@ -202,7 +206,10 @@ public final class FeedSource {
         && state.getProgress().cursor().covers(origin, state.getProgress().required().get(origin));
   }
 
-  /** W4: {@code origin} had ordered nothing beyond {@code appended} at {@code wallMillis}. */
+  /**
+   * Returns the time up to which this replica has every mutation of {@code origin}, which had
+   * ordered nothing beyond {@code appended} at {@code wallMillis} (W4).
+   */
   private long computeWatermarkMillis(int origin, SequenceVector appended, long wallMillis) {
     boolean hasAll = state.getProgress().cursor().covers(origin, appended.get(origin));
     // Another mutation may follow within the same millisecond.
@@ -210,8 +217,12 @@ public final class FeedSource {
   }
 
   private void sendPage(
-      Pull pull, List<ChangePage.Entry> entries, FeedCursor position, boolean skipped, Mark mark) {
-    boolean current = position.snapshot() == null && position.cursor().covers(mark.cursor());
+      Pull pull,
+      List<ChangePage.Entry> entries,
+      FeedCursor position,
+      boolean skipped,
+      WatermarkedCursor applied) {
+    boolean current = position.snapshot() == null && position.cursor().covers(applied.cursor());
     pull.onPage()
         .accept(
             new ChangePage(
@@ -220,13 +231,16 @@ public final class FeedSource {
                 skipped,
                 current,
                 host.scheduler().getWallMillis(),
-                current ? mark.watermarkMillis() : 0));
+                current ? applied.watermarkMillis() : 0));
   }
 
-  /** S2, S6: a snapshot waits at a copied record until this site has the record's mutations. */
-  private static boolean isFirstRecordAhead(ScanPage page, Mark mark) {
+  /**
+   * Returns true if the page starts with a record that a copy has put ahead of the cursor (S2, S6).
+   * The snapshot waits there until this site has that record's mutations.
+   */
+  private static boolean isFirstRecordAhead(ScanPage page, WatermarkedCursor applied) {
     return !page.entries().isEmpty()
-        && !mark.cursor().coversRecord(page.entries().getFirst().record());
+        && !applied.cursor().coversRecord(page.entries().getFirst().record());
   }
 
   /** Scans first and fetches mutations afterwards, so that they reach the scanned versions. */
@@ -268,31 +282,33 @@ public final class FeedSource {
       if (!pendingPulls.contains(this)) {
         return;
       }
-      Mark mark = getMark();
+      WatermarkedCursor applied = getWatermarkedCursor();
       int originCount = state.getMembership().members().size();
       awaitedRunCount = originCount;
       for (int origin = 0; origin < originCount; origin++) {
-        if (from.cursor().covers(origin, mark.cursor().get(origin))) {
-          addRun(Bytes.EMPTY, mark);
+        if (from.cursor().covers(origin, applied.cursor().get(origin))) {
+          addRun(Bytes.EMPTY, applied);
         } else {
-          fetcher.fetchMutations(origin, from.cursor().get(origin) + 1, run -> addRun(run, mark));
+          fetcher.fetchMutations(
+              origin, from.cursor().get(origin) + 1, run -> addRun(run, applied));
         }
       }
     }
 
-    private void addRun(byte @Nullable [] run, Mark mark) {
+    private void addRun(byte @Nullable [] run, WatermarkedCursor applied) {
       if (run == null) {
         trimmed = true;
       } else {
         runs.add(new ChangeReader(run, 0));
       }
       if (--awaitedRunCount == 0 && pendingPulls.remove(this)) {
-        answerPull(mark);
+        answerPull(applied);
       }
     }
 
-    private void answerPull(Mark mark) {
-      // W5: no event could remove a lost insert, because no site knows its key.
+    private void answerPull(WatermarkedCursor applied) {
+      // Refuse a consumer that has received a lost write (W5). No event could undo a lost insert,
+      // because no site knows its key.
       if (state.getMembership().endsInLostRange(from.cursor())
           || from.mayLackDeletes(state.getPurge().getFeedHorizon(host.getSite()))) {
         pull.onRefusal().accept(Status.VERSION_NOT_FOUND);
@@ -307,16 +323,16 @@ public final class FeedSource {
         startAtCursor(pull, from.cursor(), from.getRestartBase(), /* skipped= */ true);
         return;
       }
-      if (records != null && isFirstRecordAhead(records, mark)) {
+      if (records != null && isFirstRecordAhead(records, applied)) {
         pull.onRefusal().accept(Status.NOT_LEADER);
         return;
       }
       PageBuilder builder = new PageBuilder(from);
-      builder.mergeMutations(runs, mark.cursor());
+      builder.mergeMutations(runs, applied.cursor());
       if (snapshot != null && records != null) {
         builder.addRecords(records, snapshot.base(), host.scheduler().getWallMillis());
       }
-      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, mark);
+      sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, applied);
     }
   }
 }

@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * M6: moves every record away from a drained site. The moves are ordinary writes, so safety does
- * not depend on this class.
+ * Moves every record away from this site while it is being drained (M6). The moves are ordinary
+ * writes, so safety does not depend on this class.
  */
 final class Drainer {
   private final ReplicaView replica;
@@ -63,7 +63,8 @@ final class Drainer {
       return condition;
     }
     if (membership.getOwnMember().isDrained()) {
-      // W6: a site that has not logged the end would wait for this one once it is switched off.
+      // Report DRAINED only once every site has logged the end of the drain. Feeds and backups at
+      // another site would otherwise wait for this one after it is switched off (W6).
       List<Integer> awaitedSites =
           replication.getSites().stream()
               .filter(
@@ -82,7 +83,7 @@ final class Drainer {
         : condition.withProgress(drain.scan.getProgress(), drain.listAwaitedSites());
   }
 
-  /** One order to drain. */
+  /** The progress of one drain command. */
   private final class Drain implements MastershipScan.Policy {
     private final Member member;
     private final MastershipScan scan =
@@ -121,7 +122,8 @@ final class Drainer {
     }
 
     /**
-     * M3: a site that lacks a move, or a release (G3), would still forward requests to this site.
+     * Returns true if {@code site} has every move of this site's records and insert records, and
+     * its release of tombstones (G3). Otherwise it would still forward their requests here (M3).
      */
     private boolean hasAllMoves(RemoteSite site) {
       return site.hasApplied(host.getSite(), commitLog.getAppended().get(host.getSite()))

@@ -63,7 +63,7 @@ public final class SiteLifecycle {
 
   public void handleCommand(SiteCommand command) {
     switch (command) {
-      case SiteCommand.Remove _ -> removal.handleOrder();
+      case SiteCommand.Remove _ -> removal.handleCommand();
       case SiteCommand.Takeover(SiteSet lostSites) -> takeover.handleCommand(lostSites);
       case SiteCommand.SetPrefix(KeyPrefix prefix, int homeSite) when mayChangeInsertTable() ->
           prefixEditor.requestHomeSite(prefix, homeSite);

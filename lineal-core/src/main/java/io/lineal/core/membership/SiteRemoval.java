@@ -33,7 +33,7 @@ final class SiteRemoval {
    * Starts the removal of a drained site. A site that has never served is removed at once, unless
    * it masters an insert record, as the first sites of a cluster do.
    */
-  void handleOrder() {
+  void handleCommand() {
     Member own = membership.getOwnMember();
     Membership pending = membership.getPending();
     if (own.isDrained() && !own.isLeaving()) {

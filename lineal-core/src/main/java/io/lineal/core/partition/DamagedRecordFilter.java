@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Hides the stand-ins of damaged records from everything but the {@link Applier}. Such a key is not
- * cached, and a scan ends before it. A load or a scan that meets one completes after an attempt at
- * its repair, whatever the outcome, so that the caller can try again or give up.
+ * Hides the placeholders of damaged records from everything but the {@link Applier}. Such a key is
+ * not cached, and a scan ends before it. A load or a scan that meets one completes after an attempt
+ * at its repair, whatever the outcome, so that the caller can try again or give up.
  */
 final class DamagedRecordFilter extends ForwardingStore {
   private final RecordRepairer repairer;
@@ -24,7 +24,7 @@ final class DamagedRecordFilter extends ForwardingStore {
   @Override
   public long find(Key key) {
     long handle = store.find(key);
-    return repairer.isStandIn(handle) ? NOT_CACHED : handle;
+    return repairer.isPlaceholder(handle) ? NOT_CACHED : handle;
   }
 
   @Override
@@ -32,7 +32,7 @@ final class DamagedRecordFilter extends ForwardingStore {
     store.load(
         key,
         () -> {
-          if (repairer.hasSeenDamage() && repairer.isStandIn(store.find(key))) {
+          if (repairer.hasSeenDamage() && repairer.isPlaceholder(store.find(key))) {
             repairer.awaitAttempt(key, onCached);
           } else {
             onCached.run();
@@ -52,13 +52,13 @@ final class DamagedRecordFilter extends ForwardingStore {
 
   private void handlePage(ScanPosition from, ScanPage page, Consumer<ScanPage> onPage) {
     List<ScanPage.Entry> intact =
-        page.entries().stream().takeWhile(entry -> !isStandIn(entry)).toList();
+        page.entries().stream().takeWhile(entry -> !isPlaceholder(entry)).toList();
     if (intact.size() == page.entries().size()) {
       onPage.accept(page);
       return;
     }
     page.entries().stream()
-        .filter(DamagedRecordFilter::isStandIn)
+        .filter(DamagedRecordFilter::isPlaceholder)
         .forEach(entry -> repairer.handleDamage(entry.key()));
     ScanPosition next = intact.isEmpty() ? from : ScanPosition.after(intact.getLast().key());
     Runnable deliver = () -> onPage.accept(new ScanPage(intact, next));
@@ -69,7 +69,7 @@ final class DamagedRecordFilter extends ForwardingStore {
     }
   }
 
-  private static boolean isStandIn(ScanPage.Entry entry) {
+  private static boolean isPlaceholder(ScanPage.Entry entry) {
     return RecordFormat.isDamaged(entry.record(), 0);
   }
 }

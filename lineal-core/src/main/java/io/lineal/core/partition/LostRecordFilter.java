@@ -15,9 +15,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * F8: hides the records of lost inserts. A replica that a rebuild did not merge from, such as a
- * standby, can hold a write that no other replica has. The rebuild overwrites it if it knows the
- * key.
+ * Hides the records whose last mutation is in a lost range (F8). A replica that a rebuild did not
+ * merge from, such as a standby, can hold a write that no other replica has. The rebuild overwrites
+ * that record if it knows the key, but it cannot know the key of a lost insert.
  */
 final class LostRecordFilter extends ForwardingStore {
   private final byte[] header = new byte[RecordFormat.HEADER_BYTES];

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Replaces a record that this replica's disk has damaged by the same version from any other
  * replica, at any site.
  *
- * <p>Meanwhile a stand-in with the record's version takes its place, and follows the key's
+ * <p>Meanwhile a placeholder with the record's version takes its place, and follows the key's
  * mutations, so the replica goes on applying its log. Only that exact version replaces it. A later
- * one is held until the stand-in reaches it, because this site may not have committed it yet.
+ * one is held until the placeholder reaches it, because this site may not have committed it yet.
  */
 public final class RecordRepairer {
   private static final long ATTEMPT_NANOS = Duration.ofMillis(250).toNanos();
@@ -65,7 +65,7 @@ public final class RecordRepairer {
         key,
         () -> {
           long handle = store.find(key);
-          if (handle >= 0 && !isStandIn(handle) && !Sweep.isMarker(readHeader(handle))) {
+          if (handle >= 0 && !isPlaceholder(handle) && !Sweep.isMarker(readHeader(handle))) {
             byte[] record = new byte[store.getLength(handle)];
             store.read(handle, 0, record, 0, record.length);
             host.send(node, new RepairReply(key, record));
@@ -83,7 +83,7 @@ public final class RecordRepairer {
     return damageSeen;
   }
 
-  boolean isStandIn(long handle) {
+  boolean isPlaceholder(long handle) {
     return damageSeen && handle >= 0 && RecordFormat.isDamaged(readHeader(handle), 0);
   }
 
@@ -99,13 +99,13 @@ public final class RecordRepairer {
     startRepair(key).waiters.add(callback);
   }
 
-  /** Applies a delta to the stand-in of {@code key}. */
-  void advanceStandIn(Key key, Change delta) {
-    byte[] standIn =
+  /** Applies a delta to the placeholder of {@code key}. */
+  void advancePlaceholder(Key key, Change delta) {
+    byte[] placeholder =
         RecordFormat.createDamaged(delta.getVersion(), delta.getOrigin(), delta.getSequence());
     Repair repair = repairs.get(key);
     byte[] held = repair == null ? null : repair.heldRecord;
-    byte[] record = held != null && compareMutations(held, standIn) == 0 ? held : standIn;
+    byte[] record = held != null && compareMutations(held, placeholder) == 0 ? held : placeholder;
     store.put(key, record, 0, record.length);
   }
 
@@ -129,7 +129,7 @@ public final class RecordRepairer {
     if (!repair.equals(repairs.get(key))) {
       return;
     }
-    if (!isStandIn(store.find(key))) {
+    if (!isPlaceholder(store.find(key))) {
       finishRepair(key, repair);
       return;
     }
@@ -147,17 +147,17 @@ public final class RecordRepairer {
   private void offerRecord(Key key, byte[] record) {
     Repair repair = repairs.get(key);
     long handle = store.find(key);
-    if (repair == null || !isStandIn(handle)) {
+    if (repair == null || !isPlaceholder(handle)) {
       return;
     }
-    byte[] standIn = readHeader(handle);
-    int order = compareMutations(record, standIn);
+    byte[] placeholder = readHeader(handle);
+    int order = compareMutations(record, placeholder);
     if (order == 0) {
       store.put(key, record, 0, record.length);
       finishRepair(key, repair);
     } else if (order > 0
         && heldBytes < MAX_HELD_BYTES
-        && (repair.heldRecord == null || compareMutations(repair.heldRecord, standIn) < 0)) {
+        && (repair.heldRecord == null || compareMutations(repair.heldRecord, placeholder) < 0)) {
       holdRecord(repair, record);
     }
   }

@@ -199,8 +199,8 @@ public final class Records {
       store.put(key, bytes, recordOffset, change.getRecordLength());
     } else if (handle == UNREAD) {
       store.putDelta(key, bytes, recordOffset, change.getRecordLength());
-    } else if (repairer.isStandIn(handle)) {
-      repairer.advanceStandIn(key, change);
+    } else if (repairer.isPlaceholder(handle)) {
+      repairer.advancePlaceholder(key, change);
     } else if (!tryPatch(handle, bytes, recordOffset)) {
       byte[] previous = readPrefix(handle, store.getLength(handle));
       byte[] record = FieldMerger.applyDelta(previous, bytes, recordOffset);

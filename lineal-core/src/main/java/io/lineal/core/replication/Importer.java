@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Brings the other sites' mutations into this site's log: directly, by relay, or by a copy. */
 final class Importer {
-  private static final int TURN_BYTES = 64 << 10;
+  private static final int QUANTUM_BYTES = 64 << 10;
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
 
   private final ReplicaView replica;
@@ -117,7 +117,7 @@ final class Importer {
     while (imported && commitLog.hasImportCapacity()) {
       imported = false;
       for (InboundStream stream : streams) {
-        imported |= stream.importLiveMutations(TURN_BYTES);
+        imported |= stream.importLiveMutations(QUANTUM_BYTES);
       }
     }
     if (!catchUpTurnScheduled && hasBacklog() && hasCatchUpCapacity()) {
@@ -132,10 +132,10 @@ final class Importer {
       return; // The commit, status or tick that ends this condition schedules the next turn.
     }
     copier.cancelCopyIfDisallowed();
-    boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(TURN_BYTES);
+    boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(QUANTUM_BYTES);
     commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
-      imported |= !copier.isSweeping() && stream.importMutations(TURN_BYTES);
+      imported |= !copier.isSweeping() && stream.importMutations(QUANTUM_BYTES);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {

@@ -57,7 +57,9 @@ final class Forwarder {
   }
 
   /**
-   * Returns true if a reply is still expected. A second attempt would make a failure indefinite.
+   * Returns true if the reply to the last attempt of {@code call} is still expected. No second
+   * attempt is sent meanwhile, because a failure of one would leave the other's outcome unknown
+   * (T3).
    */
   boolean isAwaitingReply(Call call) {
     Call.Forwarding last = call.forwarding;
@@ -86,7 +88,8 @@ final class Forwarder {
     Call.Forwarding last = calls.getForwarding(call);
     int masterSite = state.resolveMaster(call.routeSite);
     if (masterSite == host.getSite()) {
-      // M2: the record is on its way here. The site that said so can send a copy.
+      // The record has moved here, but the move is not applied yet (M2). A retry asks the site that
+      // reported the move, which can attach a copy.
       calls.watchKey(call);
       if (isRetryDue(last)) {
         sendRequest(call, last, last.site, last.routeVersion, localVersion);
@@ -101,7 +104,8 @@ final class Forwarder {
     RemoteSite master = replication.getSite(site);
     if (!master.isReachable()
         || replication.getMembership().getPending().getMember(site).isRecovering()) {
-      calls.failUnreachable(call, SiteSet.EMPTY.with(site)); // F6
+      // Mastership never fails over to another site by itself (F6).
+      calls.failUnreachable(call, SiteSet.EMPTY.with(site));
       return;
     }
     if (master.getEpoch() == 0) {
@@ -111,7 +115,9 @@ final class Forwarder {
       return; // The client retries the write when the epoch ends.
     }
     if (!lease.hasRecentCommit()) {
-      calls.awaitBarrier(call); // A replaced leader must not trust a site that was taken over.
+      // Without a recent commit, this leader may have been replaced, and may have missed a takeover
+      // of site. The barrier proves that it still leads (K2).
+      calls.awaitBarrier(call);
       return;
     }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
@@ -182,7 +188,10 @@ final class Forwarder {
     calls.route(call);
   }
 
-  /** T3: attempts overlap when the master hands over, and the other one's reply may be near. */
+  /**
+   * Reports a failure only if no other attempt of the write can commit (T3). Attempts overlap when
+   * the master hands over, so otherwise the call awaits the other reply for one more timeout.
+   */
   private void handleFailure(Call call, Call.Forwarding attempt, ForwardReply reply) {
     if (PendingCalls.isDefinite(call, reply.status(), reply.record())) {
       answerOrHold(call, attempt, reply);
@@ -192,7 +201,11 @@ final class Forwarder {
     }
   }
 
-  /** R6: a client sees no version that the loss of the master site would take back. */
+  /**
+   * Answers {@code call} if this site has the version in {@code reply}, and otherwise holds the
+   * reply until it has. A client so sees no version that the loss of the master site would take
+   * back (R6).
+   */
   private void answerOrHold(Call call, Call.Forwarding attempt, ForwardReply reply) {
     if (isRelay(call)
         || reply.record().length == 0
@@ -201,7 +214,8 @@ final class Forwarder {
       return;
     }
     if (attempt.heldReply == null) {
-      // O1: the copy, which can be a whole record, is not part of the call's charge.
+      // Hold only the header: reply.copy() can be a whole record, for which the call's budget has
+      // not been charged (O1).
       attempt.heldReply =
           new ForwardReply(
               epoch,
@@ -248,7 +262,11 @@ final class Forwarder {
     }
   }
 
-  /** S6. F8: a write of a replaced incarnation comes only from the site's rebuild or takeover. */
+  /**
+   * Logs the record that a master has attached to its reply (S6). A record of a replaced
+   * incarnation or a lost site is dropped, because only the rebuild or takeover decides which of
+   * its writes survive (F8).
+   */
   private void importCopy(Change copy) {
     Membership pending = replication.getMembership().getPending();
     if (lease.isActive()
@@ -297,7 +315,10 @@ final class Forwarder {
     }
   }
 
-  /** M8: the client's site acts on the replies to a call that this site only relays. */
+  /**
+   * Returns true if this site only relays {@code call} (M8). Replies are then passed back
+   * unchanged, for the client's site to act on.
+   */
   private boolean isRelay(Call call) {
     return call.clientSite != host.getSite();
   }

@@ -45,7 +45,8 @@ final class PendingCalls {
     this.schedule = new CallSchedule(replica.host());
     this.budget = new CallBudget(replica.host().settings().memoryLimits());
     this.timer = new CallTimer(replica.host());
-    // F8: a rebuilt site reuses epochs, and may still get a reply to its old incarnation.
+    // Start at a random ID. A rebuilt site reuses epochs, and must not match a late reply to its
+    // old incarnation with a new call (F8).
     this.nextForwardId = replica.host().settings().startId();
   }
 
@@ -221,7 +222,10 @@ final class PendingCalls {
     reply(call, Status.OK, affectedCount, record, record.length);
   }
 
-  /** After a step of the wall clock the sender may have time left, so it is told to retry. */
+  /**
+   * Ends a call whose deadline has passed. If the deadline clock has just jumped, the sender may
+   * have time left, so {@code NOT_LEADER} makes it retry.
+   */
   void failExpired(Call call) {
     boolean hasJumped = replica.host().scheduler().getDeadlineClock().hasJumpedRecently();
     fail(call, hasJumped ? Status.NOT_LEADER : Status.DEADLINE_EXCEEDED);
@@ -247,7 +251,10 @@ final class PendingCalls {
     }
   }
 
-  /** T3: a failure is definite only if no attempt that this call made can still commit. */
+  /**
+   * Returns true if {@code status} is final: a success, or a failure after which no attempt of
+   * {@code call} can still commit (T3).
+   */
   static boolean isDefinite(Call call, Status status, byte[] record) {
     return status == Status.OK
         || call.unresolvedAttempts == 0

@@ -109,7 +109,9 @@ public final class Router {
   public void handleForward(int node, Forward forward) {
     Responder responder = new ForwardResponder(replica, replication, copySource, node, forward);
     if (forward.receiverEpoch() != replication.getEpoch() || !replica.state().isServing()) {
-      // T2: the deadline is on another process's clock. A new log may have its epoch (F8).
+      // The deadline is stated on the clock of the leader that the sender knew, so no other leader
+      // may use it (T2). A site that does not serve may have a new log, which reuses that leader's
+      // epoch (F8).
       responder.respond(forward.request().requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       return;
     }
@@ -160,7 +162,10 @@ public final class Router {
     calls.routeDueCalls();
   }
 
-  /** T3: while this is true, the end of the epoch would leave a write's outcome unknown. */
+  /**
+   * Returns true while a forwarded write awaits its reply. Ending the epoch then would leave that
+   * write's outcome unknown (T3).
+   */
   public boolean isAnyWriteAwaitingReply() {
     return forwarder.isAnyWriteAwaitingReply();
   }
@@ -173,7 +178,8 @@ public final class Router {
 
   private void routeCall(Call call) {
     if (calls.getTimer().readClock() - call.request.deadlineNanos() >= 0) {
-      calls.failExpired(call); // T2
+      // Nothing may be ordered after its deadline (T2).
+      calls.failExpired(call);
     }
     if (calls.tryStartRouting(call) && replica.state().isServing()) {
       routeByRecord(call);
@@ -215,8 +221,10 @@ public final class Router {
   }
 
   /**
-   * A write needs the record's old values only to compute its own, to log them in a move, with an
-   * expiry time or for several sites, or, if it was forwarded, to send them to a lagging site.
+   * Returns a handle for the outline of an uncached record, which saves a disk read, or {@code
+   * NOT_CACHED} if {@code call} needs the field values. A write needs them to compute its own, to
+   * log the whole record (for a move, an expiry time or several sites), or, if it was forwarded, to
+   * send a copy to a lagging site.
    */
   private long findOutline(Call call) {
     if (!(call.request instanceof WriteRequest write)
@@ -246,7 +254,10 @@ public final class Router {
     return replica.state().isPurged(header) || isInherited(header);
   }
 
-  /** The disk read for a write that is then refused would slow the replicas further. */
+  /**
+   * Loads the record of {@code call} from the disk. A write that the saturated {@code sequencer}
+   * would refuse anyway is refused first, because its disk read would slow the replica further.
+   */
   private void loadRecord(Call call) {
     if (call.request instanceof WriteRequest
         && call.unresolvedAttempts == 0
@@ -281,7 +292,11 @@ public final class Router {
     }
   }
 
-  /** R1, R2. An incomplete leader waits for the missing imports (B5). */
+  /**
+   * Serves an {@code ANY} or {@code MONOTONIC} read (R1, R2), after a barrier if the lease has
+   * expired. An incomplete leader leaves a read of another site's record waiting for the missing
+   * imports (B5).
+   */
   private void serveLocally(Call call, ReadRequest read, long handle) {
     if (!hasReadableVersion(read, handle)) {
       return;
@@ -306,7 +321,11 @@ public final class Router {
     }
   }
 
-  /** K7: a session may have seen a lost version of an inherited record, which a write passes. */
+  /**
+   * Handles a minimum version that the master lacks. If the record is inherited, the session may
+   * have seen a version that the takeover lost. Rewriting the record then raises its version above
+   * that one (K7).
+   */
   private void handleMissingVersion(Call call, byte[] header) {
     int namedSite = RecordFormat.getMasterSite(header, 0);
     if (namedSite == host.getSite()) {
@@ -350,7 +369,8 @@ public final class Router {
 
   private void routeWrite(Call call, WriteRequest write, long handle) {
     if (!lease.isActive()) {
-      // F3 holds back the acknowledgement, but the round trip to the master can overlap the wait.
+      // During the lease wait no write is acknowledged (F3), but its round trip to the master can
+      // already start.
       if (lease.getPhase() == LeaderPhase.AWAITING_LEASE
           && !isForwarded(call)
           && !call.isCommitted()) {
@@ -385,11 +405,12 @@ public final class Router {
       return false;
     }
     if (!isBehindRoute && resolveMaster(header) == host.getSite()) {
-      // B6: a new insert site waits for the earlier inserts.
+      // isMaster is false while a new insert site lacks the inserts of the earlier ones (B6).
       return replica.state().isMaster(call.getKey(), header);
     }
     if (call.deletesExpired) {
-      calls.fail(call, Status.NOT_LEADER); // The new master goes by its own clock.
+      // The delete is not forwarded: the new master decides on expiry by its own clock.
+      calls.fail(call, Status.NOT_LEADER);
     } else if (!isForwarded(call) || (!isBehindRoute && shouldRelay(call, header))) {
       forwarder.forward(call, header);
     } else if (isBehindRoute) {
@@ -401,8 +422,9 @@ public final class Router {
   }
 
   /**
-   * M8: a second redirect could be followed by any number, because each takes a round trip in which
-   * the record can move again. A relayed request follows the record, and gains on it at each site.
+   * Returns true if {@code call}, already redirected once, should be relayed to the next master
+   * (M8). Redirects could repeat without end, because each takes a round trip in which the record
+   * can move again. A relayed request follows the record, and gains on it at each site.
    */
   private boolean shouldRelay(Call call, byte[] header) {
     int masterSite = resolveMaster(header);

@@ -62,7 +62,7 @@ public interface RecordReader {
 
   /**
    * Returns the headers of the next keys in key order, {@code maxKeyCount} at most, without a disk
-   * read. A stand-in has the header of the damaged record, if that is known.
+   * read. A placeholder has the header of the damaged record, if that is known.
    */
   ScanPage scanHeaders(ScanPosition from, int maxKeyCount);
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * last completed {@link #flush}.
  *
  * <p>A store never returns a damaged or rolled-back value. For a record that it cannot read, it
- * returns a {@linkplain io.lineal.protocol.RecordFormat#createDamaged stand-in}.
+ * returns a {@linkplain io.lineal.protocol.RecordFormat#createDamaged placeholder}.
  */
 public interface RecordStore extends RecordReader {
   /** Hints that these keys are about to be used, so that their CPU cache misses can overlap. */
@@ -49,8 +49,8 @@ public interface RecordStore extends RecordReader {
   /**
    * Returns the <b>outline</b> of a record that is {@link #NOT_CACHED}: its header, and its fields
    * with empty values. Returns null unless that is known without a {@link #load}, and a delta of
-   * {@code deltaLength} cannot take the record over its size limit. A cached stand-in has none, nor
-   * has a record with an expiry time.
+   * {@code deltaLength} cannot take the record over its size limit. A cached placeholder has none,
+   * nor has a record with an expiry time.
    */
   byte @Nullable [] findOutline(Key key, int deltaLength);
 
@@ -72,8 +72,8 @@ public interface RecordStore extends RecordReader {
   }
 
   /**
-   * Sets the receiver of the keys whose stored record is damaged or a stand-in. It is told before
-   * {@link #find} can return one that was loaded, and must not use the store.
+   * Sets the receiver of the keys whose stored record is damaged or a placeholder. It is told
+   * before {@link #find} can return one that was loaded, and must not use the store.
    */
   void setDamageListener(Consumer<Key> listener);
 

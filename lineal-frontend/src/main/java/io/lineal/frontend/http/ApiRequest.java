@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
  * @param worker the thread on which all but small records are formatted
  */
 record ApiRequest(
-    Message message,
+    ReceivedRequest message,
     String keyText,
     Parameters parameters,
     Session session,
@@ -22,7 +22,7 @@ record ApiRequest(
     Executor worker) {
   /** Returns false if {@link #session} is a new one, because the request has no token. */
   boolean hasToken() {
-    return !message.head().headers().get(Router.SESSION_HEADER, "").isEmpty();
+    return !message.head().headers().get(EndpointDispatcher.SESSION_HEADER, "").isEmpty();
   }
 
   Key getKey() {

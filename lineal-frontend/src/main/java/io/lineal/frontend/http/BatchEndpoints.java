@@ -29,13 +29,13 @@ record BatchEndpoints(NodeContext node, RecordService records) {
   private static final int DEFAULT_SCAN_LIMIT = 100;
   private static final int MAX_RESULT_BYTES = 16 << 20;
 
-  void addRoutes(Router router) {
-    router.addRoute(
+  void addRoutes(EndpointDispatcher dispatcher) {
+    dispatcher.addRoute(
         POST,
         "/v1/multi-get",
         List.of("consistency", "fields", "timeout_ms", "encoding", "name_encoding"),
         this::readRecords);
-    router.addRoute(
+    dispatcher.addRoute(
         GET,
         "/v1/records",
         List.of("cursor", "limit", "encoding", "name_encoding"),

@@ -29,11 +29,11 @@ record DiagnosisEndpoints(NodeContext node, ClusterMonitor monitor, ActivityHist
     CLUSTER
   }
 
-  void addRoutes(Router router) {
-    router.addRoute(GET, HOT_KEYS_PATH, List.of("scope", "limit"), this::listHotKeys);
-    router.addRoute(
+  void addRoutes(EndpointDispatcher dispatcher) {
+    dispatcher.addRoute(GET, HOT_KEYS_PATH, List.of("scope", "limit"), this::listHotKeys);
+    dispatcher.addRoute(
         GET, SLOW_REQUESTS_PATH, List.of("scope", "limit", "min_ms"), this::listSlowRequests);
-    router.addRoute(GET, HISTORY_PATH, List.of("scope"), this::getHistory);
+    dispatcher.addRoute(GET, HISTORY_PATH, List.of("scope"), this::getHistory);
   }
 
   private CompletableFuture<Response> listHotKeys(ApiRequest request) {

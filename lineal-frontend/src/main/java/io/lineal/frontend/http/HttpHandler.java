@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /** One HTTP connection. Pipelined requests run one at a time, so they take effect in order. */
-final class HttpHandler extends PipeliningHandler<Message, Response> {
+final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
   /** Without the headers, for which {@link RequestDecoder} accounts. */
   private static final int REQUEST_BYTES = 512;
 
@@ -25,7 +25,7 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
       Pattern.compile("/(health/\\w+|metrics|v1/status)(\\?.*)?");
 
   private final ConnectionGuard guard;
-  private final Router router;
+  private final EndpointDispatcher dispatcher;
   private final HttpConnection connection;
   private final EventLoopGroup shards;
   private final BooleanSupplier draining;
@@ -33,13 +33,13 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
 
   HttpHandler(
       ConnectionGuard guard,
-      Router router,
+      EndpointDispatcher dispatcher,
       HttpConnection connection,
       EventLoopGroup shards,
       BooleanSupplier draining) {
     super(guard, /* windowSize= */ 1);
     this.guard = guard;
-    this.router = router;
+    this.dispatcher = dispatcher;
     this.connection = connection;
     this.shards = shards;
     this.draining = draining;
@@ -47,17 +47,17 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
 
   @Override
   protected CompletableFuture<Response> execute(
-      Message message, long sequence, ResultBudget results) {
+      ReceivedRequest message, long sequence, ResultBudget results) {
     countRecordRequests(message);
     boolean isServed =
         guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
-    return router.dispatch(
+    return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
         results);
   }
 
-  private void countRecordRequests(Message message) {
+  private void countRecordRequests(ReceivedRequest message) {
     if (recordRequestCount < MOVE_REQUEST_COUNT) {
       recordRequestCount =
           message.head().uri().startsWith(RecordEndpoints.PATH_PREFIX) ? recordRequestCount + 1 : 0;
@@ -68,12 +68,12 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   }
 
   @Override
-  protected int estimateObjectBytes(Message message) {
+  protected int estimateObjectBytes(ReceivedRequest message) {
     return REQUEST_BYTES;
   }
 
   @Override
-  protected ByteBuf encode(Message message, Response response) {
+  protected ByteBuf encode(ReceivedRequest message, Response response) {
     boolean keepsAlive = !isLast(message) && !draining.getAsBoolean();
     if (!keepsAlive) {
       dropWaitingRequests(); // RFC 9112, 9.6: the client may send them again elsewhere.
@@ -82,13 +82,13 @@ final class HttpHandler extends PipeliningHandler<Message, Response> {
   }
 
   @Override
-  protected boolean isLast(Message message) {
+  protected boolean isLast(ReceivedRequest message) {
     return message.isLast() || guard.isOverflow();
   }
 
   @Override
-  protected Message createOverloadRequest(String cause) {
-    return new Message(
+  protected ReceivedRequest createOverloadRequest(String cause) {
+    return new ReceivedRequest(
         new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
         Bytes.EMPTY,
         Problem.ofOverload(cause));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API. docs/http-api.md describes it. */
 public final class HttpProtocol implements Listener.Protocol {
-  private final Router router;
+  private final EndpointDispatcher dispatcher;
   private final EventLoopGroup shards;
   private final @Nullable NodeSecurity security;
   private volatile boolean draining;
@@ -28,11 +28,11 @@ public final class HttpProtocol implements Listener.Protocol {
       EventLoopGroup shards) {
     this.shards = shards;
     security = node.security();
-    router = new Router(node);
-    new RecordEndpoints(node, records).addRoutes(router);
-    new BatchEndpoints(node, records).addRoutes(router);
-    new MonitoringEndpoints(node, metrics, monitor).addRoutes(router);
-    new DiagnosisEndpoints(node, monitor, history).addRoutes(router);
+    dispatcher = new EndpointDispatcher(node);
+    new RecordEndpoints(node, records).addRoutes(dispatcher);
+    new BatchEndpoints(node, records).addRoutes(dispatcher);
+    new MonitoringEndpoints(node, metrics, monitor).addRoutes(dispatcher);
+    new DiagnosisEndpoints(node, monitor, history).addRoutes(dispatcher);
   }
 
   @Override
@@ -42,7 +42,7 @@ public final class HttpProtocol implements Listener.Protocol {
         new RequestAssembler(),
         new HttpHandler(
             guard,
-            router,
+            dispatcher,
             new HttpConnection(pipeline.channel(), pipeline.channel().eventLoop(), security),
             shards,
             () -> draining));

@@ -29,16 +29,16 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
   private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
   private static final String SECURITY_POLICY = "default-src 'self'; frame-ancestors 'none'";
 
-  void addRoutes(Router router) {
-    Map<String, Router.Endpoint> endpoints =
+  void addRoutes(EndpointDispatcher dispatcher) {
+    Map<String, EndpointDispatcher.Endpoint> endpoints =
         Map.ofEntries(
             Map.entry("/health/live", _ -> completedFuture(describeHealth("live"))),
             Map.entry("/health/ready", this::checkReadiness),
             Map.entry("/metrics", this::scrapeMetrics),
             Map.entry("/v1/status", this::getNodeStatus),
             Map.entry("/v1/cluster", this::getClusterStatus),
-            Map.entry("/v1/locate/" + Router.KEY, this::locateKey),
-            Map.entry("/v1/replica/" + Router.KEY, this::getReplicaVersion),
+            Map.entry("/v1/locate/" + EndpointDispatcher.KEY, this::locateKey),
+            Map.entry("/v1/replica/" + EndpointDispatcher.KEY, this::getReplicaVersion),
             Map.entry("/v1/openapi.yaml", loadFile("openapi.yaml", "application/yaml")),
             Map.entry("/", loadFile("status.html", "text/html; charset=utf-8")),
             Map.entry("/status.css", loadFile("status.css", "text/css; charset=utf-8")),
@@ -48,7 +48,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
             Map.entry("/samples.js", loadFile("samples.js", SCRIPT_TYPE)),
             Map.entry("/problems.js", loadFile("problems.js", SCRIPT_TYPE)),
             Map.entry("/status.js", loadFile("status.js", SCRIPT_TYPE)));
-    endpoints.forEach((path, endpoint) -> router.addRoute(GET, path, List.of(), endpoint));
+    endpoints.forEach((path, endpoint) -> dispatcher.addRoute(GET, path, List.of(), endpoint));
   }
 
   private CompletableFuture<Response> checkReadiness(ApiRequest request) {
@@ -116,7 +116,7 @@ record MonitoringEndpoints(NodeContext node, NodeMetrics metrics, ClusterMonitor
     }
   }
 
-  private static Router.Endpoint loadFile(String name, String contentType) {
+  private static EndpointDispatcher.Endpoint loadFile(String name, String contentType) {
     try (InputStream input = MonitoringEndpoints.class.getResourceAsStream(name)) {
       byte[] content = requireNonNull(input, name).readAllBytes();
       return _ ->

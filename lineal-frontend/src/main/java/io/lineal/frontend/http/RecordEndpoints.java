@@ -29,36 +29,38 @@ import java.util.function.Function;
 /** The endpoints that read or write one record. */
 record RecordEndpoints(NodeContext node, RecordService records) {
   static final String PATH_PREFIX = "/v1/records/";
-  private static final String PATH = PATH_PREFIX + Router.KEY;
+  private static final String PATH = PATH_PREFIX + EndpointDispatcher.KEY;
   private static final List<String> DELETE_NAMES =
       List.of("sites", "timeout_ms", "encoding", "name_encoding");
   private static final List<String> WRITE_NAMES =
       List.of("sites", "timeout_ms", "encoding", "name_encoding", "ttl_seconds", "ttl_if");
 
-  void addRoutes(Router router) {
-    router.addRoute(GET, PATH, Parameters.READ_NAMES, this::readRecord);
-    router.addRoute(
+  void addRoutes(EndpointDispatcher dispatcher) {
+    dispatcher.addRoute(GET, PATH, Parameters.READ_NAMES, this::readRecord);
+    dispatcher.addRoute(
         PUT,
         PATH,
         WRITE_NAMES,
         request -> writeRecord(request, Write.replace(readFields(request, false))));
-    router.addRoute(
+    dispatcher.addRoute(
         PATCH,
         PATH,
         WRITE_NAMES,
         request -> writeRecord(request, Write.update(readFields(request, true))));
-    router.addRoute(DELETE, PATH, DELETE_NAMES, request -> writeRecord(request, Write.delete()));
-    router.addRoute(
+    dispatcher.addRoute(
+        DELETE, PATH, DELETE_NAMES, request -> writeRecord(request, Write.delete()));
+    dispatcher.addRoute(
         POST,
-        "/v1/move/" + Router.KEY,
+        "/v1/move/" + EndpointDispatcher.KEY,
         List.of("site", "sites", "timeout_ms"),
         request -> writeRecord(request, Write.move(getTargetSite(request.parameters()))));
-    router.addRoute(
+    dispatcher.addRoute(
         POST,
-        "/v1/increment/" + Router.KEY,
+        "/v1/increment/" + EndpointDispatcher.KEY,
         List.of("sites", "timeout_ms", "name_encoding", "ttl_seconds", "ttl_if"),
         this::incrementField);
-    router.addRoute(POST, "/v1/set-if-absent/" + Router.KEY, WRITE_NAMES, this::setIfAbsent);
+    dispatcher.addRoute(
+        POST, "/v1/set-if-absent/" + EndpointDispatcher.KEY, WRITE_NAMES, this::setIfAbsent);
   }
 
   private CompletableFuture<Response> incrementField(ApiRequest request) {
@@ -98,7 +100,7 @@ record RecordEndpoints(NodeContext node, RecordService records) {
             record ->
                 CompletableFuture.supplyAsync(
                     () -> describeRead(record, conditions, json).withVersion(record.getVersion()),
-                    record.getEncoding().length <= Router.MAX_INLINE_BYTES
+                    record.getEncoding().length <= EndpointDispatcher.MAX_INLINE_BYTES
                         ? Runnable::run
                         : request.worker()));
   }

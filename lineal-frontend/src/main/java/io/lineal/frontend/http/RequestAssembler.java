@@ -26,8 +26,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins the parts of a request into a {@link Message}. Unlike Netty's aggregator it sends no final
- * response itself, because that would overtake the responses to earlier pipelined requests.
+ * Joins the parts of a request into a {@link ReceivedRequest}. Unlike Netty's aggregator it sends
+ * no final response itself, because that would overtake the responses to earlier pipelined
+ * requests.
  */
 final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
   /** JSON needs up to six bytes for one byte of a value. */
@@ -57,7 +58,8 @@ final class RequestAssembler extends SimpleChannelInboundHandler<HttpObject> {
     Problem failure = findFailure(current, part);
     if (failure != null || part instanceof LastHttpContent) {
       context.fireChannelRead(
-          new Message(current, failure == null ? body.toByteArray() : Bytes.EMPTY, failure));
+          new ReceivedRequest(
+              current, failure == null ? body.toByteArray() : Bytes.EMPTY, failure));
       head = null;
       body = new ByteArrayOutputStream(0);
     } else if (part instanceof HttpRequest && HttpUtil.is100ContinueExpected(current)) {

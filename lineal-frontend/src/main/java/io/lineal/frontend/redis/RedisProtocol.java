@@ -34,7 +34,7 @@ public final class RedisProtocol implements Listener.Protocol {
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node::countSites).addTo(commands);
-    new ScanCommand(records, slots).addTo(commands);
+    new RedisScanCommand(records, slots).addTo(commands);
     new StringCommands(records).addTo(commands);
     new ExpiryCommands(records).addTo(commands);
     if (!standalone) {

@@ -64,7 +64,7 @@ final class JournalIndex {
         : new EntryAddress(last.getKey(), last.getValue().getLastEntryId());
   }
 
-  synchronized long getLiveBytes(Segment segment) {
+  synchronized long getLiveBytes(JournalSegment segment) {
     return liveBytesBySegment.getOrDefault(segment.getNumber(), 0L);
   }
 
@@ -77,7 +77,7 @@ final class JournalIndex {
     return isCurrent;
   }
 
-  synchronized void markSegmentCorrupt(Segment segment) {
+  synchronized void markSegmentCorrupt(JournalSegment segment) {
     ledgers.values().forEach(ledger -> ledger.markSegmentCorrupt(segment.getNumber()));
     liveBytesBySegment.remove(segment.getNumber());
   }

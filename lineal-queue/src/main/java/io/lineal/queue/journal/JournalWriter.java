@@ -32,7 +32,7 @@ final class JournalWriter {
 
   private final SegmentPool pool;
   private final JournalIndex index;
-  private final Consumer<Segment> onSealed;
+  private final Consumer<JournalSegment> onSealed;
   private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
   private final Semaphore wakeUps = new Semaphore(0);
@@ -40,20 +40,20 @@ final class JournalWriter {
   private final SecureRandom random = new SecureRandom();
   private final LongAdder writeCount = new LongAdder();
   private final LongAdder writeNanos = new LongAdder();
-  private @Nullable Segment active;
+  private @Nullable JournalSegment active;
   private int offset;
   private boolean failed;
   private volatile long progress;
   private volatile long slowUntilNanos = System.nanoTime();
 
-  JournalWriter(SegmentPool pool, JournalIndex index, Consumer<Segment> onSealed) {
+  JournalWriter(SegmentPool pool, JournalIndex index, Consumer<JournalSegment> onSealed) {
     this.pool = pool;
     this.index = index;
     this.onSealed = onSealed;
   }
 
   /** Continues in the newest segment of an earlier run. Called before {@link #writeQueued}. */
-  void resume(Segment segment, int endOffset) throws IOException {
+  void resume(JournalSegment segment, int endOffset) throws IOException {
     active = segment;
     offset = endOffset;
     // This also flushes what a killed process left in the page cache.
@@ -137,7 +137,7 @@ final class JournalWriter {
   }
 
   /** Seals {@code segment} early, if it is the one that is being written. */
-  synchronized void sealIfActive(Segment segment) throws IOException, InterruptedException {
+  synchronized void sealIfActive(JournalSegment segment) throws IOException, InterruptedException {
     if (!failed && segment == active && pool.hasAllSpares()) {
       failed = true;
       tryStartSegment();
@@ -187,8 +187,8 @@ final class JournalWriter {
   }
 
   private boolean tryStartSegment() throws IOException, InterruptedException {
-    Segment previous = active;
-    Segment spare = pool.takeSpare();
+    JournalSegment previous = active;
+    JournalSegment spare = pool.takeSpare();
     if (spare == null) {
       return false;
     }
@@ -216,7 +216,7 @@ final class JournalWriter {
   }
 
   private void writeBatch(List<JournalRecord> records) throws IOException {
-    Segment segment = Objects.requireNonNull(active);
+    JournalSegment segment = Objects.requireNonNull(active);
     long salt = segment.getHeader().salt();
     int recordBytes = getTotalSize(records);
     int batchSize = SegmentFormat.getBatchSize(recordBytes);

@@ -76,14 +76,14 @@ public final class LedgerStore implements EntryStore, Closeable {
   }
 
   private void loadSegments(DamageListener damageListener) throws IOException {
-    List<Segment> unreadable = new ArrayList<>();
-    List<Segment> used = pool.load(unreadable);
-    for (Segment segment : unreadable) {
+    List<JournalSegment> unreadable = new ArrayList<>();
+    List<JournalSegment> used = pool.load(unreadable);
+    for (JournalSegment segment : unreadable) {
       damageListener.onDamage(segment + " is truncated or has a corrupt header");
       pool.delete(segment);
     }
-    for (Segment segment : used) {
-      Segment.Scan scan = segment.scan(index::add);
+    for (JournalSegment segment : used) {
+      JournalSegment.Scan scan = segment.scan(index::add);
       boolean isNewest = segment == used.getLast();
       // Only the newest segment may end in a torn batch, which was never acknowledged.
       if (scan.hasGap() || !(scan.sealed() || isNewest)) {
@@ -210,7 +210,7 @@ public final class LedgerStore implements EntryStore, Closeable {
   }
 
   private @Nullable JournalRecord tryReadRecord(long location) {
-    Segment segment = pool.findSegment(Locations.getSegmentNumber(location));
+    JournalSegment segment = pool.findSegment(Locations.getSegmentNumber(location));
     try {
       return segment == null ? null : segment.readRecord(location);
     } catch (IOException e) {

@@ -44,8 +44,8 @@ final class SegmentPool implements Closeable {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Path directory;
-  private final Map<Integer, Segment> segments = new ConcurrentHashMap<>();
-  private final BlockingQueue<Segment> spares = new LinkedBlockingQueue<>();
+  private final Map<Integer, JournalSegment> segments = new ConcurrentHashMap<>();
+  private final BlockingQueue<JournalSegment> spares = new LinkedBlockingQueue<>();
   private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean diskFull;
@@ -55,12 +55,12 @@ final class SegmentPool implements Closeable {
   }
 
   /** Returns the segments in use, oldest first, and adds unreadable ones to {@code unreadable}. */
-  List<Segment> load(List<Segment> unreadable) throws IOException {
-    List<Segment> used = new ArrayList<>();
+  List<JournalSegment> load(List<JournalSegment> unreadable) throws IOException {
+    List<JournalSegment> used = new ArrayList<>();
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
         int number = Integer.parseInt(path.getFileName().toString().replace(SUFFIX, ""));
-        Segment segment = new Segment(number, path);
+        JournalSegment segment = new JournalSegment(number, path);
         segments.put(number, segment);
         if (!segment.loadHeader()) {
           unreadable.add(segment);
@@ -75,7 +75,7 @@ final class SegmentPool implements Closeable {
     return used;
   }
 
-  @Nullable Segment findSegment(int number) {
+  @Nullable JournalSegment findSegment(int number) {
     return segments.get(number);
   }
 
@@ -88,9 +88,9 @@ final class SegmentPool implements Closeable {
   }
 
   /** Waits for a spare. Returns null if there is none and the disk has no space for one. */
-  @Nullable Segment takeSpare() throws InterruptedException {
+  @Nullable JournalSegment takeSpare() throws InterruptedException {
     lastTakeNanos = System.nanoTime();
-    Segment spare = spares.poll();
+    JournalSegment spare = spares.poll();
     while (spare == null && !diskFull) {
       spare = spares.poll(10, TimeUnit.MILLISECONDS);
     }
@@ -98,7 +98,7 @@ final class SegmentPool implements Closeable {
   }
 
   /** Turns a segment that holds nothing of use into a spare. */
-  void recycle(Segment segment) throws IOException {
+  void recycle(JournalSegment segment) throws IOException {
     segment.storeHeader(Header.SPARE);
     if (segment.loadHeader()) {
       spares.add(segment);
@@ -107,7 +107,7 @@ final class SegmentPool implements Closeable {
     }
   }
 
-  void delete(Segment segment) throws IOException {
+  void delete(JournalSegment segment) throws IOException {
     segments.remove(segment.getNumber());
     segment.delete();
   }
@@ -122,12 +122,12 @@ final class SegmentPool implements Closeable {
       Stream.concat(spares.stream(), segments.values().stream())
           .filter(segment -> Math.abs(nowMillis - segment.getCreatedMillis()) > maxAge.toMillis())
           .findFirst()
-          .ifPresent(Segment::markExpired);
+          .ifPresent(JournalSegment::markExpired);
     }
   }
 
-  Optional<Segment> findExpired() {
-    return segments.values().stream().filter(Segment::isExpired).findAny();
+  Optional<JournalSegment> findExpired() {
+    return segments.values().stream().filter(JournalSegment::isExpired).findAny();
   }
 
   /** Returns true if taking a spare leaves another for the next full segment. */
@@ -141,12 +141,12 @@ final class SegmentPool implements Closeable {
     if (spares.stream().filter(spare -> !spare.isExpired()).count() < MIN_SPARE_COUNT) {
       return tryCreateSpare();
     }
-    Segment expired = findExpired().orElse(null);
+    JournalSegment expired = findExpired().orElse(null);
     if (expired != null && spares.remove(expired)) {
       delete(expired);
     }
     if (spares.size() > MIN_SPARE_COUNT && System.nanoTime() - lastTakeNanos > IDLE_NANOS) {
-      Segment surplus = spares.poll();
+      JournalSegment surplus = spares.poll();
       if (surplus != null) {
         delete(surplus);
       }
@@ -167,7 +167,7 @@ final class SegmentPool implements Closeable {
     return !diskFull;
   }
 
-  private Segment createSpare() throws IOException, InterruptedException {
+  private JournalSegment createSpare() throws IOException, InterruptedException {
     Path temporary = directory.resolve("spare.tmp");
     try (FileChannel channel = DirectIo.openForWriting(temporary)) {
       for (long offset = 0; offset < SEGMENT_BYTES; ) {
@@ -184,7 +184,7 @@ final class SegmentPool implements Closeable {
     }
     Path path = directory.resolve(number + SUFFIX);
     DurableFiles.move(temporary, path);
-    Segment segment = new Segment(number, path);
+    JournalSegment segment = new JournalSegment(number, path);
     segment.loadHeader();
     segments.put(number, segment);
     return segment;
@@ -202,7 +202,7 @@ final class SegmentPool implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (Segment segment : segments.values()) {
+    for (JournalSegment segment : segments.values()) {
       segment.close();
     }
   }

@@ -28,38 +28,38 @@ final class SegmentReclaimer {
 
   private final SegmentPool pool;
   private final JournalIndex index;
-  private final Set<Segment> sealed = ConcurrentHashMap.newKeySet();
-  private final Set<Segment> damaged = ConcurrentHashMap.newKeySet();
+  private final Set<JournalSegment> sealed = ConcurrentHashMap.newKeySet();
+  private final Set<JournalSegment> damaged = ConcurrentHashMap.newKeySet();
 
   SegmentReclaimer(SegmentPool pool, JournalIndex index) {
     this.pool = pool;
     this.index = index;
   }
 
-  void addSealed(Segment segment) {
+  void addSealed(JournalSegment segment) {
     sealed.add(segment);
   }
 
   /** Has the segment rewritten once it is sealed, so that later starts find no damage. */
-  void markDamaged(Segment segment) {
+  void markDamaged(JournalSegment segment) {
     damaged.add(segment);
   }
 
   /** Recycles every empty segment, and empties at most one more. Returns true if it did so. */
   boolean reclaimSegments(JournalWriter writer) throws IOException, InterruptedException {
-    for (Segment segment : List.copyOf(sealed)) {
+    for (JournalSegment segment : List.copyOf(sealed)) {
       if (index.getLiveBytes(segment) == 0) {
         sealed.remove(segment);
         damaged.remove(segment);
         pool.recycle(segment);
       }
     }
-    for (Segment segment : damaged) {
+    for (JournalSegment segment : damaged) {
       if (sealed.contains(segment)) {
         return relocateEntries(segment, writer);
       }
     }
-    Segment expired = pool.findExpired().orElse(null);
+    JournalSegment expired = pool.findExpired().orElse(null);
     if (expired != null) {
       writer.sealIfActive(expired);
       if (sealed.contains(expired)) {
@@ -75,7 +75,7 @@ final class SegmentReclaimer {
   }
 
   /** Returns false if the disk is full. */
-  private boolean relocateEntries(Segment segment, JournalWriter writer) throws IOException {
+  private boolean relocateEntries(JournalSegment segment, JournalWriter writer) throws IOException {
     Relocation relocation = new Relocation(writer);
     segment.scan(relocation);
     relocation.awaitWrites();
@@ -90,7 +90,7 @@ final class SegmentReclaimer {
   }
 
   /** Appends the live entries of a scan again. */
-  private final class Relocation implements Segment.RecordVisitor {
+  private final class Relocation implements JournalSegment.RecordVisitor {
     private final JournalWriter writer;
     private final List<CompletableFuture<?>> writes = new ArrayList<>();
     private int pendingBytes;

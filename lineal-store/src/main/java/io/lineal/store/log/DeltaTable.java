@@ -52,7 +52,7 @@ final class DeltaTable {
   }
 
   /** Returns true if {@code cell} stands in for a delta that recovery found damaged. */
-  boolean isStandIn(long cell) {
+  boolean isPlaceholder(long cell) {
     return getLength(cell) == HEADER_BYTES;
   }
 
@@ -81,13 +81,13 @@ final class DeltaTable {
   /** Passes the record that the delta in {@code cell} makes of the start of {@code base}. */
   void applyDelta(long cell, byte[] base, RecordLog.RecordCallback callback) {
     byte[] delta = readDelta(cell);
-    if (RecordFormat.isDamaged(base, 0) || isStandIn(cell)) {
-      byte[] standIn =
+    if (RecordFormat.isDamaged(base, 0) || isPlaceholder(cell)) {
+      byte[] placeholder =
           RecordFormat.createDamaged(
               RecordFormat.getVersion(delta, 0),
               RecordFormat.getOrigin(delta, 0),
               RecordFormat.getSequence(delta, 0));
-      callback.handleRecord(standIn, standIn.length, true);
+      callback.handleRecord(placeholder, placeholder.length, true);
       return;
     }
     FieldMerger merger = new FieldMerger(base, delta, HEADER_BYTES);
@@ -113,8 +113,8 @@ final class DeltaTable {
     return streamCells().map(this::getLocation).sorted().toArray();
   }
 
-  List<Key> listStandInKeys() {
-    return streamCells().filter(this::isStandIn).mapToObj(cells::getKey).toList();
+  List<Key> listPlaceholderKeys() {
+    return streamCells().filter(this::isPlaceholder).mapToObj(cells::getKey).toList();
   }
 
   static long encodeLocation(IndexEntry entry) {

@@ -74,8 +74,8 @@ public record IndexEntry(
     return getOrigin() ^ getSiteBits(2);
   }
 
-  /** Returns true if the stored record is a stand-in, which has the length of a tombstone. */
-  public boolean isStandIn() {
+  /** Returns true if the stored record is a placeholder, which has the length of a tombstone. */
+  public boolean isPlaceholder() {
     return recordLength == RecordFormat.HEADER_BYTES && fieldMask == FieldNames.UNKNOWN;
   }
 

@@ -59,17 +59,17 @@ final class LogContents {
     if (record == null) {
       return; // The record's segment was cleaned, so a later entry replaces both.
     }
-    byte[] standIn =
+    byte[] placeholder =
         RecordFormat.createDamaged(entry.version(), entry.getOrigin(), entry.sequence());
     long cell = deltas.find(key);
     long location = DeltaTable.encodeLocation(entry);
-    advanceRecord(key, record.withHeader(standIn, 0, record.fieldMask()), cell);
+    advanceRecord(key, record.withHeader(placeholder, 0, record.fieldMask()), cell);
     moveDelta(
         cell == RecordCache.NONE ? DeltaTable.NO_LOCATION : deltas.getLocation(cell), location);
-    deltas.restoreDelta(key, location, standIn, standIn.length);
+    deltas.restoreDelta(key, location, placeholder, placeholder.length);
   }
 
-  /** Replaces the stand-in of a recovered delta by the start of {@code delta}. */
+  /** Replaces the placeholder of a recovered delta by the start of {@code delta}. */
   void restoreDelta(Key key, long location, byte[] delta, int length) {
     if (length > RecordFormat.HEADER_BYTES) {
       IndexEntry record = requireNonNull(index.find(key));

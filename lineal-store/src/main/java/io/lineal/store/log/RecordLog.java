@@ -123,7 +123,7 @@ public final class RecordLog {
     }
     manifest.fieldNames().forEach(contents.fieldNames::addName);
     recovery.restoreDeltas(contents);
-    damagedDeltaKeys = contents.deltas.listStandInKeys();
+    damagedDeltaKeys = contents.deltas.listPlaceholderKeys();
     metadata = manifest.metadata();
     revision = manifest.revision();
     commitNanos = tasks.getNanos();
@@ -198,7 +198,7 @@ public final class RecordLog {
   public boolean canAddDelta(Key key, IndexEntry entry, int length) {
     long cell = contents.deltas.find(key);
     int earlierLength = cell == RecordCache.NONE ? 0 : contents.deltas.getLength(cell);
-    return earlierLength != RecordFormat.HEADER_BYTES // The stand-in of a damaged delta.
+    return earlierLength != RecordFormat.HEADER_BYTES // The placeholder of a damaged delta.
         && earlierLength + length < Math.min(entry.recordLength(), DeltaTable.MAX_DELTA_BYTES);
   }
 
@@ -358,10 +358,10 @@ public final class RecordLog {
     }
   }
 
-  /** Returns true if the key's delta makes a stand-in of its stored record. */
+  /** Returns true if the key's delta makes a placeholder of its stored record. */
   boolean hasDamagedDelta(Key key) {
     long cell = damagedDeltaKeys.isEmpty() ? RecordCache.NONE : contents.deltas.find(key);
-    return cell != RecordCache.NONE && contents.deltas.isStandIn(cell);
+    return cell != RecordCache.NONE && contents.deltas.isPlaceholder(cell);
   }
 
   /** Appends the key's delta again if {@code entry} is its current one. */

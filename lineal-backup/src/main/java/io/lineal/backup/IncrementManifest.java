@@ -25,7 +25,7 @@ import java.util.Locale;
  * @param skippedPartitionCount the partitions whose logs no longer reached the previous increment
  * @param missingSites the sites whose recent writes it lacks; absent in format 2
  */
-public record Manifest(
+public record IncrementManifest(
     int format,
     int generation,
     List<String> siteNames,
@@ -49,7 +49,7 @@ public record Manifest(
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
-  static Manifest read(Path file) throws IOException {
+  static IncrementManifest read(Path file) throws IOException {
     byte[] json = Files.readAllBytes(file);
     int format = MAPPER.readTree(json).path("format").asInt();
     if (format < MIN_FORMAT_VERSION || format > FORMAT_VERSION) {
@@ -62,7 +62,7 @@ public record Manifest(
               MIN_FORMAT_VERSION,
               FORMAT_VERSION));
     }
-    return MAPPER.readValue(json, Manifest.class);
+    return MAPPER.readValue(json, IncrementManifest.class);
   }
 
   byte[] encode() throws IOException {

@@ -10,12 +10,13 @@ import java.util.stream.IntStream;
  * @param cursor the replica's cursor, read before {@code digest}
  * @param purgeHorizon the replica's purge horizon, read after {@code digest} if the key is absent
  */
-record Copy(Replica replica, List<Long> cursor, List<Long> purgeHorizon, RecordDigest digest) {
+record ReplicaDigest(
+    ComparedReplica replica, List<Long> cursor, List<Long> purgeHorizon, RecordDigest digest) {
   /** F8: the sequences of a site's incarnation n start at n times this. */
   static final long SEQUENCES_PER_INCARNATION = 1L << 48;
 
   /** Returns true if lag cannot explain the difference between the two copies. */
-  boolean conflictsWith(Copy other) {
+  boolean conflictsWith(ReplicaDigest other) {
     if (awaitsRebuildKnownTo(other)
         || other.awaitsRebuildKnownTo(this)
         || mayHavePurged(other)
@@ -31,7 +32,7 @@ record Copy(Replica replica, List<Long> cursor, List<Long> purgeHorizon, RecordD
    * Returns true if a purge explains that this replica lacks the key: {@code other} is a tombstone
    * below the horizon, or a record whose delete its replica had possibly not applied.
    */
-  boolean mayHavePurged(Copy other) {
+  boolean mayHavePurged(ReplicaDigest other) {
     int origin = other.digest.origin();
     return digest.version() == 0
         && other.digest.version() != 0
@@ -47,7 +48,7 @@ record Copy(Replica replica, List<Long> cursor, List<Long> purgeHorizon, RecordD
    * F8: returns true if the record's origin has been rebuilt, and only {@code other} has the
    * result. The rebuild may have removed the record, or reissued its version with another sequence.
    */
-  private boolean awaitsRebuildKnownTo(Copy other) {
+  private boolean awaitsRebuildKnownTo(ReplicaDigest other) {
     int origin = digest.origin();
     if (digest.version() == 0 || !isValidOrigin(origin)) {
       return false;
@@ -71,7 +72,7 @@ record Copy(Replica replica, List<Long> cursor, List<Long> purgeHorizon, RecordD
   }
 
   /** Returns true if the replica had applied the mutation of {@code later}, yet is older. */
-  private boolean hasSkipped(Copy later) {
+  private boolean hasSkipped(ReplicaDigest later) {
     int origin = later.digest.origin();
     return digest.version() < later.digest.version()
         && (!later.isValidOrigin(origin) || getSequence(origin) >= later.digest.sequence());

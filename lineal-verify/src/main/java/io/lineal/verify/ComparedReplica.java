@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One replica of one partition. Each result fails if the replica is not readable. */
-public interface Replica {
+public interface ComparedReplica {
   String getName();
 
   int getSite();

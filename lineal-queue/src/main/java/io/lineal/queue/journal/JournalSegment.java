@@ -18,7 +18,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One file of the journal. It keeps its number and its size each time that it is reused. */
-final class Segment implements Closeable {
+final class JournalSegment implements Closeable {
   /** Receives a record whose payload is valid only during the call. */
   interface RecordVisitor {
     void visit(JournalRecord record, long location) throws IOException;
@@ -40,7 +40,7 @@ final class Segment implements Closeable {
   private volatile long createdMillis;
   private volatile boolean expired;
 
-  Segment(int number, Path path) throws IOException {
+  JournalSegment(int number, Path path) throws IOException {
     this.number = number;
     this.path = path;
     readChannel = FileChannel.open(path);

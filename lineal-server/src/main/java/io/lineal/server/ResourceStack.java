@@ -9,8 +9,8 @@ import org.slf4j.LoggerFactory;
  * Closes resources in the reverse order of their creation. One that fails does not keep the rest
  * open.
  */
-final class Resources implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
+final class ResourceStack implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ResourceStack.class);
 
   private final Deque<AutoCloseable> stack = new ArrayDeque<>();
 

@@ -6,12 +6,12 @@ import io.lineal.config.StorageNodeConfig;
 import java.util.Locale;
 
 /** The kind of a process of a local cluster. */
-public enum Role {
+public enum ProcessRole {
   STORAGE,
   QUEUE,
   PROXY;
 
-  static Role of(NodeConfig node) {
+  static ProcessRole of(NodeConfig node) {
     return node instanceof StorageNodeConfig ? STORAGE : QUEUE;
   }
 

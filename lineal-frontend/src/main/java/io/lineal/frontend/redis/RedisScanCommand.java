@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code SCAN}. It covers this endpoint's slots, because cluster clients scan each master in turn.
  */
-final class ScanCommand {
+final class RedisScanCommand {
   private static final int DEFAULT_COUNT = 10;
 
   private final RecordService records;
   private final SlotMap slots;
   private final ScanCursors cursors = new ScanCursors();
 
-  ScanCommand(RecordService records, SlotMap slots) {
+  RedisScanCommand(RecordService records, SlotMap slots) {
     this.records = records;
     this.slots = slots;
   }

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Checks a request, restores its session and passes it to its endpoint. */
-final class Router {
+final class EndpointDispatcher {
   /** Ends the path of a route that takes a key. */
   static final String KEY = "{key}";
 
@@ -49,7 +49,7 @@ final class Router {
   private final LinealClient client;
   private final OriginPolicy originPolicy;
 
-  Router(NodeContext node) {
+  EndpointDispatcher(NodeContext node) {
     this.client = node.client();
     this.originPolicy = new OriginPolicy(node.config().insecure() || node.security() != null);
   }
@@ -65,7 +65,7 @@ final class Router {
   }
 
   CompletableFuture<Response> dispatch(
-      Message message, HttpConnection connection, ResultBudget results) {
+      ReceivedRequest message, HttpConnection connection, ResultBudget results) {
     String token = message.head().headers().get(SESSION_HEADER, "");
     Session session;
     try {
@@ -84,7 +84,7 @@ final class Router {
   }
 
   private CompletableFuture<Response> callEndpoint(
-      Message message, Session session, HttpConnection connection, ResultBudget results) {
+      ReceivedRequest message, Session session, HttpConnection connection, ResultBudget results) {
     if (message.failure() != null) {
       throw message.failure();
     }

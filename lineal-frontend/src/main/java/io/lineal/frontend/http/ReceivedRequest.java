@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param failure why it could not be received, in which case it is the connection's last
  */
-record Message(HttpRequest head, byte[] body, @Nullable Problem failure) {
+record ReceivedRequest(HttpRequest head, byte[] body, @Nullable Problem failure) {
   boolean isLast() {
     return failure != null || !HttpUtil.isKeepAlive(head);
   }
