@@ -10,9 +10,9 @@ import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.ExpiryClock;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Metrics;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.TombstoneRemover;
 import io.lineal.core.replication.IncarnationGuard;
 import io.lineal.core.replication.StatusInbox;
@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replication protocol for one replica. It owns the current role and passes events to it. */
 public final class PartitionReplica implements Replica {
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final ReplicaHealth health;
   private final Partition partition;
   private final Eligibility eligibility;
@@ -73,21 +73,21 @@ public final class PartitionReplica implements Replica {
       RecordStore store,
       BooleanSupplier isWarm,
       Consumer<SlowRequest> slowRequestListener) {
-    this.host =
-        new Host(
+    this.runtime =
+        new ReplicaRuntime(
             settings,
             scheduler,
             transport,
             new Metrics(),
             new ExpiryClock(scheduler),
             slowRequestListener);
-    this.health = new ReplicaHealth(host, store, log);
-    this.partition = Partition.open(host, health.getMonitoredStore());
-    this.eligibility = new Eligibility(host, isWarm);
+    this.health = new ReplicaHealth(runtime, store, log);
+    this.partition = Partition.open(runtime, health.getMonitoredStore());
+    this.eligibility = new Eligibility(runtime, isWarm);
     this.incarnationGuard = new IncarnationGuard(partition, health.getClock());
-    this.copyReceiver = new CopyReceiver(host);
+    this.copyReceiver = new CopyReceiver(runtime);
     this.staleReader = new StaleReader(partition);
-    this.scans = new ScanQueue(partition.store(), host.expiryClock());
+    this.scans = new ScanQueue(partition.store(), runtime.expiryClock());
     this.tombstoneRemover = new TombstoneRemover(partition);
     this.context =
         new RoleContext(
@@ -97,7 +97,7 @@ public final class PartitionReplica implements Replica {
             copyReceiver,
             eligibility,
             health,
-            new StatusInbox(host),
+            new StatusInbox(runtime),
             this::transitionTo);
     this.role = Standby.createInitial(context);
   }
@@ -111,7 +111,7 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handleRequest(Request request, Responder responder) {
-    host.metrics().requests++;
+    runtime.metrics().requests++;
     if (isRestoring() != isRestoreWrite(request) && isReadable()) {
       responder.respond(request.requestId(), getRestoreRefusal(), 0, Bytes.EMPTY, 0);
     } else if (role instanceof Leader leader && incarnationGuard.mayAnswer()) {
@@ -199,7 +199,7 @@ public final class PartitionReplica implements Replica {
     SiteCondition condition = getCondition();
     Leader leader = role instanceof Leader current ? current : null;
     return new ReplicaStatus(
-        host.settings().partition(),
+        runtime.settings().partition(),
         leader != null,
         eligibility.getEpoch(),
         isReadable(),
@@ -211,7 +211,7 @@ public final class PartitionReplica implements Replica {
         leader == null ? 0 : leader.getReplication().getLogBytes(),
         leader == null ? 0 : leader.getStandbys().countSynchronized(),
         leader == null ? List.of() : leader.getReplication().getLags(),
-        host.metrics().getCounters(),
+        runtime.metrics().getCounters(),
         describeProblems(condition),
         condition,
         leader == null ? List.of() : leader.getSiteLifecycle().describePrefixes());
@@ -246,7 +246,7 @@ public final class PartitionReplica implements Replica {
       return leader.getSiteLifecycle().getCondition();
     }
     SiteCondition condition =
-        SiteCondition.describe(partition.state().getMembership(), host.getSite());
+        SiteCondition.describe(partition.state().getMembership(), runtime.getSite());
     return role instanceof Standby standby && standby.isLost()
         ? condition.withState(SiteCondition.State.LOST)
         : condition;
@@ -282,7 +282,7 @@ public final class PartitionReplica implements Replica {
 
   /** Tells the sender that this attempt is over, so that its retry can still fail definitely. */
   private void refuseForward(int node, Message.Forward forward) {
-    host.send(
+    runtime.send(
         node,
         new Message.ForwardReply(
             forward.senderEpoch(),
@@ -336,9 +336,9 @@ public final class PartitionReplica implements Replica {
     if (stopped) {
       return;
     }
-    host.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
+    runtime.scheduler().schedule(RunClock.TICK_NANOS, this::runTick);
     health.getClock().tick();
-    host.expiryClock().tick();
+    runtime.expiryClock().tick();
     health.getSiteContacts().forgetSites(partition.state().getMembership().getInactiveSites());
     health.tick(role instanceof Leader, role.getImpairment());
     incarnationGuard.tick();
@@ -362,7 +362,7 @@ public final class PartitionReplica implements Replica {
    */
   private void checkpointTakeover() {
     Membership membership = partition.state().getMembership();
-    if (!host.settings().importsByValue()
+    if (!runtime.settings().importsByValue()
         && !membership.hasPassedLostRanges(partition.getCheckpoint().cursor())
         && membership.hasPassedLostRanges(partition.state().getProgress().cursor())
         && !membership.getSuccession().getLostSites().isEmpty()) {
@@ -378,7 +378,7 @@ public final class PartitionReplica implements Replica {
     } else if (!stopped) {
       stopped = true;
       Runnable callback = onStopped;
-      host.scheduler().execute(() -> finishStop(callback));
+      runtime.scheduler().execute(() -> finishStop(callback));
     }
     announceRouting();
   }

@@ -10,11 +10,11 @@ import io.lineal.protocol.Status;
 import java.util.function.Consumer;
 
 /**
- * One replica of one partition, as its host drives it. Not thread-safe: every call is made on the
- * thread of its {@link io.lineal.core.spi.Scheduler}.
+ * One replica of one partition, as a storage node or the simulator drives it. Not thread-safe:
+ * every call is made on the thread of its {@link io.lineal.core.spi.Scheduler}.
  *
  * <p>An exception from any call or scheduled task means a broken invariant, such as a gap in a
- * record's versions (X5). The host must stop the replica.
+ * record's versions (X5). The caller must stop the replica.
  */
 public interface Replica {
   /**

@@ -6,7 +6,7 @@ import io.lineal.core.format.SlotRange;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyProgress;
 import io.lineal.core.message.Message.CopyRequest;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.FilePosition;
 import io.lineal.protocol.ScanPosition;
 import java.time.Duration;
@@ -31,7 +31,7 @@ public final class CopyReceiver {
   private static final double EXCESS_DECAY = 0.9;
   private static final int NO_NODE = -1;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final List<Range> ranges = new ArrayList<>();
 
   /** The ranges whose page has yet to be requested, or requested again, oldest first. */
@@ -112,8 +112,8 @@ public final class CopyReceiver {
     }
   }
 
-  public CopyReceiver(Host host) {
-    this.host = host;
+  public CopyReceiver(ReplicaRuntime runtime) {
+    this.runtime = runtime;
   }
 
   public boolean isActive() {
@@ -123,13 +123,13 @@ public final class CopyReceiver {
   /** Returns the fraction of the partition's slots that has been copied. */
   public double getProgress() {
     int remainingSlots = getRemainingSlots().stream().mapToInt(SlotRange::getSlotCount).sum();
-    return 1 - (double) remainingSlots / host.getSlots().getSlotCount();
+    return 1 - (double) remainingSlots / runtime.getSlots().getSlotCount();
   }
 
   /** Extrapolates the time until the active copy ends, or returns -1 before any progress. */
   public long estimateRemainingMillis() {
     double progress = getProgress();
-    long elapsedMillis = Duration.ofNanos(host.getNanos() - startNanos).toMillis();
+    long elapsedMillis = Duration.ofNanos(runtime.getNanos() - startNanos).toMillis();
     return progress > startProgress
         ? (long) (elapsedMillis * (1 - progress) / (progress - startProgress))
         : -1;
@@ -152,7 +152,7 @@ public final class CopyReceiver {
   }
 
   public void start(Copy newCopy, int maxRangeCount) {
-    start(newCopy, host.getSlots().split(maxRangeCount));
+    start(newCopy, runtime.getSlots().split(maxRangeCount));
   }
 
   public void start(Copy newCopy, List<SlotRange> slots) {
@@ -162,7 +162,7 @@ public final class CopyReceiver {
         range ->
             ranges.add(
                 new Range(range.firstSlot(), range.endSlot(), newCopy.getFirstFilePosition())));
-    startNanos = host.getNanos();
+    startNanos = runtime.getNanos();
     startProgress = getProgress();
     hasReceivedPage = false;
     ranges.forEach(this::enqueueNextPage);
@@ -181,7 +181,7 @@ public final class CopyReceiver {
 
   public void tick() {
     for (Range range : ranges) {
-      if (range.sourceNode != NO_NODE && host.hasReached(range.sentNanos + range.timeoutNanos)) {
+      if (range.sourceNode != NO_NODE && runtime.hasReached(range.sentNanos + range.timeoutNanos)) {
         range.sourceNode = NO_NODE;
         range.heldBytes = 0;
         unrequested.add(range);
@@ -197,7 +197,9 @@ public final class CopyReceiver {
             .filter(candidate -> candidate.awaitingPage && candidate.pageId == page.pageId())
             .findAny()
             .orElse(null);
-    if (current == null || range == null || page.receiverStartId() != host.settings().startId()) {
+    if (current == null
+        || range == null
+        || page.receiverStartId() != runtime.settings().startId()) {
       return;
     }
     range.awaitingPage = false;
@@ -207,19 +209,19 @@ public final class CopyReceiver {
     excessBytes =
         Math.max(range.heldBytes - range.requestedBytes, (int) (excessBytes * EXCESS_DECAY));
     hasReceivedPage = true;
-    lastPageLatencyNanos = host.getNanos() - range.sentNanos;
-    host.metrics().copiedBytes += page.copies().length;
+    lastPageLatencyNanos = runtime.getNanos() - range.sentNanos;
+    runtime.metrics().copiedBytes += page.copies().length;
     for (ChangeReader copies = new ChangeReader(page.copies(), 0);
         copies.hasNext();
         copies.next()) {
-      host.metrics().copiedRecords++;
+      runtime.metrics().copiedRecords++;
     }
     ScanPosition next = page.next();
     if (page.filePosition().isFinished() && !range.filePosition.isFinished()) {
       LOGGER.info(
           "Partition {} continues its copy in key order, after {} records",
-          host.settings().partition(),
-          host.metrics().copiedRecords);
+          runtime.settings().partition(),
+          runtime.metrics().copiedRecords);
     }
     range.filePosition = page.filePosition();
     int reachedSlot =
@@ -241,7 +243,7 @@ public final class CopyReceiver {
     ranges.remove(range);
     if (ranges.isEmpty()) {
       copy = null;
-      host.metrics().completedCopies++;
+      runtime.metrics().completedCopies++;
       current.finish();
     }
     sendRequests();
@@ -266,7 +268,7 @@ public final class CopyReceiver {
 
   private boolean hasMemory() {
     return ranges.stream().mapToLong(range -> range.heldBytes).sum()
-        < host.settings().memoryLimits().getCopyBytes();
+        < runtime.settings().memoryLimits().getCopyBytes();
   }
 
   private boolean tryRequestPage(Copy current, Range range) {
@@ -296,13 +298,13 @@ public final class CopyReceiver {
         Math.max(PAGE_TIMEOUT_FACTOR * lastPageLatencyNanos, 2 * range.timeoutNanos);
     range.timeoutNanos = Math.clamp(expectedNanos, MIN_PAGE_TIMEOUT_NANOS, MAX_PAGE_TIMEOUT_NANOS);
     range.sourceNode = node;
-    range.sentNanos = host.getNanos();
+    range.sentNanos = runtime.getNanos();
     range.requestedBytes = pageBytes;
     range.heldBytes = pageBytes + excessBytes;
-    host.send(
+    runtime.send(
         node,
         new CopyRequest(
-            host.settings().startId(),
+            runtime.settings().startId(),
             range.pageId,
             current.getBase(),
             current.getTarget(),

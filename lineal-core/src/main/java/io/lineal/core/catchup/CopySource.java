@@ -7,8 +7,8 @@ import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.message.Message.CopyPage;
 import io.lineal.core.message.Message.CopyRequest;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;
@@ -41,7 +41,7 @@ public final class CopySource {
   private static final long MAX_LOCAL_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final long writeIdExpiryNanos;
   private final ArrayDeque<Runnable> waitingScans = new ArrayDeque<>();
   private final RateLimiter rateLimiter;
@@ -51,12 +51,14 @@ public final class CopySource {
 
   public CopySource(ReplicaView replica) {
     this.replica = replica;
-    this.host = replica.host();
-    this.rateLimiter = new RateLimiter(host.scheduler(), host.settings().copyBytesPerSecond());
+    this.runtime = replica.runtime();
+    this.rateLimiter =
+        new RateLimiter(runtime.scheduler(), runtime.settings().copyBytesPerSecond());
     this.fileRateLimiter =
-        new RateLimiter(host.scheduler(), FILE_RATE_FACTOR * host.settings().copyBytesPerSecond());
+        new RateLimiter(
+            runtime.scheduler(), FILE_RATE_FACTOR * runtime.settings().copyBytesPerSecond());
     this.writeIdExpiryNanos =
-        host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+        runtime.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
   }
 
   /**
@@ -88,7 +90,7 @@ public final class CopySource {
    * matters only until those IDs would have expired.
    */
   private boolean hasAllWriteIds() {
-    return replica.state().isComplete() || host.hasReached(writeIdExpiryNanos);
+    return replica.state().isComplete() || runtime.hasReached(writeIdExpiryNanos);
   }
 
   /** Answers {@code request}, or ignores it if this replica cannot; the receiver asks again. */
@@ -142,7 +144,7 @@ public final class CopySource {
               isLocal() ? MAX_LOCAL_SCAN_BYTES : MAX_REMOTE_SCAN_BYTES);
       this.copies = new ByteSink(0);
       this.deadlineNanos =
-          host.getNanos() + (isLocal() ? MAX_LOCAL_PAGE_NANOS : MAX_REMOTE_PAGE_NANOS);
+          runtime.getNanos() + (isLocal() ? MAX_LOCAL_PAGE_NANOS : MAX_REMOTE_PAGE_NANOS);
     }
 
     /**
@@ -155,7 +157,7 @@ public final class CopySource {
       } else if (isLocal()) {
         scanRecords(from, filePosition.address());
       } else {
-        host.scheduler().executeInBackground(() -> scanRecords(from, filePosition.address()));
+        runtime.scheduler().executeInBackground(() -> scanRecords(from, filePosition.address()));
       }
     }
 
@@ -197,7 +199,7 @@ public final class CopySource {
     }
 
     private boolean isPageDue() {
-      return copies.size() + scanBytes > pageBytes || host.hasReached(deadlineNanos);
+      return copies.size() + scanBytes > pageBytes || runtime.hasReached(deadlineNanos);
     }
 
     private void scanRecords(ScanPosition from, long minAddress) {
@@ -285,7 +287,7 @@ public final class CopySource {
 
     private void sendPage(@Nullable ScanPosition next) {
       activePageCount--;
-      host.send(
+      runtime.send(
           node,
           new CopyPage(
               request.receiverStartId(), request.pageId(), filePosition, next, copies.finish()));

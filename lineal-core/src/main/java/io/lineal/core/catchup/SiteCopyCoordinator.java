@@ -7,7 +7,7 @@ import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.CopyProgress;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class SiteCopyCoordinator {
   private static final long COPY_SOURCE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipView membership;
@@ -46,7 +46,7 @@ public final class SiteCopyCoordinator {
       List<? extends SourceSite> sites,
       Runnable onCopyEnded) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
@@ -100,7 +100,7 @@ public final class SiteCopyCoordinator {
     SiteSet sealedSites =
         SiteSet.select(
             origin -> pending.isRetired(origin, Math.max(base.get(origin), target.get(origin))));
-    return fencedSites.with(host.getSite()).containsAll(sealedSites)
+    return fencedSites.with(runtime.getSite()).containsAll(sealedSites)
         && pending.purge().allowsCopy(base, target);
   }
 
@@ -115,11 +115,11 @@ public final class SiteCopyCoordinator {
       return;
     }
     if (!copy.getSources().isEmpty()) {
-      copySourceNanos = host.getNanos();
+      copySourceNanos = runtime.getNanos();
       if (lease.isActive()) {
         publishProgress(copy);
       }
-    } else if (host.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
+    } else if (runtime.hasReached(copySourceNanos + COPY_SOURCE_TIMEOUT_NANOS)) {
       cancelCopy();
     }
   }
@@ -131,7 +131,7 @@ public final class SiteCopyCoordinator {
     commitLog.addBarrier(
         () -> {
           copyReceiver.setCommittedProgress(progress);
-          host.broadcast(host.getSite(), progress);
+          runtime.broadcast(runtime.getSite(), progress);
         });
   }
 
@@ -151,9 +151,11 @@ public final class SiteCopyCoordinator {
       return false;
     }
     LOGGER.info(
-        "Partition {} resumes its copy: target {}", host.settings().partition(), progress.target());
+        "Partition {} resumes its copy: target {}",
+        runtime.settings().partition(),
+        progress.target());
     copy = resumed;
-    copySourceNanos = host.getNanos();
+    copySourceNanos = runtime.getNanos();
     copyReceiver.start(resumed, progress.remaining());
     return true;
   }
@@ -174,7 +176,7 @@ public final class SiteCopyCoordinator {
       Runnable onFinished) {
     LOGGER.info(
         "Partition {} copies from other sites: cursor {}, target {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         base,
         target);
     copy =
@@ -187,7 +189,7 @@ public final class SiteCopyCoordinator {
               endCopy();
               onFinished.run();
             });
-    copySourceNanos = host.getNanos();
+    copySourceNanos = runtime.getNanos();
     copyReceiver.start(copy, COPY_RANGE_COUNT);
   }
 
@@ -210,7 +212,7 @@ public final class SiteCopyCoordinator {
 
   private void endCopy() {
     LOGGER.info(
-        "Partition {} replays from {}", host.settings().partition(), commitLog.getAppended());
+        "Partition {} replays from {}", runtime.settings().partition(), commitLog.getAppended());
     copy = null;
     mergedSites = SiteSet.EMPTY;
     onCopyEnded.run();

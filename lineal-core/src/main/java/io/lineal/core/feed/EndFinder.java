@@ -7,7 +7,7 @@ import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -32,7 +32,7 @@ final class EndFinder {
   private static final long REPLY_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final Replication replication;
@@ -45,11 +45,11 @@ final class EndFinder {
   EndFinder(
       ReplicaView replica, long epoch, CommitLog commitLog, Lease lease, Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.replication = replication;
-    this.nextRequestId = host.settings().startId() + (epoch << Integer.SIZE);
+    this.nextRequestId = runtime.settings().startId() + (epoch << Integer.SIZE);
   }
 
   void findEnd(FeedSource.Pull pull) {
@@ -58,7 +58,7 @@ final class EndFinder {
       return;
     }
     long requestId = nextRequestId++;
-    Search search = new Search(pull, new HashSet<>(Set.of(host.getSite())), new HashMap<>());
+    Search search = new Search(pull, new HashSet<>(Set.of(runtime.getSite())), new HashMap<>());
     searchesByRequestId.put(requestId, search);
     for (RemoteSite site : replication.getSites()) {
       if (site.getEpoch() != 0
@@ -69,12 +69,12 @@ final class EndFinder {
       }
     }
     confirmOwnEnd(requestId, this::handleReply);
-    host.scheduler().schedule(REPLY_TIMEOUT_NANOS, () -> finishSearch(requestId));
+    runtime.scheduler().schedule(REPLY_TIMEOUT_NANOS, () -> finishSearch(requestId));
   }
 
   void handleRequest(int node, EndRequest request) {
     if (canConfirmEnd()) {
-      confirmOwnEnd(request.requestId(), reply -> host.send(node, reply));
+      confirmOwnEnd(request.requestId(), reply -> runtime.send(node, reply));
     }
   }
 
@@ -101,7 +101,7 @@ final class EndFinder {
    */
   private boolean canConfirmEnd() {
     return lease.isActive()
-        && replica.state().getMembership().getMember(host.getSite()).isAdmitted();
+        && replica.state().getMembership().getMember(runtime.getSite()).isAdmitted();
   }
 
   /**
@@ -117,7 +117,8 @@ final class EndFinder {
       end.set(site, Math.max(end.get(site), pending.getMember(site).getFinalSequence()));
     }
     EndReply reply =
-        new EndReply(requestId, host.getSite(), host.scheduler().getWallMillis(), end, pending);
+        new EndReply(
+            requestId, runtime.getSite(), runtime.scheduler().getWallMillis(), end, pending);
     commitLog.addBarrier(() -> onConfirmed.accept(reply));
   }
 
@@ -126,7 +127,7 @@ final class EndFinder {
     if (search == null) {
       return;
     }
-    if (search.replies().containsKey(host.getSite())) {
+    if (search.replies().containsKey(runtime.getSite())) {
       search.pull().onPage().accept(createPage(search.replies()));
     } else {
       search.pull().onRefusal().accept(Status.NOT_LEADER);
@@ -139,7 +140,7 @@ final class EndFinder {
     SiteSet sites = SiteSet.EMPTY;
     for (EndReply reply : replies.values()) {
       end.raiseTo(reply.end());
-      sites = sites.union(host.getOtherSites(reply.membership()));
+      sites = sites.union(runtime.getOtherSites(reply.membership()));
       earliestMillis = Math.min(earliestMillis, reply.wallMillis());
     }
     // A drained site writes again only after a site that knows of its undrain has moved a record
@@ -155,7 +156,7 @@ final class EndFinder {
         new FeedCursor(replica.state().getMembership().clusterId(), end, null).encode(),
         /* skipped= */ false,
         /* current= */ isKnown,
-        host.scheduler().getWallMillis(),
+        runtime.scheduler().getWallMillis(),
         // Another mutation may follow within the same millisecond.
         isKnown ? earliestMillis - 1 : 0);
   }

@@ -11,8 +11,8 @@ import io.lineal.core.message.Message.EndReply;
 import io.lineal.core.message.Message.EndRequest;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -37,7 +37,7 @@ public final class FeedSource {
   private static final int SCAN_BYTES = 512 << 10;
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final CommitLog commitLog;
   private final Replication replication;
@@ -66,7 +66,7 @@ public final class FeedSource {
       Lease lease,
       Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.state = replica.state();
     this.commitLog = commitLog;
     this.replication = replication;
@@ -134,7 +134,7 @@ public final class FeedSource {
     SequenceVector cursor = reached.copy();
     cursor.raiseTo(state.getProgress().cursor());
     int firstSlot =
-        Slots.getFirstSlot(host.settings().partition(), host.settings().partitionCount());
+        Slots.getFirstSlot(runtime.settings().partition(), runtime.settings().partitionCount());
     Snapshot snapshot = base == null ? null : new Snapshot(base, ScanPosition.atSlot(firstSlot));
     sendPage(
         pull,
@@ -150,7 +150,7 @@ public final class FeedSource {
   private WatermarkedCursor getWatermarkedCursor() {
     long watermarkMillis =
         computeWatermarkMillis(
-            host.getSite(),
+            runtime.getSite(),
             commitLog.getAppended(),
             replication.getWatermarkClock().getConfirmedMillis());
     for (RemoteSite site : replication.getSites()) {
@@ -230,7 +230,7 @@ public final class FeedSource {
                 position.encode(),
                 skipped,
                 current,
-                host.scheduler().getWallMillis(),
+                runtime.scheduler().getWallMillis(),
                 current ? applied.watermarkMillis() : 0));
   }
 
@@ -310,7 +310,7 @@ public final class FeedSource {
       // Refuse a consumer that has received a lost write (W5). No event could undo a lost insert,
       // because no site knows its key.
       if (state.getMembership().endsInLostRange(from.cursor())
-          || from.mayLackDeletes(state.getPurge().getFeedHorizon(host.getSite()))) {
+          || from.mayLackDeletes(state.getPurge().getFeedHorizon(runtime.getSite()))) {
         pull.onRefusal().accept(Status.VERSION_NOT_FOUND);
         return;
       }
@@ -330,7 +330,7 @@ public final class FeedSource {
       PageBuilder builder = new PageBuilder(from);
       builder.mergeMutations(runs, applied.cursor());
       if (snapshot != null && records != null) {
-        builder.addRecords(records, snapshot.base(), host.scheduler().getWallMillis());
+        builder.addRecords(records, snapshot.base(), runtime.scheduler().getWallMillis());
       }
       sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, applied);
     }

@@ -7,7 +7,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.log.LogReplay;
 import io.lineal.core.message.Message.MutationPage;
 import io.lineal.core.message.Message.MutationRequest;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -40,7 +40,7 @@ final class MutationFetcher {
   private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog.Writer log;
   private final Replication replication;
   private final Map<Long, Consumer<byte @Nullable []>> callbacksByRequestId = new HashMap<>();
@@ -53,7 +53,7 @@ final class MutationFetcher {
 
   MutationFetcher(ReplicaView replica, PartitionLog.Writer log, Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.log = log;
     this.replication = replication;
     this.nextRequestId = log.getEpoch() << Integer.SIZE;
@@ -64,7 +64,7 @@ final class MutationFetcher {
     replica.state().getHistory().writeMutations(origin, firstSequence, HISTORY_BYTES, mutations);
     if (mutations.size() > 0) {
       callback.accept(mutations.finish());
-    } else if (origin == host.getSite()) {
+    } else if (origin == runtime.getSite()) {
       readLog(firstSequence, callback);
     } else {
       askOrigin(replication.getSite(origin), firstSequence, callback);
@@ -73,9 +73,9 @@ final class MutationFetcher {
 
   void handleRequest(int node, MutationRequest request) {
     fetchMutations(
-        host.getSite(),
+        runtime.getSite(),
         request.firstSequence(),
-        mutations -> host.send(node, new MutationPage(request.requestId(), mutations)));
+        mutations -> runtime.send(node, new MutationPage(request.requestId(), mutations)));
   }
 
   void handlePage(MutationPage page) {
@@ -88,7 +88,7 @@ final class MutationFetcher {
   private void readLog(long firstSequence, Consumer<byte @Nullable []> callback) {
     // A leader that has been replaced may lack what another site has already imported.
     if (logReadCount == MAX_CONCURRENT_LOG_READS
-        || !replica.state().getProgress().cursor().covers(host.getSite(), firstSequence)) {
+        || !replica.state().getProgress().cursor().covers(runtime.getSite(), firstSequence)) {
       callback.accept(Bytes.EMPTY);
       return;
     }
@@ -132,7 +132,8 @@ final class MutationFetcher {
       long requestId = nextRequestId++;
       callbacksByRequestId.put(requestId, callback);
       origin.send(new MutationRequest(requestId, firstSequence));
-      host.scheduler()
+      runtime
+          .scheduler()
           .schedule(
               REQUEST_TIMEOUT_NANOS, () -> handlePage(new MutationPage(requestId, Bytes.EMPTY)));
     }

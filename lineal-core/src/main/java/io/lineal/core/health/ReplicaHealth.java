@@ -1,7 +1,7 @@
 package io.lineal.core.health;
 
 import io.lineal.core.message.Impairment;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.RecordStore;
 import java.time.Duration;
@@ -18,7 +18,7 @@ public final class ReplicaHealth {
   private static final long STANDBY_ISOLATION_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long RECONNECTION_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog log;
   private final RunClock clock;
   private final StoreMonitor storeMonitor;
@@ -31,13 +31,13 @@ public final class ReplicaHealth {
   private boolean isolated;
   private Impairment impairment = Impairment.NONE;
 
-  public ReplicaHealth(Host host, RecordStore store, PartitionLog log) {
-    this.host = host;
+  public ReplicaHealth(ReplicaRuntime runtime, RecordStore store, PartitionLog log) {
+    this.runtime = runtime;
     this.log = log;
-    this.clock = new RunClock(host.scheduler());
-    this.storeMonitor = new StoreMonitor(store, clock, host.getSlots());
+    this.clock = new RunClock(runtime.scheduler());
+    this.storeMonitor = new StoreMonitor(store, clock, runtime.getSlots());
     this.monitoredStore = new MonitoredStore(store, storeMonitor);
-    this.siteContacts = new SiteContacts(host, clock);
+    this.siteContacts = new SiteContacts(runtime, clock);
     this.leaderIsolation = new SustainedCondition(clock, LEADER_ISOLATION_NANOS);
     this.standbyIsolation = new SustainedCondition(clock, STANDBY_ISOLATION_NANOS);
     this.reconnection = new SustainedCondition(clock, RECONNECTION_NANOS);
@@ -110,7 +110,7 @@ public final class ReplicaHealth {
   }
 
   private void setImpairment(Impairment latest) {
-    int partition = host.settings().partition();
+    int partition = runtime.settings().partition();
     if (latest == Impairment.NONE && isImpaired()) {
       LOGGER.info("Partition {} is no longer impaired", partition);
     } else if (latest != impairment && !(latest.concernsStore() && impairment.concernsStore())) {

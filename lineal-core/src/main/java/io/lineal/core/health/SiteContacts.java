@@ -2,7 +2,7 @@ package io.lineal.core.health;
 
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.message.Message;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.protocol.Limits;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ public final class SiteContacts {
   // After a heal, the replicas of a site reconnect at different times.
   private static final long STABLE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final RunClock clock;
   private final Map<Integer, Integer> leadersBySite = new TreeMap<>();
   private final long[] pongNanos;
@@ -43,25 +43,25 @@ public final class SiteContacts {
   private long pingNanos;
 
   /** Each site counts as reached until its first timeout, but not as stable. */
-  SiteContacts(Host host, RunClock clock) {
-    this.host = host;
+  SiteContacts(ReplicaRuntime runtime, RunClock clock) {
+    this.runtime = runtime;
     this.clock = clock;
     this.pongNanos = new long[Limits.MAX_SITE_COUNT];
     this.freshUntilNanos = new long[Limits.MAX_SITE_COUNT];
     this.contactStartNanos = new long[Limits.MAX_SITE_COUNT];
     Arrays.fill(pongNanos, -TIMEOUT_NANOS);
-    host.settings().configuredSites().stream().forEach(site -> pongNanos[site] = CONNECT_NANOS);
-    Arrays.fill(freshUntilNanos, host.getNanos());
+    runtime.settings().configuredSites().stream().forEach(site -> pongNanos[site] = CONNECT_NANOS);
+    Arrays.fill(freshUntilNanos, runtime.getNanos());
   }
 
   void tick() {
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
-      Message ping = new Message.Ping(host.getNanos());
-      leadersBySite.values().forEach(node -> host.send(node, ping));
+      Message ping = new Message.Ping(runtime.getNanos());
+      leadersBySite.values().forEach(node -> runtime.send(node, ping));
       // E4: a median needs three clocks, so the site's own replicas stand in for other sites.
       if (Integer.bitCount(getStableSites()) < 2) {
-        host.broadcast(host.getSite(), ping);
+        runtime.broadcast(runtime.getSite(), ping);
       }
     }
   }
@@ -76,16 +76,17 @@ public final class SiteContacts {
     if (message instanceof Message.SiteStatus status) {
       leadersBySite.put(status.site(), node);
     } else if (message instanceof Message.Ping(long sentNanos)) {
-      host.send(
+      runtime.send(
           node,
-          new Message.Pong(host.getSite(), sentNanos, host.scheduler().getExpiryWallMillis()));
+          new Message.Pong(
+              runtime.getSite(), sentNanos, runtime.scheduler().getExpiryWallMillis()));
     } else if (message instanceof Message.Pong(int site, long sentNanos, long wallMillis)) {
-      host.expiryClock().addReading(node, wallMillis, sentNanos);
+      runtime.expiryClock().addReading(node, wallMillis, sentNanos);
       if (!isReached(site)) {
         contactStartNanos[site] = clock.getNanos();
       }
       pongNanos[site] = clock.getNanos();
-      freshUntilNanos[site] = host.getNanos() + FRESH_NANOS;
+      freshUntilNanos[site] = runtime.getNanos() + FRESH_NANOS;
     }
   }
 
@@ -97,7 +98,7 @@ public final class SiteContacts {
   public int getStableSites() {
     return selectSites(
         site ->
-            !host.hasReached(freshUntilNanos[site])
+            !runtime.hasReached(freshUntilNanos[site])
                 && clock.getNanosSince(contactStartNanos[site]) >= STABLE_NANOS);
   }
 
@@ -110,7 +111,7 @@ public final class SiteContacts {
   private int selectSites(IntPredicate filter) {
     int sites = 0;
     for (int site = 0; site < pongNanos.length; site++) {
-      if (site != host.getSite() && filter.test(site)) {
+      if (site != runtime.getSite() && filter.test(site)) {
         sites |= 1 << site;
       }
     }

@@ -5,8 +5,8 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
 import java.util.ArrayDeque;
@@ -23,7 +23,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private static final int MAX_PENDING_CATCH_UP_BYTES = MAX_PENDING_IMPORT_BYTES * 3 / 4;
 
   private final Partition partition;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
   private final Lease lease;
   private final Listener listener;
@@ -87,11 +87,11 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   /** Continues the log after the recovered entries, all of which {@code partition} has applied. */
   public Appender(Partition partition, PartitionLog.Writer writer, Lease lease, Listener listener) {
     this.partition = partition;
-    this.host = partition.host();
+    this.runtime = partition.runtime();
     this.writer = writer;
     this.lease = lease;
     this.listener = listener;
-    this.policy = new BatchPolicy(host);
+    this.policy = new BatchPolicy(runtime);
     this.appended = partition.state().getProgress().cursor().copy();
     this.membership = partition.state().getMembership();
     this.nextPosition = writer.getRecoveredPosition() + 1;
@@ -133,7 +133,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public boolean hasRecordCopyCapacity() {
     return hasWriteCapacity()
         && pendingImportBytes
-            < MAX_PENDING_IMPORT_BYTES + host.settings().memoryLimits().getCopyBytes();
+            < MAX_PENDING_IMPORT_BYTES + runtime.settings().memoryLimits().getCopyBytes();
   }
 
   /** Returns the size of all changes that have been added. */
@@ -195,12 +195,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public void addImport(Change mutation) {
-    boolean critical = mutation.getNextMasterSite() == host.getSite() || mutation.isMultiSite();
+    boolean critical = mutation.getNextMasterSite() == runtime.getSite() || mutation.isMultiSite();
     // Log the payload if the origin is a former site, which cannot send it again (A5).
     addImportedChange(
         mutation,
         critical
-            || host.settings().importsByValue()
+            || runtime.settings().importsByValue()
             || !membership.getMember(mutation.getOrigin()).isActive());
     countItem(
         critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
@@ -230,7 +230,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public void expediteImports() {
     if (itemCount > 0 && !awaited) {
       awaited = true;
-      host.scheduler().execute(this::flushEntry);
+      runtime.scheduler().execute(this::flushEntry);
     }
   }
 
@@ -261,7 +261,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private void countItem(boolean isAwaited) {
     if (itemCount++ == 0 || (isAwaited && !awaited)) {
       awaited = isAwaited;
-      host.scheduler().execute(this::flushEntry);
+      runtime.scheduler().execute(this::flushEntry);
     }
   }
 
@@ -274,14 +274,14 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
       return; // The next commit flushes.
     }
     long dueNanos = policy.computeDueNanos(!uncommitted.isEmpty(), awaited);
-    long delayNanos = dueNanos - host.getNanos();
+    long delayNanos = dueNanos - runtime.getNanos();
     if (delayNanos <= 0) {
       sealEntry();
       appendSealedEntries();
     } else if (!timerSet || dueNanos - timerNanos < 0) {
       timerSet = true;
       timerNanos = dueNanos;
-      host.scheduler().schedule(delayNanos, () -> handleTimer(dueNanos));
+      runtime.scheduler().schedule(delayNanos, () -> handleTimer(dueNanos));
     }
   }
 
@@ -296,7 +296,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     loggedBytes += loggedChanges.size();
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
-    long nowMillis = host.scheduler().getWallMillis();
+    long nowMillis = runtime.scheduler().getWallMillis();
     LogEntry entry =
         LogEntry.create(
             writer.getEpoch(), loggedBytes, nowMillis, required, membership, allChanges);
@@ -321,12 +321,12 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private void appendSealedEntries() {
     while (!sealed.isEmpty() && hasAppendCapacity()) {
       Batch batch = sealed.removeFirst();
-      batch.sentNanos = host.getDeadlineClockNanos();
+      batch.sentNanos = runtime.getDeadlineClockNanos();
       uncommitted.add(batch);
       unapplied.add(batch);
       uncommittedBytes += batch.loggedEntry.length;
-      host.metrics().appends++;
-      host.metrics().appendedBytes += batch.loggedEntry.length;
+      runtime.metrics().appends++;
+      runtime.metrics().appendedBytes += batch.loggedEntry.length;
       writer.append(batch.loggedEntry);
       listener.onAppended();
     }

@@ -1,6 +1,6 @@
 package io.lineal.core.log;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class BacklogReader {
   private static final int READ_BYTES = 512 << 10;
   private static final long FAILURE_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final ReplicaView replica;
   private final PartitionLog.Writer log;
   private final Runnable onRead;
@@ -28,11 +28,11 @@ final class BacklogReader {
   private boolean reading;
 
   BacklogReader(ReplicaView replica, PartitionLog.Writer log, Runnable onRead) {
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.replica = replica;
     this.log = log;
     this.onRead = onRead;
-    this.resumeNanos = host.getNanos();
+    this.resumeNanos = runtime.getNanos();
   }
 
   /**
@@ -40,9 +40,10 @@ final class BacklogReader {
    */
   long getFirstPosition() {
     boolean hasAllPayloads =
-        host.settings().importsByValue() || replica.state().getMembership().members().size() == 1;
+        runtime.settings().importsByValue()
+            || replica.state().getMembership().members().size() == 1;
     // A copy from memory is cheap too, and sends a record once however often it has changed.
-    return hasAllPayloads && !replica.store().isFullyCached() && host.hasReached(resumeNanos)
+    return hasAllPayloads && !replica.store().isFullyCached() && runtime.hasReached(resumeNanos)
         ? log.getFirstPosition()
         : Long.MAX_VALUE;
   }
@@ -75,9 +76,9 @@ final class BacklogReader {
   private void handleFailure(Exception cause) {
     LOGGER.info(
         "Partition {} cannot read its log for a standby: {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         cause.toString());
     reading = false;
-    resumeNanos = host.getNanos() + FAILURE_PAUSE_NANOS;
+    resumeNanos = runtime.getNanos() + FAILURE_PAUSE_NANOS;
   }
 }

@@ -1,6 +1,6 @@
 package io.lineal.core.log;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /**
@@ -22,14 +22,14 @@ final class BatchPolicy {
   /** From this size on, an entry's fixed cost is small, and a backlog must not be slowed. */
   private static final int MAX_POSTPONED_IMPORT_BYTES = 32 << 10;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final AppendPause pause;
   private long lastSealNanos;
 
-  BatchPolicy(Host host) {
-    this.host = host;
-    this.pause = new AppendPause(host.settings().appendInterval());
-    this.lastSealNanos = host.getNanos();
+  BatchPolicy(ReplicaRuntime runtime) {
+    this.runtime = runtime;
+    this.pause = new AppendPause(runtime.settings().appendInterval());
+    this.lastSealNanos = runtime.getNanos();
   }
 
   static boolean isEntryFull(int entryBytes) {
@@ -46,12 +46,12 @@ final class BatchPolicy {
 
   /** Records that a request awaits the open entry. */
   void recordRequest() {
-    pause.recordRequest(host.getNanos());
+    pause.recordRequest(runtime.getNanos());
   }
 
   void recordSeal(int itemCount) {
     pause.recordEntry(itemCount);
-    lastSealNanos = host.getNanos();
+    lastSealNanos = runtime.getNanos();
   }
 
   /**
@@ -60,12 +60,12 @@ final class BatchPolicy {
    * sets one timer per entry.
    */
   long computeDueNanos(boolean hasUncommittedEntry, boolean isAwaited) {
-    long intervalNanos = host.settings().appendInterval().toNanos();
+    long intervalNanos = runtime.settings().appendInterval().toNanos();
     long dueNanos =
         intervalNanos == 0 || (!hasUncommittedEntry && pause.getNanos() < intervalNanos)
             ? lastSealNanos + pause.getNanos()
             : roundToSitePhase(lastSealNanos + intervalNanos, intervalNanos);
-    return isAwaited || !host.hasReached(dueNanos)
+    return isAwaited || !runtime.hasReached(dueNanos)
         ? dueNanos
         : lastSealNanos + IMPORT_INTERVAL_NANOS;
   }
@@ -75,7 +75,7 @@ final class BatchPolicy {
    * for several of them. Sites that share a machine take turns.
    */
   private long roundToSitePhase(long nanos, long periodNanos) {
-    long phaseNanos = periodNanos * host.getSite() / host.settings().configuredSites().size();
+    long phaseNanos = periodNanos * runtime.getSite() / runtime.settings().configuredSites().size();
     long latestNanos = nanos + periodNanos / 2;
     return latestNanos - Math.floorMod(latestNanos - phaseNanos, periodNanos);
   }

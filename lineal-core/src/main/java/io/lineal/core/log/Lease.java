@@ -1,6 +1,6 @@
 package io.lineal.core.log;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.protocol.DeadlineClock;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -16,17 +16,17 @@ public final class Lease {
   /** Is well below the 11 s between a survivor's fence and the end of the takeover. */
   private static final long MAX_COMMIT_AGE_NANOS = Duration.ofSeconds(8).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final long durationNanos;
   private final Supplier<LeaderPhase> phase;
   private long expiryNanos;
   private long lastAppendNanos;
 
-  public Lease(Host host, Supplier<LeaderPhase> phase) {
-    this.host = host;
+  public Lease(ReplicaRuntime runtime, Supplier<LeaderPhase> phase) {
+    this.runtime = runtime;
     this.phase = phase;
-    this.durationNanos = host.settings().leaseDuration().toNanos();
-    this.expiryNanos = host.getDeadlineClockNanos();
+    this.durationNanos = runtime.settings().leaseDuration().toNanos();
+    this.expiryNanos = runtime.getDeadlineClockNanos();
     this.lastAppendNanos = expiryNanos;
   }
 
@@ -50,12 +50,12 @@ public final class Lease {
 
   /** Returns the time for which no other leader can acknowledge anything; at most 0 if expired. */
   public long getRemainingNanos() {
-    return isActive() ? expiryNanos - host.scheduler().getInputNanos() : 0;
+    return isActive() ? expiryNanos - runtime.scheduler().getInputNanos() : 0;
   }
 
   /** K2: returns false if another leader could have logged a whole takeover without this one. */
   public boolean hasRecentCommit() {
-    return host.scheduler().getInputNanos() - lastAppendNanos < MAX_COMMIT_AGE_NANOS;
+    return runtime.scheduler().getInputNanos() - lastAppendNanos < MAX_COMMIT_AGE_NANOS;
   }
 
   public boolean needsRenewal(long remainingNanos) {

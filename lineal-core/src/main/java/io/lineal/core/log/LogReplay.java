@@ -38,7 +38,7 @@ public final class LogReplay {
     this.maxRunBytes = maxRunBytes;
     this.replica = replica;
     this.log = log;
-    this.origin = replica.host().getSite();
+    this.origin = replica.runtime().getSite();
   }
 
   /**

@@ -4,8 +4,8 @@ import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
@@ -24,7 +24,7 @@ public final class StandbyFeed {
   private static final long MAX_CAUGHT_UP_LAG_ENTRIES = 8;
   private static final long UNKNOWN = -1;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final Appender appender;
   private final long epoch;
@@ -42,16 +42,16 @@ public final class StandbyFeed {
   private boolean caughtUp;
 
   StandbyFeed(ReplicaView replica, Appender appender, PartitionLog.Writer log, int node) {
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.state = replica.state();
     this.appender = appender;
     this.epoch = log.getEpoch();
     this.node = node;
-    this.window = new SendWindow(host.settings().memoryLimits().getPushBytes());
-    this.throttle = new StandbyThrottle(host);
-    this.pacer = new SendPacer(host.scheduler(), this::resumePushing);
+    this.window = new SendWindow(runtime.settings().memoryLimits().getPushBytes());
+    this.throttle = new StandbyThrottle(runtime);
+    this.pacer = new SendPacer(runtime.scheduler(), this::resumePushing);
     this.backlog = new BacklogReader(replica, log, this::resumePushing);
-    this.statusNanos = host.getNanos();
+    this.statusNanos = runtime.getNanos();
   }
 
   public int getNode() {
@@ -89,12 +89,12 @@ public final class StandbyFeed {
   }
 
   long getSilenceNanos() {
-    return host.getNanos() - statusNanos;
+    return runtime.getNanos() - statusNanos;
   }
 
   /** Returns false once the standby has been silent for so long that it must not block trimming. */
   public boolean isLive() {
-    return !host.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
+    return !runtime.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
   /** Returns true if the standby could take over, however long that would take. */
@@ -107,7 +107,7 @@ public final class StandbyFeed {
     return status != null
         && isPromotable()
         && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
-        && !host.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
+        && !runtime.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }
 
   /**
@@ -130,12 +130,12 @@ public final class StandbyFeed {
    * The limit is well within the history, beyond which the standby would need a copy.
    */
   boolean isBacklogged() {
-    long maxBytes = Math.min(MAX_BACKLOG_BYTES, host.settings().historyBytes() / 2);
+    long maxBytes = Math.min(MAX_BACKLOG_BYTES, runtime.settings().historyBytes() / 2);
     return status != null
         && !isStalled()
         && window.getUnacknowledgedBytes() > maxBytes
         && state.getPosition() - status.appliedPosition() > MAX_CAUGHT_UP_LAG_ENTRIES
-        && !host.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
+        && !runtime.hasReached(progressNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
   /** O3: returns the {@link Appender#getAddedBytes} that this standby lets the leader reach. */
@@ -152,8 +152,8 @@ public final class StandbyFeed {
    */
   private boolean isAdvancing() {
     return !isStalled()
-        && !host.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
-        && !host.hasReached(progressNanos + THROTTLE_PROGRESS_TIMEOUT_NANOS);
+        && !runtime.hasReached(statusNanos + THROTTLE_SILENCE_TIMEOUT_NANOS)
+        && !runtime.hasReached(progressNanos + THROTTLE_PROGRESS_TIMEOUT_NANOS);
   }
 
   private void updateThrottle(StandbyStatus latest, long appliedBytes) {
@@ -187,13 +187,13 @@ public final class StandbyFeed {
     if (previous == null
         || previous.appliedPosition() != latest.appliedPosition()
         || latest.appliedPosition() >= state.getPosition()) {
-      progressNanos = host.getNanos();
+      progressNanos = runtime.getNanos();
     }
     status = latest;
     caughtUp =
         latest.warm()
             && state.getPosition() - latest.appliedPosition() <= MAX_CAUGHT_UP_LAG_ENTRIES;
-    statusNanos = host.getNanos();
+    statusNanos = runtime.getNanos();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
   }
@@ -225,7 +225,7 @@ public final class StandbyFeed {
       if (entry == null) {
         return;
       }
-      host.send(node, new Push(epoch, position, state.getPosition(), entry));
+      runtime.send(node, new Push(epoch, position, state.getPosition(), entry));
       window.add(position, entry.length);
       pacer.add(entry.length);
       pushedPosition = position;
@@ -251,7 +251,7 @@ public final class StandbyFeed {
 
   void sendHeartbeat() {
     long firstRetainedPosition = state.getPosition() + 1 - state.getHistory().getEntryCount();
-    host.send(
+    runtime.send(
         node,
         new Heartbeat(
             epoch,

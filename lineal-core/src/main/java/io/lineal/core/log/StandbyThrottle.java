@@ -1,6 +1,6 @@
 package io.lineal.core.log;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /**
@@ -20,7 +20,7 @@ final class StandbyThrottle {
   /** A smaller backlog is late because of latency, which a lower rate would not reduce. */
   private static final long MIN_LATE_BACKLOG_BYTES = 256 << 10;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final long maxBacklogBytes;
 
   /** A standby that has just started is slow at first, which alone must not refuse a write. */
@@ -32,12 +32,12 @@ final class StandbyThrottle {
   private boolean late;
   private boolean active;
 
-  StandbyThrottle(Host host) {
-    this.host = host;
+  StandbyThrottle(ReplicaRuntime runtime) {
+    this.runtime = runtime;
     this.maxBacklogBytes =
-        Math.min(MAX_BACKLOG_BYTES, host.settings().memoryLimits().getPushBytes() / 3);
+        Math.min(MAX_BACKLOG_BYTES, runtime.settings().memoryLimits().getPushBytes() / 3);
     this.initialAllowanceBytes = maxBacklogBytes / 4;
-    this.markedNanos = host.getNanos();
+    this.markedNanos = runtime.getNanos();
   }
 
   /** Returns the {@link Appender#getAddedBytes} that the leader may reach. */
@@ -47,11 +47,11 @@ final class StandbyThrottle {
 
   /** Measures how long the standby takes to reach a position of its leader. */
   void measureLag(long standbyPosition, long leaderPosition) {
-    boolean isOverdue = host.hasReached(markedNanos + MAX_LAG_NANOS);
+    boolean isOverdue = runtime.hasReached(markedNanos + MAX_LAG_NANOS);
     if (standbyPosition >= markedPosition) {
       late = isOverdue;
       markedPosition = leaderPosition;
-      markedNanos = host.getNanos();
+      markedNanos = runtime.getNanos();
     } else {
       late |= isOverdue;
     }
@@ -83,7 +83,7 @@ final class StandbyThrottle {
    */
   private boolean isExcessive(long backlogBytes, boolean isCopying) {
     return isCopying
-        ? backlogBytes > Math.max(maxBacklogBytes, host.settings().historyBytes() / 2)
+        ? backlogBytes > Math.max(maxBacklogBytes, runtime.settings().historyBytes() / 2)
         : backlogBytes > maxBacklogBytes || (late && backlogBytes > MIN_LATE_BACKLOG_BYTES);
   }
 

@@ -43,9 +43,9 @@ public final class Standbys {
 
   /** Follows the placement, and sends heartbeats. */
   public void tick() {
-    List<Integer> nodes = replica.host().getLocalNodes();
+    List<Integer> nodes = replica.runtime().getLocalNodes();
     for (int node : nodes) {
-      if (node != replica.host().settings().node()) {
+      if (node != replica.runtime().settings().node()) {
         getFeed(node);
       }
     }
@@ -84,7 +84,7 @@ public final class Standbys {
             health.getClock().getStarvationNanos(),
             health.getSiteContacts().getStableSites());
     for (StandbyFeed feed : feeds.values()) {
-      replica.host().send(feed.getNode(), keepAlive);
+      replica.runtime().send(feed.getNode(), keepAlive);
       feed.sendHeartbeat();
     }
   }
@@ -112,7 +112,7 @@ public final class Standbys {
 
   /** Returns the most preferred node that could take over and whose feed matches, or null. */
   public @Nullable Integer findSuccessor(Predicate<StandbyFeed> filter) {
-    for (int node : replica.host().getLocalNodes()) {
+    for (int node : replica.runtime().getLocalNodes()) {
       StandbyFeed feed = feeds.get(node);
       if (feed != null && feed.isSynchronized() && filter.test(feed)) {
         return node;

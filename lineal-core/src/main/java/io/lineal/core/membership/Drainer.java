@@ -5,7 +5,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Drainer {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipController membership;
@@ -34,7 +34,7 @@ final class Drainer {
       Replication replication,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
@@ -70,7 +70,7 @@ final class Drainer {
               .filter(
                   site ->
                       !site.getMembership()
-                          .getMember(host.getSite())
+                          .getMember(runtime.getSite())
                           .equals(membership.getOwnMember()))
               .map(RemoteSite::getSite)
               .toList();
@@ -99,7 +99,7 @@ final class Drainer {
 
     @Override
     public boolean isSourceSite(int site) {
-      return replica.state().resolveMaster(site) == host.getSite();
+      return replica.state().resolveMaster(site) == runtime.getSite();
     }
 
     @Override
@@ -109,7 +109,7 @@ final class Drainer {
 
     @Override
     public boolean stopsMoves(Membership remote) {
-      return remote.getMember(host.getSite()).equals(member)
+      return remote.getMember(runtime.getSite()).equals(member)
           && remote.hasSameLosses(membership.getPending());
     }
 
@@ -117,8 +117,8 @@ final class Drainer {
     public boolean canContinue() {
       return isCurrent()
           && lease.isActive()
-          && !membership.getCommitted().insertTable().hasMaster(host.getSite())
-          && !membership.getPending().insertTable().hasMaster(host.getSite());
+          && !membership.getCommitted().insertTable().hasMaster(runtime.getSite())
+          && !membership.getPending().insertTable().hasMaster(runtime.getSite());
     }
 
     /**
@@ -126,7 +126,7 @@ final class Drainer {
      * its release of tombstones (G3). Otherwise it would still forward their requests here (M3).
      */
     private boolean hasAllMoves(RemoteSite site) {
-      return site.hasApplied(host.getSite(), commitLog.getAppended().get(host.getSite()))
+      return site.hasApplied(runtime.getSite(), commitLog.getAppended().get(runtime.getSite()))
           && !site.getMembership().insertTable().isBehind(membership.getPending().insertTable())
           && !site.getMembership().purge().isBehind(membership.getPending().purge());
     }

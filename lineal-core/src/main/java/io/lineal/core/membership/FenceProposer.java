@@ -6,7 +6,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -29,7 +29,7 @@ final class FenceProposer {
   private static final long MAX_RELAY_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final MembershipController membership;
   private final Replication replication;
   private long relayDeadlineNanos;
@@ -37,10 +37,10 @@ final class FenceProposer {
 
   FenceProposer(ReplicaView replica, MembershipController membership, Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.membership = membership;
     this.replication = replication;
-    this.relayDeadlineNanos = host.getNanos();
+    this.relayDeadlineNanos = runtime.getNanos();
   }
 
   Refusal getRefusal() {
@@ -52,7 +52,7 @@ final class FenceProposer {
     Membership pending = membership.getPending();
     SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY).filter(namedSites::contains);
     SiteSet sites = activeSites.union(findUnreachedSites(listSurvivors(activeSites)));
-    if (sites.isEmpty() || sites.contains(host.getSite()) || !getProposal().isEmpty()) {
+    if (sites.isEmpty() || sites.contains(runtime.getSite()) || !getProposal().isEmpty()) {
       return;
     }
     for (Member member : pending.members()) {
@@ -62,7 +62,7 @@ final class FenceProposer {
     }
     refusal = findRefusal(sites);
     if (refusal.equals(Refusal.NONE)) {
-      relayDeadlineNanos = host.getNanos() + MAX_RELAY_WAIT_NANOS;
+      relayDeadlineNanos = runtime.getNanos() + MAX_RELAY_WAIT_NANOS;
       setProposal(sites);
     }
   }
@@ -76,8 +76,8 @@ final class FenceProposer {
     if (!refusal.equals(Refusal.NONE)) {
       setProposal(SiteSet.EMPTY);
     } else if (listSurvivors(sites).stream().allMatch(this::hasLoggedProposal)
-        && (areCursorsEqual(sites) || host.hasReached(relayDeadlineNanos))) {
-      LOGGER.warn("Partition {} fences the sites {}", host.settings().partition(), sites);
+        && (areCursorsEqual(sites) || runtime.hasReached(relayDeadlineNanos))) {
+      LOGGER.warn("Partition {} fences the sites {}", runtime.settings().partition(), sites);
       // Both changes are in one entry, so no site sees the end of the proposal without the fence.
       membership.update(pending -> addFences(pending, sites));
       setProposal(SiteSet.EMPTY);
@@ -108,7 +108,7 @@ final class FenceProposer {
 
   private Refusal findRefusal(SiteSet sites) {
     Membership pending = membership.getPending();
-    SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY).with(host.getSite());
+    SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY).with(runtime.getSite());
     SiteSet survivors = activeSites.filter(site -> !sites.contains(site));
     SiteSet voters = survivors.filter(site -> !pending.getMember(site).isNew());
     boolean isMajority = voters.size() > activeSites.size() - survivors.size();
@@ -136,7 +136,7 @@ final class FenceProposer {
 
   private boolean isAvailable(int site) {
     Member member = membership.getPending().getMember(site);
-    if (site == host.getSite()) {
+    if (site == runtime.getSite()) {
       return member.isServing();
     }
     RemoteSite remote = replication.getSite(site);
@@ -152,14 +152,14 @@ final class FenceProposer {
   /** Returns each other proposer, and the sites that it may have fenced by now. */
   private SiteSet collectOtherProposals() {
     Membership pending = membership.getPending();
-    SiteSet proposers = pending.getSuccession().getProposers().without(host.getSite());
+    SiteSet proposers = pending.getSuccession().getProposers().without(runtime.getSite());
     return proposers.stream()
         .mapToObj(site -> pending.getMember(site).takeover().proposedSites())
         .reduce(proposers, SiteSet::union);
   }
 
   private boolean hasLoggedProposal(RemoteSite survivor) {
-    return survivor.getMembership().getMember(host.getSite()).equals(membership.getOwnMember());
+    return survivor.getMembership().getMember(runtime.getSite()).equals(membership.getOwnMember());
   }
 
   /**

@@ -4,7 +4,7 @@ import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.List;
  */
 final class InsertMover {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final MembershipController membership;
   private final Replication replication;
@@ -26,7 +26,7 @@ final class InsertMover {
       MembershipController membership,
       Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.membership = membership;
     this.replication = replication;
@@ -35,14 +35,14 @@ final class InsertMover {
   /** The leader must be active, and its site serving. */
   void moveRecords() {
     for (InsertRecord record : getTable().records()) {
-      if (record.masterSite() != host.getSite()) {
+      if (record.masterSite() != runtime.getSite()) {
         continue;
       }
       int targetSite = getTargetSite(record);
       if (membership.getPending().isRemovedSite(record.homeSite())) {
         membership.updateInsertTable(
             table -> table.withHomeSite(record.prefix(), InsertRecord.NO_HOME_SITE));
-      } else if (targetSite != host.getSite() || isDraining()) {
+      } else if (targetSite != runtime.getSite() || isDraining()) {
         moveRecord(record, targetSite);
       } else if (isBeingRemoved(record) && hasEarlierInserts(record)) {
         membership.updateInsertTable(table -> table.mergeIntoParent(record));
@@ -60,7 +60,7 @@ final class InsertMover {
       return membership
           .getPending()
           .getActiveSites(SiteSet.EMPTY)
-          .selectInsertSite(host.settings().partition());
+          .selectInsertSite(runtime.settings().partition());
     }
     return isBeingRemoved(record) ? getTable().findParent(record).masterSite() : record.homeSite();
   }
@@ -84,8 +84,8 @@ final class InsertMover {
       int site =
           sites.contains(targetSite)
               ? targetSite
-              : sites.get(host.settings().partition() % sites.size());
-      InsertRecord moved = record.moveTo(site, commitLog.getAppended().get(host.getSite()));
+              : sites.get(runtime.settings().partition() % sites.size());
+      InsertRecord moved = record.moveTo(site, commitLog.getAppended().get(runtime.getSite()));
       membership.updateInsertTable(table -> table.withRecord(moved));
     }
   }

@@ -5,7 +5,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.MembershipView;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -16,13 +16,13 @@ public final class MembershipController implements MembershipView {
   private static final Logger LOGGER = LoggerFactory.getLogger(MembershipController.class);
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Appender appender;
   private Runnable changeListener = () -> {};
 
   public MembershipController(ReplicaView replica, Appender appender) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.appender = appender;
   }
 
@@ -49,18 +49,18 @@ public final class MembershipController implements MembershipView {
 
   /** Returns this site's entry in the pending membership. */
   Member getOwnMember() {
-    return getPending().getMember(host.getSite());
+    return getPending().getMember(runtime.getSite());
   }
 
   void setOwnMember(Member member) {
     LOGGER.info(
         "Partition {} changes its site's state: phase {}, incarnation {}, drain {}, restore {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         member.phase(),
         member.incarnation(),
         member.drain(),
         member.restorePhase());
-    update(pending -> pending.withMember(host.getSite(), member));
+    update(pending -> pending.withMember(runtime.getSite(), member));
   }
 
   void updateInsertTable(UnaryOperator<InsertTable> change) {

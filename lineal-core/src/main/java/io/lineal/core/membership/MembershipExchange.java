@@ -9,7 +9,7 @@ import io.lineal.core.format.RestorePhase;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import java.util.List;
@@ -32,14 +32,14 @@ import java.util.function.Predicate;
  */
 final class MembershipExchange {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final MembershipController membership;
   private final List<RemoteSite> sites;
   private SiteSet admittedSites = SiteSet.EMPTY;
 
   MembershipExchange(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.membership = membership;
     this.sites = sites;
   }
@@ -55,7 +55,7 @@ final class MembershipExchange {
             || (sender.isSameIncarnation(known) && known.phase() != Phase.REMOVED))
         || !(known.isKnown() || mayJoin(status))
         || (known.isDeclaredLost() && !pending.getSuccession().canRejoin(status.site()))
-        || isRetiredBy(status.membership().getMember(host.getSite()).incarnation())) {
+        || isRetiredBy(status.membership().getMember(runtime.getSite()).incarnation())) {
       return false;
     }
     if (sender.phase() == Phase.JOINING) {
@@ -64,8 +64,8 @@ final class MembershipExchange {
       if (sender.supersedes(known)) {
         membership.update(current -> current.withMember(status.site(), sender));
       }
-    } else if (pending.isBehind(status.membership(), host.getSite())) {
-      membership.update(current -> current.merge(status.membership(), host.getSite()));
+    } else if (pending.isBehind(status.membership(), runtime.getSite())) {
+      membership.update(current -> current.merge(status.membership(), runtime.getSite()));
     }
     return true;
   }
@@ -83,7 +83,7 @@ final class MembershipExchange {
   void tick() {
     Member own = membership.getOwnMember();
     if (!own.isKnown()) {
-      membership.setOwnMember(own.withLogId(host.settings().startId() | 1));
+      membership.setOwnMember(own.withLogId(runtime.settings().startId() | 1));
       own = membership.getOwnMember();
     }
     switch (own.phase()) {
@@ -121,8 +121,8 @@ final class MembershipExchange {
         return; // No site can confirm that this log is the first of its site.
       }
       adoptAgreedState();
-    } else if (sites.stream().allMatch(site -> site.getSite() > host.getSite())) {
-      membership.update(pending -> pending.withClusterId(host.settings().queueId()));
+    } else if (sites.stream().allMatch(site -> site.getSite() > runtime.getSite())) {
+      membership.update(pending -> pending.withClusterId(runtime.settings().queueId()));
     } else {
       return;
     }
@@ -137,7 +137,7 @@ final class MembershipExchange {
     sites.stream()
         .filter(site -> site.getMember().phase() != Phase.JOINING)
         .map(RemoteSite::getMembership)
-        .reduce((first, second) -> first.merge(second, host.getSite()))
+        .reduce((first, second) -> first.merge(second, runtime.getSite()))
         .ifPresent(agreed -> membership.update(pending -> pending.withSharedStateOf(agreed)));
   }
 
@@ -173,7 +173,7 @@ final class MembershipExchange {
   }
 
   SiteCondition getCondition() {
-    SiteCondition condition = SiteCondition.describe(membership.getCommitted(), host.getSite());
+    SiteCondition condition = SiteCondition.describe(membership.getCommitted(), runtime.getSite());
     if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
       return condition.withState(SiteCondition.State.EXHAUSTED);
     }
@@ -234,9 +234,9 @@ final class MembershipExchange {
   private boolean isTakingOver(RemoteSite site) {
     Succession succession = site.getMembership().getSuccession();
     // Ignore a proposal of this site's lost log, which only the rebuild itself can withdraw.
-    return !succession.getProposers().without(host.getSite()).isEmpty()
+    return !succession.getProposers().without(runtime.getSite()).isEmpty()
         || !succession.getFencedSites().isEmpty()
-        || (getViewAt(site).isDeclaredLost() && !succession.canRejoin(host.getSite()));
+        || (getViewAt(site).isDeclaredLost() && !succession.canRejoin(runtime.getSite()));
   }
 
   private List<Integer> listSites(Predicate<RemoteSite> filter) {
@@ -244,7 +244,7 @@ final class MembershipExchange {
   }
 
   private Member getViewAt(RemoteSite site) {
-    return site.getStatus().membership().getMember(host.getSite());
+    return site.getStatus().membership().getMember(runtime.getSite());
   }
 
   private boolean isLost() {
@@ -288,7 +288,7 @@ final class MembershipExchange {
    * log.
    */
   private boolean isLogExported() {
-    int origin = host.getSite();
+    int origin = runtime.getSite();
     long lastSequence = replica.state().getProgress().required().get(origin);
     long baseSequence = membership.getOwnMember().getBaseSequence();
     List<RemoteSite> importers = listEstablishedSites();
@@ -298,8 +298,8 @@ final class MembershipExchange {
 
   /** B9: after the seal, a standby that leads next cannot fetch an import by reference again. */
   private long getDurableSequence(RemoteSite site) {
-    return host.settings().importsByValue()
-        ? site.getStatus().checkpointed().get(host.getSite())
+    return runtime.settings().importsByValue()
+        ? site.getStatus().checkpointed().get(runtime.getSite())
         : site.getStatus().durableSequence();
   }
 
@@ -319,7 +319,7 @@ final class MembershipExchange {
   private boolean hasVersionsLeft() {
     return membership
         .getPending()
-        .withMember(host.getSite(), createNextIncarnation())
+        .withMember(runtime.getSite(), createNextIncarnation())
         .hasVersionsLeft();
   }
 

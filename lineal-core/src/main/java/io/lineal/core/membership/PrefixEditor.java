@@ -6,7 +6,7 @@ import io.lineal.core.format.InsertTable;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.message.Message.PrefixRequest;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -20,13 +20,13 @@ import java.util.Optional;
  */
 final class PrefixEditor {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final MembershipController membership;
   private final Replication replication;
 
   PrefixEditor(ReplicaView replica, MembershipController membership, Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.membership = membership;
     this.replication = replication;
   }
@@ -35,7 +35,7 @@ final class PrefixEditor {
   void requestHomeSite(KeyPrefix prefix, int homeSite) {
     InsertRecord record = membership.getPending().insertTable().findRecord(prefix);
     PrefixRequest request = new PrefixRequest(prefix, homeSite, record.version());
-    if (record.masterSite() == host.getSite()) {
+    if (record.masterSite() == runtime.getSite()) {
       handleRequest(request);
     } else {
       findReachableMaster(record).ifPresent(master -> master.send(request));
@@ -46,7 +46,7 @@ final class PrefixEditor {
     InsertTable table = membership.getPending().insertTable();
     InsertRecord record = table.findRecord(request.prefix());
     boolean exists = record.prefix().equals(request.prefix());
-    if (record.masterSite() == host.getSite()
+    if (record.masterSite() == runtime.getSite()
         && record.version() == request.recordVersion()
         && request.homeSite() != (exists ? record.homeSite() : InsertRecord.NO_HOME_SITE)
         && isValidHomeSite(request.homeSite())
@@ -87,7 +87,7 @@ final class PrefixEditor {
   }
 
   private boolean hasMasterStarted(InsertRecord record) {
-    return record.masterSite() == host.getSite()
+    return record.masterSite() == runtime.getSite()
         ? replica.state().getProgress().cursor().covers(record.after())
         : findReachableMaster(record)
             .filter(master -> master.getStatus().cursor().covers(record.after()))

@@ -43,7 +43,7 @@ final class PurgeProposer {
       horizon.raiseTo(completed.horizon());
       previousRound = completed.number();
       maxVersion = 0;
-      position = ScanPosition.atSlot(replica.host().getSlots().firstSlot());
+      position = ScanPosition.atSlot(replica.runtime().getSlots().firstSlot());
     }
     if (position != null) {
       searchPage(position, completed);
@@ -71,7 +71,7 @@ final class PurgeProposer {
    */
   private void startRound(PurgeRound completed) {
     Membership pending = membership.getPending();
-    long floor = replica.host().settings().versionBase() + pending.getInsertVersion() - 1;
+    long floor = replica.runtime().settings().versionBase() + pending.getInsertVersion() - 1;
     long increase = Math.clamp(maxVersion - floor, 0, MAX_OFFSET_INCREASE);
     PurgeRound round =
         new PurgeRound(

@@ -9,9 +9,9 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -35,7 +35,7 @@ final class Rebuilder {
   private static final long UNKNOWN_POSITION = Long.MAX_VALUE;
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final MembershipController membership;
   private final SiteCopyCoordinator copier;
@@ -87,7 +87,7 @@ final class Rebuilder {
       MembershipExchange exchange,
       Replication replication) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.membership = membership;
     this.copier = replication.getSiteCopier();
@@ -142,11 +142,11 @@ final class Rebuilder {
    */
   private void awaitSeal() {
     if (exchange.listUninformedSites().isEmpty()) {
-      membership.update(pending -> pending.releaseForLostSite(host.getSite()));
+      membership.update(pending -> pending.releaseForLostSite(runtime.getSite()));
       unmergedSites.addAll(sites);
       phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
       retryExpiryNanos =
-          host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+          runtime.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
       commitLog.addBarrier(
           () -> {
             sealedPosition = replica.state().getPosition();
@@ -201,7 +201,7 @@ final class Rebuilder {
     merged = merged.copy();
     merged.raiseTo(status.cursor());
     lastCommitMillis =
-        Math.max(lastCommitMillis, status.recovery().lastCommitMillis().get(host.getSite()));
+        Math.max(lastCommitMillis, status.recovery().lastCommitMillis().get(runtime.getSite()));
     if (phase == Phase.MERGING) {
       unmergedSites.remove(site);
     }
@@ -211,7 +211,7 @@ final class Rebuilder {
   private void reissueThenFinish() {
     reissue.step();
     if (reissue.isFinished()
-        && host.hasReached(retryExpiryNanos)
+        && runtime.hasReached(retryExpiryNanos)
         && replica.getCheckpoint().position() >= sealedPosition) {
       finishRebuild();
     }
@@ -223,7 +223,7 @@ final class Rebuilder {
    * version, and only needs the new sequence, because replicas hide that range.
    */
   private void reissuePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
-    int site = host.getSite();
+    int site = runtime.getSite();
     LostRange range = createLostRange();
     for (ScanPage.Entry entry : records) {
       byte[] record = entry.record();
@@ -250,12 +250,13 @@ final class Rebuilder {
 
   private byte[] reissueRecord(byte[] record, boolean raisesVersion) {
     byte[] reissued = record.clone();
-    RecordFormat.setLastMutation(reissued, host.getSite(), member.getBaseSequence());
+    RecordFormat.setLastMutation(reissued, runtime.getSite(), member.getBaseSequence());
     if (raisesVersion) {
       long version =
           RecordFormat.getVersion(record, 0)
               + getVersionIncrease(RecordFormat.getMasterSite(record, 0));
-      RecordFormat.setState(reissued, version, host.getSite(), RecordFormat.isPresent(record, 0));
+      RecordFormat.setState(
+          reissued, version, runtime.getSite(), RecordFormat.isPresent(record, 0));
     }
     return reissued;
   }
@@ -265,7 +266,7 @@ final class Rebuilder {
    * the incarnation, because an earlier incarnation, since lost, may have raised the same version.
    */
   private long getVersionIncrease(int namedSite) {
-    return namedSite == host.getSite()
+    return namedSite == runtime.getSite()
         ? member.incarnation() * Membership.VERSION_STEP
         : membership.getPending().getSuccession().getVersionIncrease(namedSite);
   }
@@ -273,7 +274,7 @@ final class Rebuilder {
   /** K9: returns true if {@code range} spans only a fenced incarnation, which wrote nothing. */
   private boolean followsTakeover(LostRange range) {
     LostRange previous =
-        membership.getPending().findLostRange(host.getSite(), member.incarnation() - 1);
+        membership.getPending().findLostRange(runtime.getSite(), member.incarnation() - 1);
     return previous != null
         && previous.isTakeover()
         && range.lastSequence() >= previous.endSequence();
@@ -281,8 +282,8 @@ final class Rebuilder {
 
   private LostRange createLostRange() {
     return new LostRange(
-            host.getSite(),
-            merged.get(host.getSite()),
+            runtime.getSite(),
+            merged.get(runtime.getSite()),
             member.getBaseSequence(),
             lastCommitMillis,
             LostRange.Kind.REBUILD)
@@ -297,7 +298,7 @@ final class Rebuilder {
     LostRange range = createLostRange();
     SequenceVector base = new SequenceVector();
     SequenceVector target = base.copy();
-    target.set(host.getSite(), range.endSequence());
+    target.set(runtime.getSite(), range.endSequence());
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
     if (followsTakeover(range) && !hasReissuedRecords) {
@@ -306,7 +307,7 @@ final class Rebuilder {
     } else {
       LOGGER.warn(
           "Partition {} is rebuilt as incarnation {}; its writes after sequence {} may be lost",
-          host.settings().partition(),
+          runtime.settings().partition(),
           member.incarnation(),
           range.lastSequence());
       membership.update(pending -> pending.withLostRange(range));

@@ -4,7 +4,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.Lease;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordAdopter implements MastershipScan.Policy {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Lease lease;
   private final MembershipController membership;
   private final Replication replication;
@@ -34,11 +34,12 @@ final class RecordAdopter implements MastershipScan.Policy {
       Replication replication,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.lease = lease;
     this.membership = membership;
     this.replication = replication;
-    this.inheritedSites = membership.getPending().getSuccession().getInheritedSites(host.getSite());
+    this.inheritedSites =
+        membership.getPending().getSuccession().getInheritedSites(runtime.getSite());
     this.scan = new MastershipScan(replica, replication, moveSubmitter, this);
   }
 
@@ -59,13 +60,13 @@ final class RecordAdopter implements MastershipScan.Policy {
       return;
     }
     if (lastSequence == null) {
-      lastSequence = replica.state().getProgress().cursor().get(host.getSite());
+      lastSequence = replica.state().getProgress().cursor().get(runtime.getSite());
     }
     // Log the end only once every site has the rewritten records. If this site were lost before
     // that, records could again name a site that has meanwhile rejoined.
     long sequence = lastSequence;
     if (replication.getSites().stream()
-        .allMatch(site -> site.hasApplied(host.getSite(), sequence))) {
+        .allMatch(site -> site.hasApplied(runtime.getSite(), sequence))) {
       Member own = membership.getOwnMember();
       long firstVersion = membership.getPending().getFirstVersion();
       membership.setOwnMember(
@@ -80,7 +81,7 @@ final class RecordAdopter implements MastershipScan.Policy {
 
   @Override
   public List<Integer> listTargetSites() {
-    return List.of(host.getSite());
+    return List.of(runtime.getSite());
   }
 
   @Override

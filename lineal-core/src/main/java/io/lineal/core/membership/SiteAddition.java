@@ -3,7 +3,7 @@ package io.lineal.core.membership;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class SiteAddition {
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final MembershipController membership;
   private final List<RemoteSite> sites;
   private @Nullable Target target;
@@ -30,7 +30,7 @@ final class SiteAddition {
 
   SiteAddition(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.membership = membership;
     this.sites = sites;
   }
@@ -40,12 +40,12 @@ final class SiteAddition {
     if (own.phase() != Member.Phase.COPYING || !listAwaitedSites().isEmpty()) {
       return;
     }
-    if (target == null || host.hasReached(target.expiryNanos())) {
+    if (target == null || runtime.hasReached(target.expiryNanos())) {
       SequenceVector cursor = new SequenceVector();
       sites.stream()
           .filter(this::isSource)
           .forEach(site -> cursor.raiseTo(site.getStatus().cursor()));
-      target = new Target(cursor, host.getNanos() + MAX_LAG_NANOS);
+      target = new Target(cursor, runtime.getNanos() + MAX_LAG_NANOS);
     }
     if (getCursor().covers(target.cursor())) {
       membership.setOwnMember(own.withPhase(Member.Phase.SERVING));

@@ -24,7 +24,7 @@ final class SiteRemoval {
 
   SiteRemoval(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
-    this.ownSite = replica.host().getSite();
+    this.ownSite = replica.runtime().getSite();
     this.membership = membership;
     this.sites = sites;
   }

@@ -11,7 +11,7 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SiteTakeover {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipController membership;
@@ -41,7 +41,7 @@ final class SiteTakeover {
       Replication replication,
       MoveSubmitter moveSubmitter) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
@@ -68,7 +68,8 @@ final class SiteTakeover {
     }
     if (pending.getSuccession().getFencedSites().isEmpty()) {
       tickAdopter();
-    } else if (StreamFinalizer.selectSite(pending, host.settings().partition()) == host.getSite()) {
+    } else if (StreamFinalizer.selectSite(pending, runtime.settings().partition())
+        == runtime.getSite()) {
       if (finalizer == null) {
         finalizer = new StreamFinalizer(replica, commitLog, membership, replication, proposer);
       }
@@ -105,7 +106,7 @@ final class SiteTakeover {
   }
 
   private void tickAdopter() {
-    if (!RecordAdopter.isNeeded(membership.getPending(), host.getSite())) {
+    if (!RecordAdopter.isNeeded(membership.getPending(), runtime.getSite())) {
       return;
     }
     if (adopter == null || !adopter.isCurrent()) {

@@ -8,7 +8,7 @@ import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.RecoveryStatus;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -29,7 +29,7 @@ final class StreamFinalizer {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamFinalizer.class);
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final MembershipController membership;
   private final Replication replication;
@@ -67,7 +67,7 @@ final class StreamFinalizer {
       Replication replication,
       FenceProposer proposer) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.membership = membership;
     this.replication = replication;
@@ -94,7 +94,7 @@ final class StreamFinalizer {
   boolean isCurrent() {
     Membership pending = membership.getPending();
     return hasSameLostSites(pending)
-        && selectSite(pending, host.settings().partition()) == host.getSite();
+        && selectSite(pending, runtime.settings().partition()) == runtime.getSite();
   }
 
   /** Returns the survivors without which the attempt does not advance. */
@@ -238,7 +238,8 @@ final class StreamFinalizer {
     // Imports by reference must be checkpointed first, since their origin is lost and a restart
     // could not fetch them again (B9).
     boolean isDurable =
-        host.settings().importsByValue() || replica.getCheckpoint().cursor().covers(lastSequences);
+        runtime.settings().importsByValue()
+            || replica.getCheckpoint().cursor().covers(lastSequences);
     if (!isDurable) {
       replica.requestCheckpoint();
     }
@@ -262,7 +263,7 @@ final class StreamFinalizer {
 
   private OptionalInt selectSuccessor() {
     return IntStream.concat(
-            IntStream.of(host.getSite()),
+            IntStream.of(runtime.getSite()),
             replication.getSites().stream().mapToInt(RemoteSite::getSite))
         .filter(site -> replication.acceptsRecords(site) && !initial.getMember(site).isNew())
         .findFirst();
@@ -274,7 +275,7 @@ final class StreamFinalizer {
     for (LostRange range : ranges) {
       LOGGER.warn(
           "Partition {} gives the records of site {} to site {}; writes after sequence {} may be lost",
-          host.settings().partition(),
+          runtime.settings().partition(),
           range.site(),
           successorSite,
           range.lastSequence());

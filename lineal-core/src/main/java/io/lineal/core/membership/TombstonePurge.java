@@ -41,7 +41,7 @@ final class TombstonePurge {
       MembershipController membership,
       Replication replication) {
     this.replica = replica;
-    this.ownSite = replica.host().getSite();
+    this.ownSite = replica.runtime().getSite();
     this.commitLog = commitLog;
     this.membership = membership;
     this.replication = replication;
@@ -89,7 +89,7 @@ final class TombstonePurge {
     }
     LOGGER.info(
         "Partition {} completes purge round {}: horizon {}, version floor {}",
-        replica.host().settings().partition(),
+        replica.runtime().settings().partition(),
         round.number(),
         round.horizon(),
         round.versionFloor());

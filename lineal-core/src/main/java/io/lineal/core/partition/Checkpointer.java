@@ -47,7 +47,7 @@ public final class Checkpointer {
   private static final long STOP_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
   private static final long STOP_POLL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final RecordStore store;
   private final PartitionState state;
   private final double flushIntervals;
@@ -62,21 +62,21 @@ public final class Checkpointer {
     private final long appliedBytes = state.getAppliedBytes();
     private final long copiedBytes = state.getCopiedBytes();
     private final long sampleCount = state.getCursorHistory().getAddedSampleCount();
-    private final long startNanos = host.getNanos();
+    private final long startNanos = runtime.getNanos();
     private final boolean wasRequested = requested;
     private boolean flushed;
 
     boolean haveWritesExpired() {
-      return host.hasReached(startNanos + MIN_DURATION_NANOS);
+      return runtime.hasReached(startNanos + MIN_DURATION_NANOS);
     }
   }
 
-  Checkpointer(Host host, RecordStore store, PartitionState state) {
-    this.host = host;
+  Checkpointer(ReplicaRuntime runtime, RecordStore store, PartitionState state) {
+    this.runtime = runtime;
     this.store = store;
     this.state = state;
     this.flushIntervals =
-        new SplittableRandom(host.settings().startId())
+        new SplittableRandom(runtime.settings().startId())
             .nextDouble(MIN_FLUSH_INTERVALS, MAX_FLUSH_INTERVALS);
     this.completed = new Checkpoint();
   }
@@ -96,7 +96,7 @@ public final class Checkpointer {
    * after a short timeout at the latest, and the last completed checkpoint then stays in effect.
    */
   public void checkpointBeforeStop(Runnable onDone) {
-    pollLastCheckpoint(host.getNanos() + STOP_TIMEOUT_NANOS, onDone);
+    pollLastCheckpoint(runtime.getNanos() + STOP_TIMEOUT_NANOS, onDone);
   }
 
   private void pollLastCheckpoint(long deadlineNanos, Runnable onDone) {
@@ -105,13 +105,13 @@ public final class Checkpointer {
         saving
             || (hasChangesSince(completed) && areWritesStorable())
             || (!pending.isEmpty() && pending.getFirst().haveWritesExpired());
-    if (!hasWork || host.hasReached(deadlineNanos)) {
+    if (!hasWork || runtime.hasReached(deadlineNanos)) {
       onDone.run();
       return;
     }
     requestCheckpoint();
     tick();
-    host.scheduler().schedule(STOP_POLL_NANOS, () -> pollLastCheckpoint(deadlineNanos, onDone));
+    runtime.scheduler().schedule(STOP_POLL_NANOS, () -> pollLastCheckpoint(deadlineNanos, onDone));
   }
 
   public void tick() {
@@ -140,7 +140,7 @@ public final class Checkpointer {
     return IntStream.range(0, membership.members().size())
         .anyMatch(
             site ->
-                site != host.getSite()
+                site != runtime.getSite()
                     && (membership.getMember(site).isLeaving()
                         || membership.getMember(site).phase() == Member.Phase.EXPORTING)
                     && !completed
@@ -154,7 +154,7 @@ public final class Checkpointer {
     if (!hasChangesSince(latest) || pending.size() == MAX_PENDING_COUNT) {
       return;
     }
-    long intervalNanos = Math.min(host.getNanos() - latest.startNanos, MAX_INTERVAL_NANOS);
+    long intervalNanos = Math.min(runtime.getNanos() - latest.startNanos, MAX_INTERVAL_NANOS);
     if (requested && pending.stream().noneMatch(checkpoint -> checkpoint.wasRequested)) {
       startCheckpoint(MIN_DURATION_NANOS);
     } else if (!requested
@@ -182,15 +182,15 @@ public final class Checkpointer {
    * pauses once that much awaits a checkpoint.
    */
   private double computeLogShareSince(Checkpoint checkpoint) {
-    double retentionBytes = (double) host.settings().retentionBytes();
+    double retentionBytes = (double) runtime.settings().retentionBytes();
     long copiedBytes = state.getCopiedBytes() - checkpoint.copiedBytes;
     long loggedBytes = state.getProgress().loggedBytes() - checkpoint.progress.loggedBytes();
     long appliedBytes = state.getAppliedBytes() - checkpoint.appliedBytes;
-    int siteCount = host.getOtherSites(state.getMembership()).size() + 1;
+    int siteCount = runtime.getOtherSites(state.getMembership()).size() + 1;
     double busiestSiteBytes = 1.5 * (appliedBytes - copiedBytes) / Math.max(siteCount, 2);
     return Math.max(
         Math.max((double) (loggedBytes - copiedBytes), busiestSiteBytes) / retentionBytes,
-        loggedBytes / (0.75 * host.settings().getExtendedRetentionBytes()));
+        loggedBytes / (0.75 * runtime.settings().getExtendedRetentionBytes()));
   }
 
   private void startCheckpoint(long durationNanos) {
@@ -228,6 +228,6 @@ public final class Checkpointer {
     }
     completed = checkpoint;
     saving = false;
-    host.metrics().checkpoints++;
+    runtime.metrics().checkpoints++;
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 public final class CursorHistory {
   private static final int SAMPLES_PER_RETENTION = 8;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final long retentionNanos;
   private final long intervalNanos;
   private final List<Sample> samples = new ArrayList<>();
@@ -24,9 +24,9 @@ public final class CursorHistory {
 
   private record Sample(long nanos, SequenceVector cursor) {}
 
-  CursorHistory(Host host) {
-    this.host = host;
-    this.retentionNanos = host.settings().tombstoneRetention().toNanos();
+  CursorHistory(ReplicaRuntime runtime) {
+    this.runtime = runtime;
+    this.retentionNanos = runtime.settings().tombstoneRetention().toNanos();
     this.intervalNanos = retentionNanos / SAMPLES_PER_RETENTION;
   }
 
@@ -53,7 +53,7 @@ public final class CursorHistory {
     if (state.isServing()
         && state.hasAllPredecessors()
         && (samples.isEmpty() || hasAge(samples.getLast(), intervalNanos))) {
-      samples.add(new Sample(host.getNanos(), state.getProgress().cursor()));
+      samples.add(new Sample(runtime.getNanos(), state.getProgress().cursor()));
       addedSampleCount++;
     }
     while (samples.size() > 1 && hasAge(samples.get(1), retentionNanos + intervalNanos)) {
@@ -62,7 +62,7 @@ public final class CursorHistory {
   }
 
   private boolean hasAge(Sample sample, long ageNanos) {
-    return host.hasReached(sample.nanos() + ageNanos);
+    return runtime.hasReached(sample.nanos() + ageNanos);
   }
 
   long getAddedSampleCount() {
@@ -72,12 +72,12 @@ public final class CursorHistory {
   void write(ByteSink output) {
     output.putInt(samples.size());
     samples.forEach(
-        sample -> sample.cursor().write(output.putLong(host.getNanos() - sample.nanos())));
+        sample -> sample.cursor().write(output.putLong(runtime.getNanos() - sample.nanos())));
   }
 
   void restore(ByteBuffer input) {
     for (int count = Formats.readCount(input); count > 0; count--) {
-      samples.add(new Sample(host.getNanos() - input.getLong(), SequenceVector.read(input)));
+      samples.add(new Sample(runtime.getNanos() - input.getLong(), SequenceVector.read(input)));
     }
   }
 }

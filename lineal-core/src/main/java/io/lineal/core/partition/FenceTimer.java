@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * failover does not restart the wait of a takeover.
  */
 public final class FenceTimer {
-  private final Host host;
+  private final ReplicaRuntime runtime;
 
   /**
    * The last {@link Membership#getFirstVersion}. Each fence raises it, so a change shows a new one.
@@ -17,24 +17,24 @@ public final class FenceTimer {
 
   private long retryExpiryNanos;
 
-  FenceTimer(Host host) {
-    this.host = host;
+  FenceTimer(ReplicaRuntime runtime) {
+    this.runtime = runtime;
   }
 
   /** Returns true if no client can still repeat a write that precedes the latest fence. */
   public boolean haveRetriesExpired() {
-    return host.hasReached(retryExpiryNanos);
+    return runtime.hasReached(retryExpiryNanos);
   }
 
   public long getRemainingNanos() {
-    return Math.max(retryExpiryNanos - host.getNanos(), 0);
+    return Math.max(retryExpiryNanos - runtime.getNanos(), 0);
   }
 
   /** Shortens the wait of a standby that has learned of the same fence later than its leader. */
   public void followLeader(Membership leaderMembership, long remainingNanos) {
     if (leaderMembership.getFirstVersion() == firstVersion
         && remainingNanos < getRemainingNanos()) {
-      retryExpiryNanos = host.getNanos() + Math.max(remainingNanos, 0);
+      retryExpiryNanos = runtime.getNanos() + Math.max(remainingNanos, 0);
     }
   }
 
@@ -42,7 +42,7 @@ public final class FenceTimer {
     if (committed.getFirstVersion() != firstVersion) {
       firstVersion = committed.getFirstVersion();
       retryExpiryNanos =
-          host.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
+          runtime.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
     }
   }
 }

@@ -6,7 +6,7 @@ import io.lineal.protocol.Key;
 
 /** The parts of a replica that every role uses. Other classes get a {@link ReplicaView}. */
 public record Partition(
-    Host host,
+    ReplicaRuntime runtime,
     RecordStore store,
     Records records,
     PartitionState state,
@@ -16,28 +16,29 @@ public record Partition(
     implements ReplicaView {
 
   /** Resumes from the store's checkpoint, or from the start of the log. */
-  public static Partition open(Host host, RecordStore unfilteredStore) {
+  public static Partition open(ReplicaRuntime runtime, RecordStore unfilteredStore) {
     LostRecordFilter store = new LostRecordFilter(unfilteredStore);
     byte[] metadata = store.getInitialMetadata();
     Progress checkpoint =
         metadata == null
-            ? Progress.createEmpty(host.settings().partition(), host.settings().configuredSites())
+            ? Progress.createEmpty(
+                runtime.settings().partition(), runtime.settings().configuredSites())
             : Progress.parseCheckpoint(metadata);
-    RecordRepairer repairer = new RecordRepairer(host, store);
+    RecordRepairer repairer = new RecordRepairer(runtime, store);
     Records records =
-        new Records(store, repairer, host.expiryClock(), checkpoint.membership().insertTable());
-    PartitionState state = new PartitionState(host, records, store, checkpoint);
+        new Records(store, repairer, runtime.expiryClock(), checkpoint.membership().insertTable());
+    PartitionState state = new PartitionState(runtime, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
       Progress.openCursorHistory(metadata).ifPresent(state.getCursorHistory()::restore);
     }
     return new Partition(
-        host,
+        runtime,
         new PurgedRecordFilter(new DamagedRecordFilter(store, repairer), state),
         records,
         state,
-        new Applier(host.scheduler(), store, records, state),
-        new Checkpointer(host, store, state),
+        new Applier(runtime.scheduler(), store, records, state),
+        new Checkpointer(runtime, store, state),
         repairer);
   }
 

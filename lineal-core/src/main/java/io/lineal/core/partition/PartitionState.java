@@ -22,7 +22,7 @@ import java.util.Locale;
  * that are already present (X5, S2), and tracks the cursor (B4) and the write IDs (B3).
  */
 public final class PartitionState {
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Records records;
   private final LostRecordFilter lostRecords;
   private final RecentWrites recentWrites;
@@ -45,17 +45,18 @@ public final class PartitionState {
   private long copiedBytes;
   private long multiSiteCount;
 
-  PartitionState(Host host, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
+  PartitionState(
+      ReplicaRuntime runtime, Records records, LostRecordFilter lostRecords, Progress checkpoint) {
 
-    this.host = host;
+    this.runtime = runtime;
     this.records = records;
     this.lostRecords = lostRecords;
-    this.recentWrites = new RecentWrites(host::getNanos);
-    this.writeExpiry = new WriteExpiry(host);
-    this.fenceTimer = new FenceTimer(host);
-    this.cursorHistory = new CursorHistory(host);
-    this.hotKeyLimiter = new HotKeyLimiter(host::getNanos);
-    this.history = new History(host.settings().historyBytes());
+    this.recentWrites = new RecentWrites(runtime::getNanos);
+    this.writeExpiry = new WriteExpiry(runtime);
+    this.fenceTimer = new FenceTimer(runtime);
+    this.cursorHistory = new CursorHistory(runtime);
+    this.hotKeyLimiter = new HotKeyLimiter(runtime::getNanos);
+    this.history = new History(runtime.settings().historyBytes());
     this.cursor = checkpoint.cursor().copy();
     this.predecessors = checkpoint.predecessors();
     this.lastCommitTimeMillis = new long[Limits.MAX_SITE_COUNT];
@@ -213,7 +214,7 @@ public final class PartitionState {
   boolean applyChange(Change change, Key key, long handle) {
     appliedBytes += change.getLength();
     boolean inSequence = change.isMutation() && cursor.isReadyFor(change);
-    if (change.isMutation() && change.getOrigin() == host.getSite()) {
+    if (change.isMutation() && change.getOrigin() == runtime.getSite()) {
       // Apply this site's own mutation even if the cursor lacks its predecessor. The move here was
       // logged in full, so an incomplete replica has the record that it changes (B3).
       checkOwnSequence(change);
@@ -276,7 +277,7 @@ public final class PartitionState {
   }
 
   private void checkOwnSequence(Change mutation) {
-    long expected = cursor.get(host.getSite()) + 1;
+    long expected = cursor.get(runtime.getSite()) + 1;
     if (mutation.getSequence() != expected) {
       throw new IllegalStateException(
           String.format(
@@ -318,11 +319,11 @@ public final class PartitionState {
     int origin = mutation.getOrigin();
     cursor.set(origin, mutation.getSequence());
     lastCommitTimeMillis[origin] = mutation.getCommitTimeMillis();
-    if (mutation.isMultiSite() && origin != host.getSite()) {
+    if (mutation.isMultiSite() && origin != runtime.getSite()) {
       multiSiteCount++;
     }
     history.addMutation(mutation);
-    host.metrics().appliedMutations++;
+    runtime.metrics().appliedMutations++;
   }
 
   /**
@@ -338,7 +339,8 @@ public final class PartitionState {
       }
     }
     int origin = change.getOrigin();
-    if (change.isMutation() && (origin == host.getSite() || origin != change.getNextMasterSite())) {
+    if (change.isMutation()
+        && (origin == runtime.getSite() || origin != change.getNextMasterSite())) {
       recentWrites.add(
           key,
           new RecentWrite(
@@ -391,8 +393,8 @@ public final class PartitionState {
 
   private void deriveFromProgress() {
     complete = progress.isComplete();
-    serving = getMembership().getMember(host.getSite()).isServing();
-    masteredSites = findInheritedSites().with(host.getSite());
+    serving = getMembership().getMember(runtime.getSite()).isServing();
+    masteredSites = findInheritedSites().with(runtime.getSite());
     servingAllKeys = serving && complete;
     restoring = getMembership().getRestorePhase() == RestorePhase.STARTED;
     records.setInsertTable(getMembership().insertTable());
@@ -407,7 +409,7 @@ public final class PartitionState {
   private SiteSet findInheritedSites() {
     Membership membership = getMembership();
     return !membership.lostRanges().isEmpty() && membership.hasPassedLostRanges(progress.cursor())
-        ? membership.getSuccession().getInheritedSites(host.getSite())
+        ? membership.getSuccession().getInheritedSites(runtime.getSite())
         : SiteSet.EMPTY;
   }
 }

@@ -39,8 +39,8 @@ public final class PartitionWalk {
       MutationFilter filter,
       BooleanSupplier canContinue,
       PageHandler handler) {
-    int index = replica.host().settings().partition();
-    int partitionCount = replica.host().settings().partitionCount();
+    int index = replica.runtime().settings().partition();
+    int partitionCount = replica.runtime().settings().partitionCount();
     this.replica = replica;
     this.filter = filter;
     this.canContinue = canContinue;
@@ -78,7 +78,7 @@ public final class PartitionWalk {
           busy = false;
           if (succeeded) {
             position = page.next();
-            replica.host().scheduler().execute(this::step);
+            replica.runtime().scheduler().execute(this::step);
           }
         });
   }

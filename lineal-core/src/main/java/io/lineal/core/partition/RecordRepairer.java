@@ -33,7 +33,7 @@ public final class RecordRepairer {
 
   private static final int MAX_HELD_BYTES = 16 << 20;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final RecordStore store;
   private final Map<Key, Repair> repairs = new LinkedHashMap<>();
   private final byte[] header = new byte[HEADER_BYTES];
@@ -46,8 +46,8 @@ public final class RecordRepairer {
     private int attemptCount;
   }
 
-  RecordRepairer(Host host, RecordStore store) {
-    this.host = host;
+  RecordRepairer(ReplicaRuntime runtime, RecordStore store) {
+    this.runtime = runtime;
     this.store = store;
     store.setDamageListener(this::handleDamage);
   }
@@ -68,7 +68,7 @@ public final class RecordRepairer {
           if (handle >= 0 && !isPlaceholder(handle) && !Sweep.isMarker(readHeader(handle))) {
             byte[] record = new byte[store.getLength(handle)];
             store.read(handle, 0, record, 0, record.length);
-            host.send(node, new RepairReply(key, record));
+            runtime.send(node, new RepairReply(key, record));
           }
         });
   }
@@ -114,8 +114,8 @@ public final class RecordRepairer {
     if (repair == null) {
       Repair started = new Repair();
       repairs.put(key, started);
-      host.metrics().damagedRecords++;
-      host.scheduler().execute(() -> loadAndAttempt(key, started));
+      runtime.metrics().damagedRecords++;
+      runtime.scheduler().execute(() -> loadAndAttempt(key, started));
       return started;
     }
     return repair;
@@ -135,10 +135,10 @@ public final class RecordRepairer {
     }
     List<Integer> peers = listPeers();
     if (!peers.isEmpty()) {
-      host.send(
+      runtime.send(
           peers.get(Math.floorMod(repair.attemptCount, peers.size())), new RepairRequest(key));
     }
-    host.scheduler().schedule(ATTEMPT_NANOS, () -> loadAndAttempt(key, repair));
+    runtime.scheduler().schedule(ATTEMPT_NANOS, () -> loadAndAttempt(key, repair));
     if (repair.attemptCount++ > 0) {
       notifyWaiters(repair);
     }
@@ -171,7 +171,7 @@ public final class RecordRepairer {
   private void finishRepair(Key key, Repair repair) {
     repairs.remove(key);
     holdRecord(repair, null);
-    host.metrics().repairedRecords++;
+    runtime.metrics().repairedRecords++;
     notifyWaiters(repair);
   }
 
@@ -186,9 +186,11 @@ public final class RecordRepairer {
     List<Integer> peers = new ArrayList<>();
     for (int offset = 0; offset < Limits.MAX_SITE_COUNT; offset++) {
       peers.addAll(
-          host.transport().getReplicaNodes((host.getSite() + offset) % Limits.MAX_SITE_COUNT));
+          runtime
+              .transport()
+              .getReplicaNodes((runtime.getSite() + offset) % Limits.MAX_SITE_COUNT));
     }
-    peers.removeIf(node -> node == host.settings().node());
+    peers.removeIf(node -> node == runtime.settings().node());
     return peers;
   }
 

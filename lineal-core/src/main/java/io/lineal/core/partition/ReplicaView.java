@@ -6,7 +6,7 @@ import io.lineal.protocol.Key;
 
 /** A replica as the parts of a leader see it. They change it only through the log. */
 public interface ReplicaView {
-  Host host();
+  ReplicaRuntime runtime();
 
   RecordReader store();
 

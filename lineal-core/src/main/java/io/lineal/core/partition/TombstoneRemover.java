@@ -31,7 +31,7 @@ public final class TombstoneRemover {
       return;
     }
     if (position == null) {
-      position = ScanPosition.atSlot(partition.host().getSlots().firstSlot());
+      position = ScanPosition.atSlot(partition.runtime().getSlots().firstSlot());
       walkRound = purge.completed().number();
     }
     ScanPage page = partition.store().scanHeaders(position, TICK_KEY_COUNT);

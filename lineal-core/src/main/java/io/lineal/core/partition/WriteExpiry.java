@@ -10,14 +10,14 @@ public final class WriteExpiry {
   private static final long RETENTION_NANOS =
       TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private long expiredPosition;
   private long markedPosition;
   private long markedNanos;
 
-  WriteExpiry(Host host) {
-    this.host = host;
-    this.markedNanos = host.getNanos();
+  WriteExpiry(ReplicaRuntime runtime) {
+    this.runtime = runtime;
+    this.markedNanos = runtime.getNanos();
   }
 
   public long getExpiredPosition() {
@@ -30,10 +30,10 @@ public final class WriteExpiry {
 
   /** Notes that the entry at {@code position} is committed. */
   void handleCommit(long position) {
-    if (host.hasReached(markedNanos + RETENTION_NANOS)) {
+    if (runtime.hasReached(markedNanos + RETENTION_NANOS)) {
       raiseTo(markedPosition);
       markedPosition = position;
-      markedNanos = host.getNanos();
+      markedNanos = runtime.getNanos();
     }
   }
 }

@@ -30,10 +30,10 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
   private static final long RESOLUTION_MILLIS = Duration.ofMinutes(1).toMillis();
 
   static FeedRetention compute(ReplicaView replica) {
-    ReplicaSettings settings = replica.host().settings();
+    ReplicaSettings settings = replica.runtime().settings();
     Progress progress = replica.state().getProgress();
     long expiryMillis =
-        replica.host().scheduler().getWallMillis() - settings.feedRetention().toMillis();
+        replica.runtime().scheduler().getWallMillis() - settings.feedRetention().toMillis();
     return new FeedRetention(
         Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS,
         computeOffset(progress.position(), progress.loggedBytes())

@@ -10,7 +10,7 @@ import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.StreamBatch;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,7 +24,7 @@ final class Importer {
   private static final long MIN_UNCHECKPOINTED_LIMIT_BYTES = 16 << 20;
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final MembershipView membership;
@@ -47,7 +47,7 @@ final class Importer {
       RemoteSites sites,
       LogTrimmer trimmer) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.membership = membership;
@@ -70,7 +70,7 @@ final class Importer {
   /** A former site keeps its stream, which another site then relays. */
   void addMissingStreams() {
     while (streams.size() < origins.size()) {
-      streams.add(new InboundStream(host, commitLog, membership, origins.get(streams.size())));
+      streams.add(new InboundStream(runtime, commitLog, membership, origins.get(streams.size())));
     }
   }
 
@@ -122,7 +122,7 @@ final class Importer {
     }
     if (!catchUpTurnScheduled && hasBacklog() && hasCatchUpCapacity()) {
       catchUpTurnScheduled = true;
-      host.scheduler().executeInBackground(this::runCatchUpTurn);
+      runtime.scheduler().executeInBackground(this::runCatchUpTurn);
     }
   }
 
@@ -161,7 +161,7 @@ final class Importer {
    * they could end an origin's stream without asking what this site holds (A1).
    */
   private boolean isJoining() {
-    return membership.getPending().getMember(host.getSite()).phase() == Member.Phase.JOINING;
+    return membership.getPending().getMember(runtime.getSite()).phase() == Member.Phase.JOINING;
   }
 
   /**
@@ -207,7 +207,7 @@ final class Importer {
     long uncheckpointedBytes =
         replica.state().getProgress().loggedBytes() - replica.getCheckpoint().loggedBytes();
     return uncheckpointedBytes
-        > Math.max(host.settings().getExtendedRetentionBytes(), MIN_UNCHECKPOINTED_LIMIT_BYTES);
+        > Math.max(runtime.settings().getExtendedRetentionBytes(), MIN_UNCHECKPOINTED_LIMIT_BYTES);
   }
 
   void tick() {
@@ -256,7 +256,7 @@ final class Importer {
    * entries that hold the pages of any other copy (F8).
    */
   private Optional<RemoteSite> findCopySource() {
-    if (membership.getPending().getMember(host.getSite()).isRecovering() || isJoining()) {
+    if (membership.getPending().getMember(runtime.getSite()).isRecovering() || isJoining()) {
       return Optional.empty();
     }
     SequenceVector base = replica.state().getProgress().cursor();

@@ -6,7 +6,7 @@ import io.lineal.core.format.Member;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.MembershipView;
 import io.lineal.core.message.Message.StreamBatch;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ final class InboundStream {
 
   private static final int STALL_TIMEOUT_FACTOR = 4;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final MembershipView membership;
   private final RemoteSite origin;
@@ -33,15 +33,16 @@ final class InboundStream {
   private long lastAvailableSequence;
   private boolean behind;
 
-  InboundStream(Host host, CommitLog commitLog, MembershipView membership, RemoteSite origin) {
-    this.host = host;
+  InboundStream(
+      ReplicaRuntime runtime, CommitLog commitLog, MembershipView membership, RemoteSite origin) {
+    this.runtime = runtime;
     this.commitLog = commitLog;
     this.membership = membership;
     this.origin = origin;
-    this.liveQuota = new LiveTrafficQuota(host);
+    this.liveQuota = new LiveTrafficQuota(runtime);
     this.source = origin;
     this.receivedSequence = getAppendedSequence();
-    this.activityNanos = host.getNanos();
+    this.activityNanos = runtime.getNanos();
   }
 
   RemoteSite getOrigin() {
@@ -104,7 +105,7 @@ final class InboundStream {
     subscriptionId++;
     batches.clear();
     receivedSequence = getAppendedSequence();
-    activityNanos = host.getNanos();
+    activityNanos = runtime.getNanos();
     unavailable = false;
   }
 
@@ -115,8 +116,8 @@ final class InboundStream {
     if (unavailable && getAppendedSequence() > lastAvailableSequence) {
       restart(source); // Delayed batches of an earlier source have passed the trimmed mutation.
     } else if (unavailable || !batches.isEmpty() || !source.isReachable() || !mayHaveMore()) {
-      activityNanos = host.getNanos();
-    } else if (host.hasReached(activityNanos + stallTimeoutNanos)) {
+      activityNanos = runtime.getNanos();
+    } else if (runtime.hasReached(activityNanos + stallTimeoutNanos)) {
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
       restart(source);
     }
@@ -137,8 +138,8 @@ final class InboundStream {
   }
 
   void handleBatch(StreamBatch batch) {
-    long waitNanos = host.getNanos() - activityNanos;
-    activityNanos = host.getNanos();
+    long waitNanos = runtime.getNanos() - activityNanos;
+    activityNanos = runtime.getNanos();
     if (batch.subscriptionId() != subscriptionId) {
       return;
     }

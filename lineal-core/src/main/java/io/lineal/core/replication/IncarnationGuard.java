@@ -5,8 +5,8 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.RecentWrites;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 
@@ -28,7 +28,7 @@ public final class IncarnationGuard {
       Duration.ofMillis(RecentWrites.RETENTION_MILLIS).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final RunClock clock;
   private int reportedIncarnation;
   private int removedIncarnation = -1;
@@ -40,9 +40,9 @@ public final class IncarnationGuard {
 
   public IncarnationGuard(ReplicaView replica, RunClock clock) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.clock = clock;
-    this.pauseDeadlineNanos = host.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
+    this.pauseDeadlineNanos = runtime.getDeadlineClockNanos() + MIN_REBUILD_NANOS;
     startWait();
   }
 
@@ -50,7 +50,7 @@ public final class IncarnationGuard {
   public boolean mayAnswer() {
     // Test the deadline here too, because after a pause a request can run before tick.
     return !awaitingAnswer
-        && host.scheduler().getInputNanos() - pauseDeadlineNanos < 0
+        && runtime.scheduler().getInputNanos() - pauseDeadlineNanos < 0
         && !isReplaced();
   }
 
@@ -72,7 +72,7 @@ public final class IncarnationGuard {
 
   public void tick() {
     // Read the clock once, or a pause between two readings would go unnoticed.
-    long nowNanos = host.getDeadlineClockNanos();
+    long nowNanos = runtime.getDeadlineClockNanos();
     if (nowNanos - pauseDeadlineNanos >= 0) {
       pauseCount++;
       startWait();
@@ -84,7 +84,7 @@ public final class IncarnationGuard {
     if (clock.getNanosSince(nextQueryNanos) >= 0 && !isReplaced()) {
       nextQueryNanos = clock.getNanos() + QUERY_INTERVAL_NANOS;
       for (int site : getPossibleSites().toList()) {
-        host.broadcast(site, new Message.MembershipRequest(pauseCount));
+        runtime.broadcast(site, new Message.MembershipRequest(pauseCount));
       }
     }
   }
@@ -105,7 +105,7 @@ public final class IncarnationGuard {
     if (!replica.state().getMembership().isSameCluster(remote)) {
       return;
     }
-    Member view = remote.getMember(host.getSite());
+    Member view = remote.getMember(runtime.getSite());
     reportedIncarnation = Math.max(reportedIncarnation, view.incarnation());
     if (view.phase() == Member.Phase.REMOVED) {
       removedIncarnation = Math.max(removedIncarnation, view.incarnation());
@@ -131,10 +131,10 @@ public final class IncarnationGuard {
   }
 
   private int getOwnIncarnation() {
-    return replica.state().getMembership().getMember(host.getSite()).incarnation();
+    return replica.state().getMembership().getMember(runtime.getSite()).incarnation();
   }
 
   private SiteSet getPossibleSites() {
-    return host.getPossibleSites(replica.state().getMembership());
+    return runtime.getPossibleSites(replica.state().getMembership());
   }
 }

@@ -2,8 +2,8 @@ package io.lineal.core.replication;
 
 import io.lineal.core.ReplicaStatus.SiteLag;
 import io.lineal.core.catchup.CopyReceiver;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 final class LagMeter {
   private static final long RATE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final RemoteSite origin;
   private final List<RemoteSite> sites;
@@ -25,15 +25,15 @@ final class LagMeter {
   private long remainingMillis;
 
   LagMeter(ReplicaView replica, RemoteSite origin, List<RemoteSite> sites) {
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.state = replica.state();
     this.origin = origin;
     this.sites = sites;
     long commitMillis = state.getLastCommitTimeMillis(origin.getSite());
     // A new leader continues the lag of its predecessor, unless it has applied nothing yet.
-    this.sampledMillis = commitMillis > 0 ? commitMillis : host.scheduler().getWallMillis();
+    this.sampledMillis = commitMillis > 0 ? commitMillis : runtime.scheduler().getWallMillis();
     this.coveredSampleMillis = sampledMillis;
-    this.rateStartNanos = host.getNanos();
+    this.rateStartNanos = runtime.getNanos();
   }
 
   void tick() {
@@ -42,10 +42,10 @@ final class LagMeter {
       coveredSampleMillis = sampledMillis;
       sampledSequence = origin.getStatus().cursor().get(origin.getSite());
       sampledMillis =
-          host.scheduler().getWallMillis()
+          runtime.scheduler().getWallMillis()
               - TimeUnit.NANOSECONDS.toMillis(origin.getSilenceNanos());
     }
-    long elapsedNanos = host.getNanos() - rateStartNanos;
+    long elapsedNanos = runtime.getNanos() - rateStartNanos;
     if (elapsedNanos >= RATE_INTERVAL_NANOS) {
       long lag = getLagMessages();
       long gain = rateStartLag - lag;
@@ -63,7 +63,7 @@ final class LagMeter {
     long lagMillis =
         lagMessages == 0 && origin.isReachable()
             ? 0
-            : Math.max(host.scheduler().getWallMillis() - currentMillis, 0);
+            : Math.max(runtime.scheduler().getWallMillis() - currentMillis, 0);
     return new SiteLag(
         origin.getSite(),
         origin.getEpoch() > 0 && origin.isReachable(),

@@ -1,6 +1,6 @@
 package io.lineal.core.replication;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /**
@@ -11,13 +11,13 @@ final class LiveTrafficQuota {
   // What the stream has not taken by the end of an interval joins the backlog.
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private long originSequence;
   private long backlogCount;
   private long intervalEndNanos;
 
-  LiveTrafficQuota(Host host) {
-    this.host = host;
+  LiveTrafficQuota(ReplicaRuntime runtime) {
+    this.runtime = runtime;
     reset(0, 0);
   }
 
@@ -25,11 +25,11 @@ final class LiveTrafficQuota {
   void reset(long streamSequence, long latestOriginSequence) {
     originSequence = latestOriginSequence;
     backlogCount = latestOriginSequence - streamSequence;
-    intervalEndNanos = host.getNanos() + INTERVAL_NANOS;
+    intervalEndNanos = runtime.getNanos() + INTERVAL_NANOS;
   }
 
   void update(long streamSequence, long latestOriginSequence) {
-    if (host.hasReached(intervalEndNanos)) {
+    if (runtime.hasReached(intervalEndNanos)) {
       reset(streamSequence, originSequence);
     }
     originSequence = latestOriginSequence;

@@ -7,7 +7,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.log.LogSearch;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
@@ -29,7 +29,7 @@ final class LogTrimmer {
   private static final long URGENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog.Writer log;
   private final Runnable onReadFailure;
   private final Standbys standbys;
@@ -63,15 +63,15 @@ final class LogTrimmer {
       Standbys standbys,
       List<RemoteSite> sites) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.log = log;
     this.onReadFailure = onReadFailure;
     this.standbys = standbys;
     this.sites = sites;
     // An underestimate of the log until the first search, so that a new leader refuses no write.
     this.trimmedBytes = replica.getCheckpoint().loggedBytes();
-    this.searchNanos = host.getNanos();
-    this.previousSequence = replica.state().getProgress().cursor().get(host.getSite());
+    this.searchNanos = runtime.getNanos();
+    this.previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
   }
 
   long getLogBytes() {
@@ -80,14 +80,14 @@ final class LogTrimmer {
 
   /** Returns true if little of the log is left before writes are refused. */
   boolean isNearlyFull() {
-    ReplicaSettings settings = host.settings();
+    ReplicaSettings settings = runtime.settings();
     return getLogBytes() > (settings.getExtendedRetentionBytes() + settings.maxLogBytes()) / 2;
   }
 
   /** Returns true if the log is near its limit because no other site has checkpointed enough. */
   boolean needsRemoteCheckpoint() {
-    long ownSequence = replica.getCheckpoint().cursor().get(host.getSite());
-    return getLogBytes() > host.settings().getExtendedRetentionBytes()
+    long ownSequence = replica.getCheckpoint().cursor().get(runtime.getSite());
+    return getLogBytes() > runtime.settings().getExtendedRetentionBytes()
         && searchedBounds.requiredSequence() < ownSequence;
   }
 
@@ -97,12 +97,12 @@ final class LogTrimmer {
 
   void tick() {
     long intervalNanos = isNearlyFull() ? URGENT_INTERVAL_NANOS : INTERVAL_NANOS;
-    if (searching || !host.hasReached(searchNanos + intervalNanos)) {
+    if (searching || !runtime.hasReached(searchNanos + intervalNanos)) {
       return;
     }
-    searchNanos = host.getNanos();
+    searchNanos = runtime.getNanos();
     Bounds bounds = computeBounds();
-    previousSequence = replica.state().getProgress().cursor().get(host.getSite());
+    previousSequence = replica.state().getProgress().cursor().get(runtime.getSite());
     if (!bounds.equals(searchedBounds)) {
       searching = true;
       findFirstKeptEntry(bounds);
@@ -123,7 +123,8 @@ final class LogTrimmer {
     OptionalLong durableSequence =
         listCheckpointingSites(membership).stream().mapToLong(this::getCheckpointedSequence).max();
     // F8: during a rebuild, the log has none of this site's mutations that the others could import.
-    boolean isRebuilding = membership.getMember(host.getSite()).phase() == Member.Phase.REBUILDING;
+    boolean isRebuilding =
+        membership.getMember(runtime.getSite()).phase() == Member.Phase.REBUILDING;
     long requiredSequence = isRebuilding ? Long.MAX_VALUE : durableSequence.orElse(Long.MAX_VALUE);
     // Use the extended retention for a silent standby, so that it can replay instead of copying
     // (S7). Its checkpoint can already be a whole retention old when it stops.
@@ -133,8 +134,8 @@ final class LogTrimmer {
     boolean anyCatchingUp = awaitsStandby || sites.stream().anyMatch(this::isCatchingUp);
     long retentionBytes =
         anyCatchingUp
-            ? host.settings().getExtendedRetentionBytes()
-            : host.settings().retentionBytes();
+            ? runtime.settings().getExtendedRetentionBytes()
+            : runtime.settings().retentionBytes();
     long expiredBytes =
         getLogBytes() > retentionBytes
             ? replica.state().getProgress().loggedBytes() - retentionBytes
@@ -162,7 +163,7 @@ final class LogTrimmer {
   }
 
   private long getCheckpointedSequence(RemoteSite site) {
-    return site.getStatus().checkpointed().get(host.getSite());
+    return site.getStatus().checkpointed().get(runtime.getSite());
   }
 
   /**
@@ -171,7 +172,7 @@ final class LogTrimmer {
    */
   private boolean isCatchingUp(RemoteSite site) {
     return site.isReachable()
-        && (site.getStatus().catchingUp() || !site.hasApplied(host.getSite(), previousSequence));
+        && (site.getStatus().catchingUp() || !site.hasApplied(runtime.getSite(), previousSequence));
   }
 
   private void findFirstKeptEntry(Bounds bounds) {
@@ -186,7 +187,7 @@ final class LogTrimmer {
   }
 
   private boolean isKept(Bounds bounds, long position, LogEntry entry) {
-    long sequence = entry.required().get(host.getSite());
+    long sequence = entry.required().get(runtime.getSite());
     boolean needed = position > bounds.retainedPosition() || sequence > bounds.retainedSequence();
     return sequence > bounds.requiredSequence()
         || (needed && entry.loggedBytes() >= bounds.expiredBytes())
@@ -214,7 +215,7 @@ final class LogTrimmer {
   }
 
   private void handleFailure(Exception cause) {
-    LOGGER.debug("Partition {} could not search its log", host.settings().partition(), cause);
+    LOGGER.debug("Partition {} could not search its log", runtime.settings().partition(), cause);
     searching = false;
     onReadFailure.run();
   }

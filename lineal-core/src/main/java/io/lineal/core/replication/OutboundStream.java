@@ -8,8 +8,8 @@ import io.lineal.core.log.LogReplay;
 import io.lineal.core.log.SendPacer;
 import io.lineal.core.log.SendWindow;
 import io.lineal.core.message.Message.StreamBatch;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionState;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.core.spi.Transport;
@@ -30,7 +30,7 @@ final class OutboundStream {
       Transport.CATCH_UP_MESSAGE_BYTES / 2; // Its buffer doubles.
   private static final long MAX_ACKNOWLEDGEMENT_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final LogReplay replay;
   private final Runnable onReadFailure;
@@ -64,7 +64,7 @@ final class OutboundStream {
       Runnable onReadFailure,
       RemoteSite subscriber,
       int origin) {
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.state = replica.state();
     this.replay = new LogReplay(replica, log, Transport.CATCH_UP_MESSAGE_BYTES);
     this.onReadFailure = onReadFailure;
@@ -72,16 +72,17 @@ final class OutboundStream {
     this.origin = origin;
     this.window =
         new SendWindow(
-            host.settings()
+            runtime
+                .settings()
                 .memoryLimits()
-                .getStreamBytes(host.getOtherSites(state.getMembership()).size() + 1));
-    this.pacer = new SendPacer(host.scheduler(), this::sendMutations);
-    this.liveQuota = new LiveTrafficQuota(host);
+                .getStreamBytes(runtime.getOtherSites(state.getMembership()).size() + 1));
+    this.pacer = new SendPacer(runtime.scheduler(), this::sendMutations);
+    this.liveQuota = new LiveTrafficQuota(runtime);
     this.subscriberEpoch = subscriber.getEpoch();
     this.subscriptionId = subscriber.getStatus().subscriptionIds().get(origin);
     this.acknowledgedSequence = subscriber.getStatus().appended().get(origin);
     this.nextSequence = acknowledgedSequence + 1;
-    this.progressNanos = host.getNanos();
+    this.progressNanos = runtime.getNanos();
     liveQuota.reset(acknowledgedSequence, getLastSequence());
   }
 
@@ -93,7 +94,7 @@ final class OutboundStream {
 
   /** Returns true if a new mutation would not reach the subscriber's log promptly. */
   boolean isLagging() {
-    return backlogged || host.hasReached(progressNanos + MAX_ACKNOWLEDGEMENT_DELAY_NANOS);
+    return backlogged || runtime.hasReached(progressNanos + MAX_ACKNOWLEDGEMENT_DELAY_NANOS);
   }
 
   void close() {
@@ -103,7 +104,7 @@ final class OutboundStream {
   void acknowledge(long receivedSequence, long sequence) {
     inFlight.acknowledge(receivedSequence);
     if (sequence > acknowledgedSequence || sequence + 1 >= nextSequence) {
-      progressNanos = host.getNanos();
+      progressNanos = runtime.getNanos();
     }
     acknowledgedSequence = sequence;
     window.acknowledge(sequence);
@@ -121,7 +122,7 @@ final class OutboundStream {
           state.getHistory().writeMutations(origin, nextSequence, BATCH_BYTES, mutations);
       if (endSequence > nextSequence) {
         pacer.add(sendRun(endSequence, mutations));
-      } else if (origin == host.getSite()) {
+      } else if (origin == runtime.getSite()) {
         startLogRead();
       } else {
         reportUnavailable();
@@ -144,7 +145,7 @@ final class OutboundStream {
     // For this site, use required: the log has its mutations even if the replica has lost the
     // records, and its cursor is lower (F8).
     Progress progress = state.getProgress();
-    return (origin == host.getSite() ? progress.required() : progress.cursor()).get(origin);
+    return (origin == runtime.getSite() ? progress.required() : progress.cursor()).get(origin);
   }
 
   /** Sends the run or its first part, and returns the size of that. */
@@ -195,7 +196,7 @@ final class OutboundStream {
     if (nextSequence <= liveQuota.getLastLiveSequence()) {
       readLog();
     } else {
-      host.scheduler().executeInBackground(this::readLog);
+      runtime.scheduler().executeInBackground(this::readLog);
     }
   }
 

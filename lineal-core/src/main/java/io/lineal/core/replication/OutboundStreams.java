@@ -28,7 +28,7 @@ final class OutboundStreams {
    * {@code catchingUp} until it serves, which keeps records from moving to it (A3).
    */
   boolean isLagging() {
-    OutboundStream stream = streamsByOrigin.get(replica.host().getSite());
+    OutboundStream stream = streamsByOrigin.get(replica.runtime().getSite());
     return stream == null || stream.isLagging() || subscriber.getStatus().catchingUp();
   }
 

@@ -9,7 +9,7 @@ import io.lineal.core.message.Message;
 import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /** What a leader knows of another site's leader, from the last status that it sent. */
@@ -21,7 +21,7 @@ public final class RemoteSite implements SourceSite {
   private static final double MIN_CLOCK_RATE = 0.98;
   private static final int UNKNOWN_NODE = -1;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CongestionWindow window;
   private final RoundTripMeter roundTripMeter;
   private final BulkFlow streamFlow;
@@ -33,13 +33,13 @@ public final class RemoteSite implements SourceSite {
   private long broadcastNanos;
 
   /** Only an {@code active} site counts as reachable before its first status. */
-  RemoteSite(Host host, int site, boolean active) {
+  RemoteSite(ReplicaRuntime runtime, int site, boolean active) {
     SequenceVector zero = new SequenceVector();
-    this.host = host;
-    this.window = new CongestionWindow(host::getNanos, host.settings().partitionCount());
-    this.roundTripMeter = new RoundTripMeter(host, window);
-    this.streamFlow = new BulkFlow(host::getNanos, window);
-    this.copyFlow = new BulkFlow(host::getNanos, window);
+    this.runtime = runtime;
+    this.window = new CongestionWindow(runtime::getNanos, runtime.settings().partitionCount());
+    this.roundTripMeter = new RoundTripMeter(runtime, window);
+    this.streamFlow = new BulkFlow(runtime::getNanos, window);
+    this.copyFlow = new BulkFlow(runtime::getNanos, window);
     this.status =
         new SiteStatus(
             site,
@@ -58,10 +58,10 @@ public final class RemoteSite implements SourceSite {
             false,
             false,
             Membership.createInitial(
-                host.settings().partition(), host.settings().configuredSites()),
+                runtime.settings().partition(), runtime.settings().configuredSites()),
             new RecoveryStatus(SiteSet.EMPTY, false, zero, zero, zero),
             new RoundTripProbe(0, 0, 0));
-    this.statusNanos = host.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
+    this.statusNanos = runtime.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;
   }
@@ -79,7 +79,7 @@ public final class RemoteSite implements SourceSite {
   /** F6: returns false once messages have failed for a while in either direction. */
   @Override
   public boolean isReachable() {
-    return !host.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
+    return !runtime.hasReached(contactNanos + REACHABILITY_TIMEOUT_NANOS);
   }
 
   public boolean hasApplied(int origin, long sequence) {
@@ -124,18 +124,18 @@ public final class RemoteSite implements SourceSite {
    */
   public long toRemoteNanos(long deadlineNanos) {
     long ageNanos = getSilenceNanos();
-    long remainingNanos = deadlineNanos - host.getDeadlineClockNanos();
+    long remainingNanos = deadlineNanos - runtime.getDeadlineClockNanos();
     return status.clockNanos() + (long) ((ageNanos + remainingNanos) * MIN_CLOCK_RATE);
   }
 
   /** Sends {@code message} to the site's leader, which must be known. */
   public void send(Message message) {
-    host.send(leaderNode, message);
+    runtime.send(leaderNode, message);
   }
 
-  /** Like {@link Host#hasCallCapacity}, for the site's leader, which must be known. */
+  /** Like {@link ReplicaRuntime#hasCallCapacity}, for the site's leader, which must be known. */
   public boolean hasCallCapacity(int byteCount) {
-    return host.hasCallCapacity(leaderNode, byteCount);
+    return runtime.hasCallCapacity(leaderNode, byteCount);
   }
 
   /** Returns the flow of the batches that are sent to the site. */
@@ -176,7 +176,7 @@ public final class RemoteSite implements SourceSite {
   }
 
   public long getSilenceNanos() {
-    return host.getNanos() - statusNanos;
+    return runtime.getNanos() - statusNanos;
   }
 
   public boolean isReceiving() {
@@ -191,7 +191,7 @@ public final class RemoteSite implements SourceSite {
     }
     status = latest;
     leaderNode = node;
-    statusNanos = host.getNanos();
+    statusNanos = runtime.getNanos();
     if (latest.receiving()) {
       contactNanos = statusNanos;
     }
@@ -212,9 +212,9 @@ public final class RemoteSite implements SourceSite {
   void sendStatus(SiteStatus ownStatus) {
     if (leaderNode == UNKNOWN_NODE
         || getSilenceNanos() > LEADER_SEARCH_DELAY_NANOS
-        || host.hasReached(broadcastNanos + BROADCAST_INTERVAL_NANOS)) {
-      broadcastNanos = host.getNanos();
-      host.broadcast(getSite(), ownStatus);
+        || runtime.hasReached(broadcastNanos + BROADCAST_INTERVAL_NANOS)) {
+      broadcastNanos = runtime.getNanos();
+      runtime.broadcast(getSite(), ownStatus);
     } else {
       send(ownStatus);
     }

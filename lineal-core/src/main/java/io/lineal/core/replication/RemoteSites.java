@@ -2,7 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,17 +10,17 @@ import java.util.stream.IntStream;
 
 /** A leader's {@link RemoteSite} for every site ID, and the lists that follow its membership. */
 final class RemoteSites {
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final List<RemoteSite> sitesById;
   private final List<RemoteSite> activeSites = new ArrayList<>();
   private final List<RemoteSite> origins = new ArrayList<>();
 
-  RemoteSites(Host host, Membership membership) {
-    SiteSet active = host.getOtherSites(membership);
-    this.host = host;
+  RemoteSites(ReplicaRuntime runtime, Membership membership) {
+    SiteSet active = runtime.getOtherSites(membership);
+    this.runtime = runtime;
     this.sitesById =
         IntStream.range(0, Limits.MAX_SITE_COUNT)
-            .mapToObj(site -> new RemoteSite(host, site, active.contains(site)))
+            .mapToObj(site -> new RemoteSite(runtime, site, active.contains(site)))
             .toList();
     update(membership);
   }
@@ -41,13 +41,13 @@ final class RemoteSites {
   }
 
   void update(Membership membership) {
-    SiteSet active = host.getOtherSites(membership);
+    SiteSet active = runtime.getOtherSites(membership);
     List<RemoteSite> current = active.stream().mapToObj(sitesById::get).toList();
     if (!activeSites.equals(current)) {
       activeSites.clear();
       activeSites.addAll(current);
     }
-    active.union(membership.getInactiveSites()).without(host.getSite()).stream()
+    active.union(membership.getInactiveSites()).without(runtime.getSite()).stream()
         .mapToObj(sitesById::get)
         .filter(site -> !origins.contains(site))
         .forEach(origins::add);

@@ -15,7 +15,7 @@ import io.lineal.core.log.Standbys;
 import io.lineal.core.message.Message.RecoveryStatus;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.message.Message.StreamBatch;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
@@ -32,7 +32,7 @@ public final class Replication {
   private static final long MIN_FENCE_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final long logEpoch;
   private final CommitLog commitLog;
   private final Standbys standbys;
@@ -56,12 +56,12 @@ public final class Replication {
       Standbys standbys,
       CopyReceiver copyReceiver) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.logEpoch = log.getEpoch();
     this.commitLog = commitLog;
     this.standbys = standbys;
     this.copyReceiver = copyReceiver;
-    this.remoteSites = new RemoteSites(host, membership.getPending());
+    this.remoteSites = new RemoteSites(runtime, membership.getPending());
     this.sites = remoteSites.getActiveSites();
     Runnable onReadFailure = () -> probeLog(commitLog, lease);
     this.streamsBySite =
@@ -102,7 +102,7 @@ public final class Replication {
 
   /** Returns the number by which other sites know this leader. */
   public long getEpoch() {
-    return membership.getCommitted().getMember(host.getSite()).qualifyEpoch(logEpoch);
+    return membership.getCommitted().getMember(runtime.getSite()).qualifyEpoch(logEpoch);
   }
 
   /** Follows a change of the pending membership. */
@@ -282,9 +282,9 @@ public final class Replication {
   private void sendStatus(RemoteSite site) {
     site.sendStatus(
         new SiteStatus(
-            host.getSite(),
+            runtime.getSite(),
             getEpoch(),
-            host.getDeadlineClockNanos(),
+            runtime.getDeadlineClockNanos(),
             watermarkClock.getConfirmedMillis(),
             site.isReceiving(),
             replica.state().getProgress().cursor(),
@@ -317,12 +317,12 @@ public final class Replication {
    * for trimming, and an expedited checkpoint is expensive.
    */
   private boolean isFirstCurrentSite(RemoteSite candidate) {
-    long sequence = replica.getCheckpoint().cursor().get(host.getSite());
+    long sequence = replica.getCheckpoint().cursor().get(runtime.getSite());
     return sites.stream()
         .filter(RemoteSite::isReachable)
         .max(
             Comparator.comparingLong(
-                site -> Math.min(site.getStatus().cursor().get(host.getSite()), sequence)))
+                site -> Math.min(site.getStatus().cursor().get(runtime.getSite()), sequence)))
         .filter(candidate::equals)
         .isPresent();
   }

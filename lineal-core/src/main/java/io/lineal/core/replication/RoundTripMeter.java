@@ -1,7 +1,7 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.message.Message.RoundTripProbe;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /** O4: times the statuses that two leaders exchange, which travel the path of their requests. */
@@ -12,19 +12,19 @@ final class RoundTripMeter {
    */
   private static final long MAX_HOLD_NANOS = Duration.ofMillis(200).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CongestionWindow window;
   private long remoteEpoch;
   private long remoteSentNanos;
   private long receivedNanos;
 
-  RoundTripMeter(Host host, CongestionWindow window) {
-    this.host = host;
+  RoundTripMeter(ReplicaRuntime runtime, CongestionWindow window) {
+    this.runtime = runtime;
     this.window = window;
   }
 
   RoundTripProbe createProbe() {
-    long nowNanos = host.getNanos();
+    long nowNanos = runtime.getNanos();
     long holdNanos = nowNanos - receivedNanos;
     return new RoundTripProbe(
         nowNanos, holdNanos < MAX_HOLD_NANOS ? remoteEpoch : 0, remoteSentNanos + holdNanos);
@@ -33,7 +33,7 @@ final class RoundTripMeter {
   void handleProbe(RoundTripProbe probe, long senderEpoch, long ownEpoch) {
     remoteEpoch = senderEpoch;
     remoteSentNanos = probe.sentNanos();
-    receivedNanos = host.getNanos();
+    receivedNanos = runtime.getNanos();
     if (probe.echoEpoch() == ownEpoch) {
       window.addSample(receivedNanos - probe.echoNanos());
     }

@@ -1,7 +1,7 @@
 package io.lineal.core.replication;
 
 import io.lineal.core.message.Message.SiteStatus;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +14,17 @@ import java.util.TreeMap;
 public final class StatusInbox {
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Map<Integer, Item> itemsBySite = new TreeMap<>();
 
   record Item(int node, SiteStatus status, long receivedNanos) {}
 
-  public StatusInbox(Host host) {
-    this.host = host;
+  public StatusInbox(ReplicaRuntime runtime) {
+    this.runtime = runtime;
   }
 
   public void add(int node, SiteStatus status) {
-    itemsBySite.put(status.site(), new Item(node, status, host.getNanos()));
+    itemsBySite.put(status.site(), new Item(node, status, runtime.getNanos()));
   }
 
   /** Returns true if statuses arrive, and all of them say that this site has fallen silent. */
@@ -35,7 +35,7 @@ public final class StatusInbox {
 
   List<Item> getRecentItems() {
     return itemsBySite.values().stream()
-        .filter(item -> !host.hasReached(item.receivedNanos() + MAX_AGE_NANOS))
+        .filter(item -> !runtime.hasReached(item.receivedNanos() + MAX_AGE_NANOS))
         .toList();
   }
 }

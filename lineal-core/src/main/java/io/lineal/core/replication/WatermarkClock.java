@@ -2,7 +2,7 @@ package io.lineal.core.replication;
 
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,7 @@ public final class WatermarkClock {
   private static final long REQUEST_DURATION_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Lease lease;
   private final List<RemoteSite> sites;
@@ -27,26 +27,26 @@ public final class WatermarkClock {
 
   WatermarkClock(ReplicaView replica, CommitLog commitLog, Lease lease, List<RemoteSite> sites) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.lease = lease;
     this.sites = sites;
-    this.requestExpiryNanos = host.getNanos();
-    this.nextBarrierNanos = host.getNanos();
+    this.requestExpiryNanos = runtime.getNanos();
+    this.nextBarrierNanos = runtime.getNanos();
   }
 
   /** Makes the clocks of all sites advance for a while. */
   public void requestReadings() {
-    requestExpiryNanos = host.getNanos() + REQUEST_DURATION_NANOS;
+    requestExpiryNanos = runtime.getNanos() + REQUEST_DURATION_NANOS;
   }
 
   /** Returns the last confirmed reading, or 0 if this epoch has none or the clock was set back. */
   public long getConfirmedMillis() {
-    return confirmedMillis <= host.scheduler().getWallMillis() ? confirmedMillis : 0;
+    return confirmedMillis <= runtime.scheduler().getWallMillis() ? confirmedMillis : 0;
   }
 
   boolean isRequestedLocally() {
-    return !host.hasReached(requestExpiryNanos);
+    return !runtime.hasReached(requestExpiryNanos);
   }
 
   /**
@@ -55,11 +55,11 @@ public final class WatermarkClock {
    */
   void tick() {
     if (isRequested()
-        && host.hasReached(nextBarrierNanos)
+        && runtime.hasReached(nextBarrierNanos)
         && lease.isActive()
-        && replica.state().getMembership().getMember(host.getSite()).isAdmitted()) {
-      nextBarrierNanos = host.getNanos() + BARRIER_INTERVAL_NANOS;
-      long wallMillis = host.scheduler().getWallMillis();
+        && replica.state().getMembership().getMember(runtime.getSite()).isAdmitted()) {
+      nextBarrierNanos = runtime.getNanos() + BARRIER_INTERVAL_NANOS;
+      long wallMillis = runtime.scheduler().getWallMillis();
       commitLog.addBarrier(() -> confirmedMillis = wallMillis);
     }
   }

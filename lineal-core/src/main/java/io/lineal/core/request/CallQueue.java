@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Status;
 import java.time.Duration;
@@ -15,7 +15,7 @@ final class CallQueue {
   /** Is below the reply timeout of {@link Forwarder}, so a waiting write is not forwarded again. */
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(400).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PendingCalls calls;
   private final BooleanSupplier hasCapacity;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -23,8 +23,8 @@ final class CallQueue {
 
   private record Waiter(Call call, long startNanos) {}
 
-  CallQueue(Host host, PendingCalls calls, BooleanSupplier hasCapacity) {
-    this.host = host;
+  CallQueue(ReplicaRuntime runtime, PendingCalls calls, BooleanSupplier hasCapacity) {
+    this.runtime = runtime;
     this.calls = calls;
     this.hasCapacity = hasCapacity;
   }
@@ -35,7 +35,7 @@ final class CallQueue {
       return true;
     }
     calls.suspend(call, WaitCause.QUEUEING);
-    waiters.add(new Waiter(call, host.getNanos()));
+    waiters.add(new Waiter(call, runtime.getNanos()));
     return false;
   }
 
@@ -63,6 +63,6 @@ final class CallQueue {
   }
 
   private boolean hasWaited(long nanos) {
-    return !waiters.isEmpty() && host.hasReached(waiters.getFirst().startNanos() + nanos);
+    return !waiters.isEmpty() && runtime.hasReached(waiters.getFirst().startNanos() + nanos);
   }
 }

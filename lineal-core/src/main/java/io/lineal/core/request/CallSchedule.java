@@ -2,7 +2,7 @@ package io.lineal.core.request;
 
 import static java.util.Objects.requireNonNull;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,15 +19,15 @@ final class CallSchedule {
    */
   private static final long MOVE_RECHECK_NANOS = Duration.ofMillis(500).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final IntrusiveList<Call> activeCalls = new IntrusiveList<>();
   private final IntrusiveList<Call> parkedCalls = new IntrusiveList<>();
 
   /** On the deadline clock. No parked call has an earlier {@link Call#wakeNanos}. */
   private long firstWakeNanos;
 
-  CallSchedule(Host host) {
-    this.host = host;
+  CallSchedule(ReplicaRuntime runtime) {
+    this.runtime = runtime;
   }
 
   void add(Call call) {
@@ -56,8 +56,8 @@ final class CallSchedule {
 
   /** Returns the calls that poll or have timed out, and parks the others. */
   List<Call> collectDueCalls() {
-    long nowNanos = host.getDeadlineClockNanos();
-    long monotonicNanos = host.getNanos();
+    long nowNanos = runtime.getDeadlineClockNanos();
+    long monotonicNanos = runtime.getNanos();
     List<Call> dueCalls = new ArrayList<>();
     List<Call> calls = nowNanos - firstWakeNanos >= 0 ? listCalls() : activeCalls.toList();
     for (Call call : calls) {

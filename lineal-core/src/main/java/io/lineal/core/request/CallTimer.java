@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Status;
@@ -16,17 +16,17 @@ import java.util.Map;
 final class CallTimer {
   private static final long MIN_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private long nowNanos;
   private boolean hasReadClockForEntry;
 
-  CallTimer(Host host) {
-    this.host = host;
+  CallTimer(ReplicaRuntime runtime) {
+    this.runtime = runtime;
   }
 
   /** Reads the deadline clock. The following waits start or end at that time. */
   long readClock() {
-    nowNanos = host.getDeadlineClockNanos();
+    nowNanos = runtime.getDeadlineClockNanos();
     return nowNanos;
   }
 
@@ -58,7 +58,8 @@ final class CallTimer {
       return;
     }
     endWait(call, call.waitCause);
-    host.slowRequestListener()
+    runtime
+        .slowRequestListener()
         .accept(
             new SlowRequest(
                 call.request,

@@ -31,7 +31,7 @@ record ForwardResponder(
             ? createCopy()
             : Bytes.EMPTY;
     replica
-        .host()
+        .runtime()
         .send(
             node,
             new ForwardReply(
@@ -45,7 +45,8 @@ record ForwardResponder(
   private byte[] createCopy() {
     Key key = forward.request().key();
     long handle = replica.store().find(key);
-    if (handle < 0 || !replica.host().hasCallCapacity(node, replica.records().getLength(handle))) {
+    if (handle < 0
+        || !replica.runtime().hasCallCapacity(node, replica.records().getLength(handle))) {
       return Bytes.EMPTY;
     }
     Change copy = copySource.createCopy(key, replica.records().copyRecord(handle));

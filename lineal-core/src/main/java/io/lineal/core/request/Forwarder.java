@@ -7,9 +7,9 @@ import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.PartitionState;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -32,7 +32,7 @@ final class Forwarder {
   // S6: how long the stream has to deliver a version before the master is asked for a copy.
   private static final long STREAM_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionState state;
   private final long epoch;
   private final CommitLog commitLog;
@@ -47,7 +47,7 @@ final class Forwarder {
       Lease lease,
       Replication replication,
       PendingCalls calls) {
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.state = replica.state();
     this.epoch = epoch;
     this.commitLog = commitLog;
@@ -72,7 +72,7 @@ final class Forwarder {
   }
 
   private boolean isRetryDue(Call.Forwarding last) {
-    return host.hasReached(last.retryNanos)
+    return runtime.hasReached(last.retryNanos)
         || replication.getSite(last.site).getEpoch() != last.epoch;
   }
 
@@ -87,7 +87,7 @@ final class Forwarder {
     }
     Call.Forwarding last = calls.getForwarding(call);
     int masterSite = state.resolveMaster(call.routeSite);
-    if (masterSite == host.getSite()) {
+    if (masterSite == runtime.getSite()) {
       // The record has moved here, but the move is not applied yet (M2). A retry asks the site that
       // reported the move, which can attach a copy.
       calls.watchKey(call);
@@ -130,7 +130,7 @@ final class Forwarder {
     attempt.epoch = master.getEpoch();
     attempt.routeVersion = routeVersion;
     attempt.localVersion = localVersion;
-    attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
+    attempt.retryNanos = runtime.getNanos() + REPLY_TIMEOUT_NANOS;
     attempt.inFlight = true;
     calls.awaitReply(call);
     long deadlineNanos = master.toRemoteNanos(call.request.deadlineNanos());
@@ -144,10 +144,10 @@ final class Forwarder {
             yield write.withAttempt(attempt.requestId, deadlineNanos);
           }
         };
-    host.metrics().forwards++;
+    runtime.metrics().forwards++;
     master.send(
         new Forward(
-            host.getSite(),
+            runtime.getSite(),
             epoch,
             attempt.epoch,
             routeVersion,
@@ -169,7 +169,7 @@ final class Forwarder {
     }
     Call.Forwarding attempt = calls.getForwarding(call);
     attempt.inFlight = false;
-    attempt.retryNanos = host.getNanos() + NO_LEADER_RETRY_NANOS;
+    attempt.retryNanos = runtime.getNanos() + NO_LEADER_RETRY_NANOS;
     if (call.request instanceof WriteRequest
         && reply.status() != Status.OK
         && reply.status() != Status.UNKNOWN) {
@@ -197,7 +197,7 @@ final class Forwarder {
       answerOrHold(call, attempt, reply);
     } else {
       attempt.inFlight = true;
-      attempt.retryNanos = host.getNanos() + REPLY_TIMEOUT_NANOS;
+      attempt.retryNanos = runtime.getNanos() + REPLY_TIMEOUT_NANOS;
     }
   }
 
@@ -308,10 +308,10 @@ final class Forwarder {
       call.routeVersion = Records.getRouteVersion(header);
       call.routeSite = RecordFormat.getMasterSite(header, 0);
     }
-    if (state.resolveMaster(call.routeSite) == host.getSite()) {
+    if (state.resolveMaster(call.routeSite) == runtime.getSite()) {
       awaitStream(attempt);
     } else {
-      attempt.retryNanos = host.getNanos();
+      attempt.retryNanos = runtime.getNanos();
     }
   }
 
@@ -320,11 +320,11 @@ final class Forwarder {
    * unchanged, for the client's site to act on.
    */
   private boolean isRelay(Call call) {
-    return call.clientSite != host.getSite();
+    return call.clientSite != runtime.getSite();
   }
 
   private void awaitStream(Call.Forwarding attempt) {
-    attempt.retryNanos = host.getNanos() + STREAM_TIMEOUT_NANOS;
+    attempt.retryNanos = runtime.getNanos() + STREAM_TIMEOUT_NANOS;
     attempt.needsCopy = true;
   }
 }

@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /**
@@ -16,13 +16,13 @@ final class LogSpaceLimiter {
   private static final int MIN_SPREAD_DIVISOR = 32;
   private static final long MIN_SPREAD_BYTES = 512 << 10;
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private long allowanceBytes = Long.MAX_VALUE;
   private long tickNanos;
 
-  LogSpaceLimiter(Host host) {
-    this.host = host;
-    this.tickNanos = host.getNanos();
+  LogSpaceLimiter(ReplicaRuntime runtime) {
+    this.runtime = runtime;
+    this.tickNanos = runtime.getNanos();
   }
 
   boolean hasCapacity() {
@@ -34,9 +34,9 @@ final class LogSpaceLimiter {
   }
 
   void tick(long logBytes) {
-    long elapsedNanos = Math.min(host.getNanos() - tickNanos, MAX_TICK_NANOS);
-    tickNanos = host.getNanos();
-    long maxBytes = host.settings().maxLogBytes();
+    long elapsedNanos = Math.min(runtime.getNanos() - tickNanos, MAX_TICK_NANOS);
+    tickNanos = runtime.getNanos();
+    long maxBytes = runtime.settings().maxLogBytes();
     long freeBytes = maxBytes - logBytes;
     if (freeBytes <= 0 || freeBytes > maxBytes / 2) {
       allowanceBytes = Long.MAX_VALUE;

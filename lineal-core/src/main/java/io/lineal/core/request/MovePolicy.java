@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.replication.Replication;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
@@ -19,15 +19,15 @@ final class MovePolicy {
   private static final int HOT_KEY_WRITE_COUNT = 1000;
   private static final long HOT_KEY_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Replication replication;
   private final ContendedKeys contendedKeys;
   private final Map<Key, Long> hotKeyExpiryNanos = new HashMap<>();
 
-  MovePolicy(Host host, Replication replication) {
-    this.host = host;
+  MovePolicy(ReplicaRuntime runtime, Replication replication) {
+    this.runtime = runtime;
     this.replication = replication;
-    this.contendedKeys = new ContendedKeys(host::getNanos);
+    this.contendedKeys = new ContendedKeys(runtime::getNanos);
   }
 
   static int countConsecutiveWrites(byte[] previous, int writerSite) {
@@ -40,25 +40,25 @@ final class MovePolicy {
     Key key = call.getKey();
     int writerSite = call.clientSite;
     boolean followsWriter =
-        writerSite != host.getSite()
+        writerSite != runtime.getSite()
             && contendedKeys.countWrite(key, previous, writerSite, call.clientVersion)
             && (RecordFormat.getVersion(previous, 0) == 0
                 || countConsecutiveWrites(previous, writerSite) >= CONSECUTIVE_WRITES_TO_MOVE)
             && replication.acceptsRecords(writerSite)
             && !replication.isLagging(writerSite)
             && !hotKeyExpiryNanos.containsKey(key);
-    return followsWriter ? writerSite : host.getSite();
+    return followsWriter ? writerSite : runtime.getSite();
   }
 
   /** Notes how many recent writes a move of {@code key} had to carry. */
   void recordMove(Key key, int recentWriteCount) {
     if (recentWriteCount >= HOT_KEY_WRITE_COUNT) {
-      hotKeyExpiryNanos.put(key, host.getNanos() + HOT_KEY_INTERVAL_NANOS);
+      hotKeyExpiryNanos.put(key, runtime.getNanos() + HOT_KEY_INTERVAL_NANOS);
     }
   }
 
   void tick() {
     contendedKeys.removeExpiredKeys();
-    hotKeyExpiryNanos.values().removeIf(host::hasReached);
+    hotKeyExpiryNanos.values().removeIf(runtime::hasReached);
   }
 }

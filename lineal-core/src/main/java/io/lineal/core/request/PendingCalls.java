@@ -42,12 +42,12 @@ final class PendingCalls {
     this.replica = replica;
     this.commitLog = commitLog;
     this.router = router;
-    this.schedule = new CallSchedule(replica.host());
-    this.budget = new CallBudget(replica.host().settings().memoryLimits());
-    this.timer = new CallTimer(replica.host());
+    this.schedule = new CallSchedule(replica.runtime());
+    this.budget = new CallBudget(replica.runtime().settings().memoryLimits());
+    this.timer = new CallTimer(replica.runtime());
     // Start at a random ID. A rebuilt site reuses epochs, and must not match a late reply to its
     // old incarnation with a new call (F8).
-    this.nextForwardId = replica.host().settings().startId();
+    this.nextForwardId = replica.runtime().settings().startId();
   }
 
   /** Routes a new call, or refuses it if too many are pending. */
@@ -158,13 +158,13 @@ final class PendingCalls {
       return;
     }
     suspend(call, WaitCause.DISK_READ);
-    long startNanos = replica.host().getNanos();
+    long startNanos = replica.runtime().getNanos();
     replica
         .store()
         .load(
             call.getKey(),
             () -> {
-              loadLimiter.finishLoad(replica.host().getNanos() - startNanos);
+              loadLimiter.finishLoad(replica.runtime().getNanos() - startNanos);
               resume(call);
             });
   }
@@ -227,7 +227,7 @@ final class PendingCalls {
    * have time left, so {@code NOT_LEADER} makes it retry.
    */
   void failExpired(Call call) {
-    boolean hasJumped = replica.host().scheduler().getDeadlineClock().hasJumpedRecently();
+    boolean hasJumped = replica.runtime().scheduler().getDeadlineClock().hasJumpedRecently();
     fail(call, hasJumped ? Status.NOT_LEADER : Status.DEADLINE_EXCEEDED);
   }
 

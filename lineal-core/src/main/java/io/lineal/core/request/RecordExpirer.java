@@ -2,7 +2,7 @@ package io.lineal.core.request;
 
 import io.lineal.core.log.Lease;
 import io.lineal.core.partition.ExpiryClock;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.protocol.Bytes;
@@ -20,7 +20,7 @@ final class RecordExpirer {
   private static final int MAX_PENDING_COUNT = 200;
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final ExpiryClock clock;
   private final Lease lease;
   private final PendingCalls calls;
@@ -29,8 +29,8 @@ final class RecordExpirer {
 
   RecordExpirer(ReplicaView replica, Lease lease, PendingCalls calls, LongSupplier writeIds) {
     this.replica = replica;
-    this.host = replica.host();
-    this.clock = host.expiryClock();
+    this.runtime = replica.runtime();
+    this.clock = runtime.expiryClock();
     this.lease = lease;
     this.calls = calls;
     this.writeIds = writeIds;
@@ -43,7 +43,7 @@ final class RecordExpirer {
           .store()
           .findExpiredKeys(
               clock.getEarliestMillis(),
-              site -> replica.state().resolveMaster(site) == host.getSite(),
+              site -> replica.state().resolveMaster(site) == runtime.getSite(),
               maxCount)
           .forEach(this::deleteIfExpired);
     }
@@ -62,8 +62,8 @@ final class RecordExpirer {
   }
 
   private boolean isOnlyReplica() {
-    return host.getLocalNodes().size() == 1
-        && host.getOtherSites(replica.state().getMembership()).isEmpty();
+    return runtime.getLocalNodes().size() == 1
+        && runtime.getOtherSites(replica.state().getMembership()).isEmpty();
   }
 
   private void checkRecord(Key key) {
@@ -88,14 +88,14 @@ final class RecordExpirer {
         new WriteRequest(
             0,
             key,
-            host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+            runtime.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
             writeIds.getAsLong(),
             Operation.DELETE,
             Bytes.EMPTY,
             /* condition= */ version,
             /* siteCount= */ 1,
-            host.getSite());
-    Call call = new Call(delete, (_, _, _, _, _) -> pendingKeys.remove(key), host.getSite());
+            runtime.getSite());
+    Call call = new Call(delete, (_, _, _, _, _) -> pendingKeys.remove(key), runtime.getSite());
     call.deletesExpired = true;
     call.isInternal = true;
     calls.submit(call);

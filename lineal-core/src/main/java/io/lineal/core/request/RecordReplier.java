@@ -18,8 +18,8 @@ final class RecordReplier {
   RecordReplier(ReplicaView replica, PendingCalls calls) {
     this.replica = replica;
     this.calls = calls;
-    this.pacer = new SendPacer(replica.host().scheduler(), this::resumeCalls);
-    this.queue = new CallQueue(replica.host(), calls, pacer::isOpen);
+    this.pacer = new SendPacer(replica.runtime().scheduler(), this::resumeCalls);
+    this.queue = new CallQueue(replica.runtime(), calls, pacer::isOpen);
   }
 
   /** Replies with the record at {@code handle}, or has {@code call} routed again later. */

@@ -6,8 +6,8 @@ import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
@@ -36,7 +36,7 @@ import io.lineal.protocol.WriteRequest;
  */
 public final class Router {
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Records records;
 
   private final CommitLog commitLog;
@@ -59,7 +59,7 @@ public final class Router {
       Replication replication,
       CopySource copySource) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.records = replica.records();
 
     this.commitLog = commitLog;
@@ -70,7 +70,7 @@ public final class Router {
     this.replier = new RecordReplier(replica, calls);
     this.expirer = new RecordExpirer(replica, lease, calls, () -> nextWriteId++);
     this.sequencer = new Sequencer(replica, commitLog, replication, calls, expirer);
-    this.nextWriteId = host.settings().startId() + (epoch << Integer.SIZE);
+    this.nextWriteId = runtime.settings().startId() + (epoch << Integer.SIZE);
     this.forwarder = new Forwarder(replica, epoch, commitLog, lease, replication, calls);
   }
 
@@ -84,7 +84,7 @@ public final class Router {
         return;
       }
     }
-    calls.submit(new Call(request, responder, host.getSite()));
+    calls.submit(new Call(request, responder, runtime.getSite()));
   }
 
   /** Moves a record that names {@code namedSite}, if this site still masters it. */
@@ -93,7 +93,7 @@ public final class Router {
         new WriteRequest(
             0,
             key,
-            host.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
+            runtime.getDeadlineClockNanos() + Limits.DEFAULT_TIMEOUT.toNanos(),
             nextWriteId++,
             Operation.MOVE,
             Bytes.EMPTY,
@@ -101,7 +101,7 @@ public final class Router {
             /* siteCount= */ 1,
             targetSite);
     // As a request from another site, it is redirected, not forwarded, if the record has left.
-    Call call = new Call(move, responder, targetSite == host.getSite() ? namedSite : targetSite);
+    Call call = new Call(move, responder, targetSite == runtime.getSite() ? namedSite : targetSite);
     call.isInternal = true;
     calls.submit(call);
   }
@@ -328,7 +328,7 @@ public final class Router {
    */
   private void handleMissingVersion(Call call, byte[] header) {
     int namedSite = RecordFormat.getMasterSite(header, 0);
-    if (namedSite == host.getSite()) {
+    if (namedSite == runtime.getSite()) {
       calls.replyWithHeader(call, Status.VERSION_NOT_FOUND, header);
       return;
     }
@@ -336,7 +336,7 @@ public final class Router {
     submitMove(
         call.getKey(),
         namedSite,
-        host.getSite(),
+        runtime.getSite(),
         (_, status, _, _, _) -> {
           calls.endSuspension(call);
           if (status == Status.OK) {
@@ -404,7 +404,7 @@ public final class Router {
       calls.awaitReply(call);
       return false;
     }
-    if (!isBehindRoute && resolveMaster(header) == host.getSite()) {
+    if (!isBehindRoute && resolveMaster(header) == runtime.getSite()) {
       // isMaster is false while a new insert site lacks the inserts of the earlier ones (B6).
       return replica.state().isMaster(call.getKey(), header);
     }
@@ -434,7 +434,7 @@ public final class Router {
   }
 
   private boolean isForwarded(Call call) {
-    return call.clientSite != host.getSite();
+    return call.clientSite != runtime.getSite();
   }
 
   private int resolveMaster(byte[] header) {

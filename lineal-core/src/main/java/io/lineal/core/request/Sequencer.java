@@ -5,10 +5,10 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.RecentWrite;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.HotKeyLimiter;
 import io.lineal.core.partition.RecentWrites;
 import io.lineal.core.partition.Records;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
@@ -38,7 +38,7 @@ final class Sequencer {
   private static final int MAX_PENDING_WRITES_PER_KEY = 2000;
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final Replication replication;
   private final PendingCalls calls;
@@ -60,16 +60,16 @@ final class Sequencer {
       PendingCalls calls,
       RecordExpirer expirer) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.commitLog = commitLog;
     this.replication = replication;
     this.calls = calls;
     this.expirer = expirer;
-    this.movePolicy = new MovePolicy(host, replication);
+    this.movePolicy = new MovePolicy(runtime, replication);
     this.hotKeyLimiter = replica.state().getHotKeyLimiter();
-    this.logSpace = new LogSpaceLimiter(host);
-    this.waitingWrites = new CallQueue(host, calls, this::hasCapacity);
-    this.maxOrderedBytes = host.settings().memoryLimits().getOrderedBytes();
+    this.logSpace = new LogSpaceLimiter(runtime);
+    this.waitingWrites = new CallQueue(runtime, calls, this::hasCapacity);
+    this.maxOrderedBytes = runtime.settings().memoryLimits().getOrderedBytes();
   }
 
   void tick() {
@@ -103,7 +103,7 @@ final class Sequencer {
     Key key = call.getKey();
     return (hasCapacityForKey(key) && !hotKeyQueues.containsKey(key))
         || hotKeyQueues
-            .computeIfAbsent(key, _ -> new CallQueue(host, calls, () -> hasCapacityForKey(key)))
+            .computeIfAbsent(key, _ -> new CallQueue(runtime, calls, () -> hasCapacityForKey(key)))
             .admitOrEnqueue(call);
   }
 
@@ -142,7 +142,7 @@ final class Sequencer {
       return;
     }
     byte[] previous = pending == null ? peekCommitted(write, handle) : pending;
-    WriteEffect effect = WriteEffect.evaluate(write, previous, host.expiryClock());
+    WriteEffect effect = WriteEffect.evaluate(write, previous, runtime.expiryClock());
     if (effect.status() == Status.OK) {
       boolean lacksValues =
           pending == null && Records.isOutline(handle) && write.operation() == Operation.UPDATE;
@@ -159,7 +159,7 @@ final class Sequencer {
     }
     return pending == null
         ? replica.records().isExpired(handle)
-        : host.expiryClock().isExpired(pending);
+        : runtime.expiryClock().isExpired(pending);
   }
 
   /**
@@ -181,7 +181,7 @@ final class Sequencer {
 
   private boolean movesExplicitly(WriteRequest write) {
     return write.masterSite() != WriteRequest.AUTOMATIC_MASTER
-        && write.masterSite() != host.getSite();
+        && write.masterSite() != runtime.getSite();
   }
 
   /** An update merges into a new array, so it needs no copy of the committed record. */
@@ -202,7 +202,7 @@ final class Sequencer {
   /** M2: returns true if a move of the key, or of its insert record, has not committed yet. */
   private boolean isMoveOrdered(Key key, long handle, byte @Nullable [] pending) {
     if (pending != null) {
-      return RecordFormat.getMasterSite(pending, 0) != host.getSite();
+      return RecordFormat.getMasterSite(pending, 0) != runtime.getSite();
     }
     if (Records.isAbsent(handle)) {
       return isInsertRecordMoving(key);
@@ -220,7 +220,7 @@ final class Sequencer {
         && membership
                 .getSuccession()
                 .resolveMaster(RecordFormat.getMasterSite(replica.records().peekHeader(handle), 0))
-            != host.getSite();
+            != runtime.getSite();
   }
 
   private boolean isInsertRecordMoving(Key key) {
@@ -236,7 +236,7 @@ final class Sequencer {
     if (call.getProgress() == Confirmation.BY_BARRIER
         && !followsExpiry(call, handle, /* pending= */ null)) {
       byte[] committed = copyCommitted(write, handle);
-      Status status = WriteEffect.evaluate(write, committed, host.expiryClock()).status();
+      Status status = WriteEffect.evaluate(write, committed, runtime.expiryClock()).status();
       if (status != Status.OK) {
         calls.replyWithHeader(call, status, committed);
         return;
@@ -248,17 +248,17 @@ final class Sequencer {
   private void admitWrite(
       Call call, WriteRequest write, byte[] previous, WriteEffect effect, boolean lacksValues) {
     boolean movesExplicitly = movesExplicitly(write);
-    if (host.isExpired(write.deadlineNanos())) {
+    if (runtime.isExpired(write.deadlineNanos())) {
       // Test the deadline again: during a pause since the router's test, the ID of an earlier
       // attempt may have expired, and the write would be applied twice (T1).
       calls.failExpired(call);
-    } else if (!replication.getMembership().getPending().getMember(host.getSite()).isServing()) {
+    } else if (!replication.getMembership().getPending().getMember(runtime.getSite()).isServing()) {
       // The site's retirement is pending, although it has not committed yet (F10).
       calls.fail(call, Status.NOT_LEADER);
     } else if (overlay.getWriteCount(write.key()) >= MAX_PENDING_WRITES_PER_KEY
         || (!movesExplicitly && !hotKeyLimiter.tryAdmitWrite(write.key()))) {
       calls.fail(call, Status.OVERLOADED);
-    } else if (replication.getLogBytes() >= host.settings().maxLogBytes()) {
+    } else if (replication.getLogBytes() >= runtime.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
     } else if (write.siteCount() > 1
         && selectSites(/* canConfirm= */ true).size() < write.siteCount() - 1) {
@@ -288,21 +288,22 @@ final class Sequencer {
     Key key = write.key();
     boolean automatic = write.masterSite() == WriteRequest.AUTOMATIC_MASTER;
     int nextMaster = automatic ? movePolicy.selectMaster(call, previous) : write.masterSite();
-    List<RecentWrite> carried = nextMaster == host.getSite() ? List.of() : collectRecentWrites(key);
+    List<RecentWrite> carried =
+        nextMaster == runtime.getSite() ? List.of() : collectRecentWrites(key);
     if (carried == null) {
       if (!automatic) {
         hotKeyLimiter.limitKey(key);
         calls.fail(call, Status.OVERLOADED);
         return;
       }
-      nextMaster = host.getSite();
+      nextMaster = runtime.getSite();
       carried = List.of();
     }
     byte[] record = effect.record();
     long version = computeNextVersion(previous);
     RecordFormat.setState(record, version, nextMaster, effect.isPresent());
     RecordFormat.setLastMutation(
-        record, host.getSite(), commitLog.getAppended().get(host.getSite()) + 1);
+        record, runtime.getSite(), commitLog.getAppended().get(runtime.getSite()) + 1);
     RecordFormat.setWriter(
         record,
         call.clientSite,
@@ -332,11 +333,13 @@ final class Sequencer {
   private long computeNextVersion(byte[] previous) {
     Membership membership = replication.getMembership().getPending();
     if (isInsert(previous)) {
-      return host.settings().versionBase() + membership.getInsertVersion();
+      return runtime.settings().versionBase() + membership.getInsertVersion();
     }
     int namedSite = RecordFormat.getMasterSite(previous, 0);
     long increase =
-        namedSite == host.getSite() ? 0 : membership.getSuccession().getVersionIncrease(namedSite);
+        namedSite == runtime.getSite()
+            ? 0
+            : membership.getSuccession().getVersionIncrease(namedSite);
     return RecordFormat.getVersion(previous, 0) + 1 + increase;
   }
 
@@ -366,7 +369,7 @@ final class Sequencer {
             isInsert(previous) ? 0 : RecordFormat.getSequence(previous, 0),
             write.writeId(),
             effect.result(),
-            host.scheduler().getWallMillis(),
+            runtime.scheduler().getWallMillis(),
             multiSite);
     // A move or a multi-site write has the whole record, because a site that logs it in full must
     // be able to apply it without the earlier mutations (B3, T5). So has a write with an expiry
@@ -374,8 +377,8 @@ final class Sequencer {
     boolean isDelta =
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
-            && RecordFormat.getMasterSite(record, 0) == host.getSite()
-            && RecordFormat.getMasterSite(previous, 0) == host.getSite()
+            && RecordFormat.getMasterSite(record, 0) == runtime.getSite()
+            && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
             && !RecordFormat.hasExpiry(previous, 0)
             && !RecordFormat.hasExpiry(record, 0)
             && !multiSite;
@@ -389,9 +392,9 @@ final class Sequencer {
     orderedBytes -= heldBytes;
     calls.getTimer().readClockOncePerEntry();
     calls.endSuspension(call);
-    host.metrics().commits++;
-    if (RecordFormat.getMasterSite(result.record(), 0) != host.getSite()) {
-      host.metrics().moves++;
+    runtime.metrics().commits++;
+    if (RecordFormat.getMasterSite(result.record(), 0) != runtime.getSite()) {
+      runtime.metrics().moves++;
     }
     if (write.siteCount() > 1) {
       call.setLocalCommit(result);
@@ -410,7 +413,7 @@ final class Sequencer {
       Call call, WriteRequest write, RecentWrite original, byte[] current) {
     byte[] header = current.clone();
     RecordFormat.setState(
-        header, original.version(), host.getSite(), write.operation() != Operation.DELETE);
+        header, original.version(), runtime.getSite(), write.operation() != Operation.DELETE);
     call.unresolvedAttempts++;
     LocalCommit committed = LocalCommit.create(write, header, original.result());
     call.setLocalCommit(committed);

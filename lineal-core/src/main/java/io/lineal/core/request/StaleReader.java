@@ -1,6 +1,6 @@
 package io.lineal.core.request;
 
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
@@ -30,7 +30,7 @@ public final class StaleReader {
       } else {
         responder.respond(read.requestId(), Status.NOT_LEADER, 0, Bytes.EMPTY, 0);
       }
-    } else if (replica.host().isExpired(read.deadlineNanos())) {
+    } else if (replica.runtime().isExpired(read.deadlineNanos())) {
       responder.respond(read.requestId(), Status.DEADLINE_EXCEEDED, 0, Bytes.EMPTY, 0);
     } else if (pendingLoadCount == MAX_PENDING_LOADS) {
       responder.respond(read.requestId(), Status.OVERLOADED, 0, Bytes.EMPTY, 0);
@@ -41,14 +41,14 @@ public final class StaleReader {
 
   private void loadRecord(ReadRequest read, Responder responder) {
     pendingLoadCount++;
-    long startNanos = replica.host().getNanos();
+    long startNanos = replica.runtime().getNanos();
     replica
         .store()
         .load(
             read.key(),
             () -> {
               pendingLoadCount--;
-              long loadNanos = replica.host().getNanos() - startNanos;
+              long loadNanos = replica.runtime().getNanos() - startNanos;
               handleRead(
                   read,
                   loadNanos < SlowRequest.THRESHOLD_NANOS
@@ -58,13 +58,14 @@ public final class StaleReader {
   }
 
   private Responder reportSlowLoad(ReadRequest read, long loadNanos, Responder responder) {
-    Host host = replica.host();
+    ReplicaRuntime runtime = replica.runtime();
     return (requestId, status, affectedCount, record, recordLength) -> {
       Map<WaitCause, Long> waitNanos = Map.of(WaitCause.DISK_READ, loadNanos);
-      host.slowRequestListener()
+      runtime
+          .slowRequestListener()
           .accept(
               new SlowRequest(
-                  read, status, host.getSite(), SlowRequest.NO_SITE, loadNanos, waitNanos));
+                  read, status, runtime.getSite(), SlowRequest.NO_SITE, loadNanos, waitNanos));
       responder.respond(requestId, status, affectedCount, record, recordLength);
     };
   }

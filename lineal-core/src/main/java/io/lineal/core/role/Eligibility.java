@@ -1,7 +1,7 @@
 package io.lineal.core.role;
 
 import io.lineal.core.health.RunClock;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -15,7 +15,7 @@ public final class Eligibility {
   private static final long MIN_PROBATION_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MAX_PROBATION_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final BooleanSupplier isWarm;
   private long epoch;
   private boolean readable;
@@ -26,10 +26,10 @@ public final class Eligibility {
   private long remainingProbationNanos;
   private String problem = "waiting for the partition's leader";
 
-  public Eligibility(Host host, BooleanSupplier isWarm) {
-    this.host = host;
+  public Eligibility(ReplicaRuntime runtime, BooleanSupplier isWarm) {
+    this.runtime = runtime;
     this.isWarm = isWarm;
-    this.promotableNanos = host.getNanos();
+    this.promotableNanos = runtime.getNanos();
   }
 
   /** Returns the highest epoch seen. */
@@ -66,7 +66,7 @@ public final class Eligibility {
   }
 
   boolean isPromotable() {
-    return readable && host.hasReached(promotableNanos);
+    return readable && runtime.hasReached(promotableNanos);
   }
 
   /**
@@ -79,7 +79,7 @@ public final class Eligibility {
     handoverPenaltyNanos =
         Math.clamp(
             2 * handoverPenaltyNanos, MIN_HANDOVER_PENALTY_NANOS, MAX_HANDOVER_PENALTY_NANOS);
-    promotableNanos = host.getNanos() + handoverPenaltyNanos;
+    promotableNanos = runtime.getNanos() + handoverPenaltyNanos;
   }
 
   boolean isOnProbation() {

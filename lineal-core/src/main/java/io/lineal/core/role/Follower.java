@@ -12,8 +12,8 @@ import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.Push;
 import io.lineal.core.message.Message.StandbyStatus;
 import io.lineal.core.partition.Applier;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.FilePosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class Follower {
 
   private final RoleContext context;
   private final Partition partition;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Applier applier;
   private final int leaderNode;
   private final long epoch;
@@ -50,7 +50,7 @@ final class Follower {
   Follower(RoleContext context, int leaderNode, long epoch) {
     this.context = context;
     this.partition = context.partition();
-    this.host = partition.host();
+    this.runtime = partition.runtime();
     this.applier = partition.applier();
     this.leaderNode = leaderNode;
     this.epoch = epoch;
@@ -128,7 +128,7 @@ final class Follower {
     if (!own.cursor().covers(heartbeat.applied().cursor())) {
       lacksImports = true;
     } else if (partition.state().isServingAllKeys()
-        && heartbeat.standbyStartId() == host.settings().startId()
+        && heartbeat.standbyStartId() == runtime.settings().startId()
         && heartbeat.readyPosition() >= 0) {
       if (!context.eligibility().isReadable()
           && partition.checkpointer().getCheckpoint().position() == 0) {
@@ -142,11 +142,11 @@ final class Follower {
 
   void sendStatus() {
     unacknowledgedBytes = 0;
-    host.send(
+    runtime.send(
         leaderNode,
         new StandbyStatus(
             epoch,
-            host.settings().startId(),
+            runtime.settings().startId(),
             pushRestartCount,
             getReceivedPosition(),
             copy == null ? partition.state().getPosition() : copy.target.position(),
@@ -194,7 +194,7 @@ final class Follower {
   private void startCopy(Progress target) {
     LOGGER.info(
         "Partition {} copies from its leader: position {}, target {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         partition.state().getPosition(),
         target.position());
     uncommitted.clear();
@@ -220,7 +220,7 @@ final class Follower {
     private final SequenceVector base;
     private final ArrayDeque<Progress> nextTargets = new ArrayDeque<>();
     private Progress target;
-    private long phaseStartNanos = host.getNanos();
+    private long phaseStartNanos = runtime.getNanos();
     private long entryBudgetNanos;
     private boolean hasConsumedPage;
 
@@ -239,7 +239,7 @@ final class Follower {
     /** Returns the time since the last page or run of entries was applied. */
     private long endPhase() {
       long startNanos = phaseStartNanos;
-      phaseStartNanos = host.getNanos();
+      phaseStartNanos = runtime.getNanos();
       return phaseStartNanos - startNanos;
     }
 

@@ -3,7 +3,7 @@ package io.lineal.core.role;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import java.time.Duration;
 import java.util.Objects;
@@ -15,7 +15,7 @@ final class HandoverPolicy {
   private static final long DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final ReplicaView replica;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final ReplicaHealth health;
   private final Standbys standbys;
   private final long recoveredPosition;
@@ -24,11 +24,11 @@ final class HandoverPolicy {
   HandoverPolicy(
       ReplicaView replica, ReplicaHealth health, Standbys standbys, long recoveredPosition) {
     this.replica = replica;
-    this.host = replica.host();
+    this.runtime = replica.runtime();
     this.health = health;
     this.standbys = standbys;
     this.recoveredPosition = recoveredPosition;
-    this.balancedNanos = host.getNanos();
+    this.balancedNanos = runtime.getNanos();
   }
 
   /** Returns the standby that should lead now, or null. Runs once per tick. */
@@ -43,10 +43,10 @@ final class HandoverPolicy {
         standbys.findSuccessor(feed -> isEligible(feed, missingCount) && !feed.isOnProbation());
     if (candidate == null
         || health.isImpaired()
-        || !host.isPreferred(candidate, host.settings().node())) {
-      balancedNanos = host.getNanos();
+        || !runtime.isPreferred(candidate, runtime.settings().node())) {
+      balancedNanos = runtime.getNanos();
     }
-    return host.hasReached(balancedNanos + DELAY_NANOS)
+    return runtime.hasReached(balancedNanos + DELAY_NANOS)
         ? standbys.findSuccessor(
             feed -> Objects.equals(feed.getNode(), candidate) && feed.isCaughtUp())
         : null;

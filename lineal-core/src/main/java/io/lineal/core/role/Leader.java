@@ -9,8 +9,8 @@ import io.lineal.core.membership.MembershipController;
 import io.lineal.core.membership.SiteLifecycle;
 import io.lineal.core.message.Impairment;
 import io.lineal.core.message.Message;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.Router;
 import io.lineal.core.spi.PartitionLog;
@@ -24,7 +24,7 @@ public final class Leader implements Role, Appender.Listener {
 
   private final RoleContext context;
   private final Partition partition;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
   private final long activationNanos;
   private final Lease lease;
@@ -50,10 +50,10 @@ public final class Leader implements Role, Appender.Listener {
       Message.@Nullable Handover acceptedHandover) {
     this.context = context;
     this.partition = context.partition();
-    this.host = partition.host();
+    this.runtime = partition.runtime();
     this.writer = writer;
     this.activationNanos = activationNanos;
-    this.lease = new Lease(host, () -> phase);
+    this.lease = new Lease(runtime, () -> phase);
     this.appender = new Appender(partition, writer, lease, this);
     this.membership = new MembershipController(partition, appender);
     this.standbys = new Standbys(partition, context.health(), appender, lease, writer);
@@ -96,7 +96,7 @@ public final class Leader implements Role, Appender.Listener {
   public void start() {
     LOGGER.info(
         "Partition {} leads in epoch {} from position {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         writer.getEpoch(),
         writer.getRecoveredPosition());
     writer.setListener(appender);
@@ -106,7 +106,9 @@ public final class Leader implements Role, Appender.Listener {
         Math.max(lease.getDurationNanos(), membership.getPending().leaseNanos()));
     replication.initializeSites(context.statusInbox(), siteLifecycle::acceptStatus);
     partition.applier().setChangeListener(router::handleRecordChange);
-    host.scheduler().schedule(Math.max(activationNanos - host.getNanos(), 0), this::endLeaseWait);
+    runtime
+        .scheduler()
+        .schedule(Math.max(activationNanos - runtime.getNanos(), 0), this::endLeaseWait);
     tick();
   }
 
@@ -140,7 +142,7 @@ public final class Leader implements Role, Appender.Listener {
     router.tick();
     rebalanceLeadership();
     if (phase == LeaderPhase.ACTIVE && writer.needsNewEpoch()) {
-      startHandoverTo(host.settings().node());
+      startHandoverTo(runtime.settings().node());
     }
     finishHandoverIfIdle();
   }
@@ -174,7 +176,7 @@ public final class Leader implements Role, Appender.Listener {
       case Message.CopyPage _ -> replication.importChanges();
       case Message.Heartbeat heartbeat when heartbeat.epoch() > writer.getEpoch() -> {
         LOGGER.info(
-            "Partition {} yields to epoch {}", host.settings().partition(), heartbeat.epoch());
+            "Partition {} yields to epoch {}", runtime.settings().partition(), heartbeat.epoch());
         context.transition().accept(new Standby(context, 0));
       }
       default -> {}
@@ -211,7 +213,7 @@ public final class Leader implements Role, Appender.Listener {
     if (phase != LeaderPhase.CLOSED) {
       LOGGER.warn(
           "Partition {} stops leading in epoch {}: {}",
-          host.settings().partition(),
+          runtime.settings().partition(),
           writer.getEpoch(),
           cause.toString());
       Integer nextLeader = standbys.findHealthySuccessor();
@@ -233,7 +235,7 @@ public final class Leader implements Role, Appender.Listener {
     Impairment cause = context.health().getImpairment();
     LOGGER.warn(
         "Partition {} gives epoch {} up to node {}: {}",
-        host.settings().partition(),
+        runtime.settings().partition(),
         writer.getEpoch(),
         nextLeader,
         cause.getDescription());
@@ -242,7 +244,7 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   private long getLeadershipNanos() {
-    return host.getNanos() - activationNanos;
+    return runtime.getNanos() - activationNanos;
   }
 
   /** Starts to hand over, and returns false if no standby could take over. */
@@ -306,7 +308,7 @@ public final class Leader implements Role, Appender.Listener {
     if (appender.isIdle()) {
       LOGGER.info(
           "Partition {} hands epoch {} over to node {}",
-          host.settings().partition(),
+          runtime.settings().partition(),
           writer.getEpoch(),
           successor);
       standbys.sendHeartbeats();
@@ -318,10 +320,10 @@ public final class Leader implements Role, Appender.Listener {
     Message.Handover handover =
         new Message.Handover(
             writer.getEpoch(),
-            /* leaseReleased= */ host.hasReached(activationNanos),
+            /* leaseReleased= */ runtime.hasReached(activationNanos),
             cause,
             context.health().computePeakReadRate());
-    if (nextLeader != null && nextLeader == host.settings().node()) {
+    if (nextLeader != null && nextLeader == runtime.settings().node()) {
       context.transition().accept(Standby.createSuccessor(context, handover));
       return;
     }
@@ -329,7 +331,7 @@ public final class Leader implements Role, Appender.Listener {
     context.transition().accept(standby);
     if (nextLeader != null) {
       standby.awaitSuccessor(nextLeader);
-      host.send(nextLeader, handover);
+      runtime.send(nextLeader, handover);
     }
   }
 }

@@ -2,7 +2,7 @@ package io.lineal.core.role;
 
 import io.lineal.core.health.RunClock;
 import io.lineal.core.message.Message.KeepAlive;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
 /**
@@ -22,7 +22,7 @@ final class LeaderDetector {
   private static final int NO_NODE = -1;
 
   private final RoleContext context;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final RunClock clock;
   private final long timeoutNanos;
 
@@ -45,9 +45,9 @@ final class LeaderDetector {
   /** Creates a detector that waits {@code extraDelayNanos} longer for its first leader. */
   LeaderDetector(RoleContext context, long extraDelayNanos) {
     this.context = context;
-    this.host = context.partition().host();
+    this.runtime = context.partition().runtime();
     this.clock = context.health().getClock();
-    this.timeoutNanos = host.settings().suspicionTimeout().toNanos();
+    this.timeoutNanos = runtime.settings().suspicionTimeout().toNanos();
     this.contactNanos = clock.getNanos() + extraDelayNanos;
   }
 
@@ -124,7 +124,7 @@ final class LeaderDetector {
     long starvationNanos = Math.max(clock.getStarvationNanos(), leaderStarvationNanos);
     long limitNanos = timeoutNanos + Math.min(starvationNanos, MAX_STARVATION_ALLOWANCE_NANOS);
     boolean isProcessRunning =
-        host.transport().getLeaderSilenceNanos() < limitNanos
+        runtime.transport().getLeaderSilenceNanos() < limitNanos
             && silenceNanos < timeoutNanos + LIVE_PROCESS_ALLOWANCE_NANOS;
     boolean isAppending =
         tailGrew && clock.getNanosSince(tailGrowthNanos) < limitNanos && !isLeaderIsolated();

@@ -4,7 +4,7 @@ import io.lineal.core.format.LogEntry;
 import io.lineal.core.log.Lease;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.Applier;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import java.util.List;
 import java.util.Locale;
@@ -20,7 +20,7 @@ public final class Recovery implements Role {
   private static final int READ_BYTES = 4 << 20;
 
   private final RoleContext context;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Applier applier;
   private final PartitionLog.Writer writer;
   private final Map<Long, LogEntry> pushedEntries;
@@ -37,11 +37,11 @@ public final class Recovery implements Role {
       boolean skipsLeaseWait,
       Message.@Nullable Handover acceptedHandover) {
     this.context = context;
-    this.host = context.partition().host();
+    this.runtime = context.partition().runtime();
     this.applier = context.partition().applier();
     this.writer = writer;
     this.pushedEntries = pushedEntries;
-    this.fenceNanos = host.getNanos();
+    this.fenceNanos = runtime.getNanos();
     this.skipsLeaseWait = skipsLeaseWait;
     this.acceptedHandover = acceptedHandover;
   }
@@ -63,8 +63,8 @@ public final class Recovery implements Role {
 
   @Override
   public void tick() {
-    host.broadcast(
-        host.getSite(),
+    runtime.broadcast(
+        runtime.getSite(),
         new Message.Candidacy(applier.getSubmittedPosition(), context.health().isImpaired()));
   }
 
@@ -118,7 +118,9 @@ public final class Recovery implements Role {
   private void handleReadFailure(Exception cause) {
     if (!closed) {
       LOGGER.warn(
-          "Partition {} cannot replay its log: {}", host.settings().partition(), cause.toString());
+          "Partition {} cannot replay its log: {}",
+          runtime.settings().partition(),
+          cause.toString());
       context
           .transition()
           .accept(new Standby(context, context.eligibility().computeBackoffNanos(0)));

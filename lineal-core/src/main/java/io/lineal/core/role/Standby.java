@@ -7,7 +7,7 @@ import io.lineal.core.message.Message.Handover;
 import io.lineal.core.message.Message.Heartbeat;
 import io.lineal.core.message.Message.KeepAlive;
 import io.lineal.core.message.Message.Push;
-import io.lineal.core.partition.Host;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import java.time.Duration;
@@ -28,7 +28,7 @@ public final class Standby implements Role {
   private static final long MAX_CANDIDATE_LAG_ENTRIES = 64;
 
   private final RoleContext context;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final Eligibility eligibility;
   private final LeaderDetector detector;
   private @Nullable Follower follower;
@@ -46,14 +46,14 @@ public final class Standby implements Role {
    */
   Standby(RoleContext context, long extraDelayNanos) {
     this.context = context;
-    this.host = context.partition().host();
+    this.runtime = context.partition().runtime();
     this.eligibility = context.eligibility();
     this.detector = new LeaderDetector(context, extraDelayNanos);
   }
 
   /** Creates the first role of a process. */
   public static Standby createInitial(RoleContext context) {
-    boolean alone = context.partition().host().getLocalNodes().size() == 1;
+    boolean alone = context.partition().runtime().getLocalNodes().size() == 1;
     return new Standby(context, alone ? 0 : STARTUP_DELAY_NANOS);
   }
 
@@ -161,12 +161,13 @@ public final class Standby implements Role {
    */
   public void handleRebuildCommand() {
     rebuildRequested =
-        logTrimmed && !host.getPossibleSites(context.partition().state().getMembership()).isEmpty();
+        logTrimmed
+            && !runtime.getPossibleSites(context.partition().state().getMembership()).isEmpty();
   }
 
   private boolean expectsHandover() {
     return follower != null
-        && host.isPreferred(host.settings().node(), follower.getLeaderNode())
+        && runtime.isPreferred(runtime.settings().node(), follower.getLeaderNode())
         && eligibility.isPromotable()
         && eligibility.isWarm()
         && !eligibility.isOnProbation()
@@ -212,12 +213,12 @@ public final class Standby implements Role {
 
   /** Returns how many other standbys should try to lead before this one. */
   private long getRank() {
-    List<Integer> nodes = host.getLocalNodes();
+    List<Integer> nodes = runtime.getLocalNodes();
     // An impaired standby ranks after all other standbys: every node but itself and the leader.
     long healthyCount = context.health().isImpaired() ? Math.max(nodes.size() - 2, 0) : 0;
     return healthyCount
         + nodes.stream()
-            .takeWhile(node -> node != host.settings().node())
+            .takeWhile(node -> node != runtime.settings().node())
             .filter(node -> follower == null || node != follower.getLeaderNode())
             .count();
   }
@@ -227,7 +228,7 @@ public final class Standby implements Role {
       return;
     }
     opening = true;
-    openingNanos = host.getNanos();
+    openingNanos = runtime.getNanos();
     announceCandidacy();
     if (rebuildRequested) {
       context.log().open(Long.MAX_VALUE, this::startTrimmedLogRecovery, this::handleOpenFailure);
@@ -256,7 +257,8 @@ public final class Standby implements Role {
    */
   private void announceCandidacy() {
     if (!failedToOpen) {
-      host.broadcast(host.getSite(), new Candidacy(getPosition(), context.health().isImpaired()));
+      runtime.broadcast(
+          runtime.getSite(), new Candidacy(getPosition(), context.health().isImpaired()));
     }
   }
 
@@ -268,15 +270,15 @@ public final class Standby implements Role {
     }
     LOGGER.info(
         "Partition {} fenced the log in {} ms, with {} entries left to apply",
-        host.settings().partition(),
-        Duration.ofNanos(host.getNanos() - openingNanos).toMillis(),
+        runtime.settings().partition(),
+        Duration.ofNanos(runtime.getNanos() - openingNanos).toMillis(),
         writer.getRecoveredPosition() - context.partition().state().getPosition());
     Handover handover =
         acceptedHandover != null && acceptedHandover.epoch() + 1 == writer.getEpoch()
             ? acceptedHandover
             : null;
     if (writer.getEpoch() > 1 && (handover == null || handover.cause() != Impairment.NONE)) {
-      host.metrics().failovers++;
+      runtime.metrics().failovers++;
     }
     // F3: there is no lease to wait for if nobody has led, or the fenced epoch gave its lease up.
     boolean skipsLeaseWait =
@@ -315,7 +317,7 @@ public final class Standby implements Role {
             ? "cannot lead without a copy from another replica: " + cause.getMessage()
             : "cannot open the log: " + cause.getMessage();
     if (!closed && !problem.equals(eligibility.getProblem())) {
-      LOGGER.warn("Partition {} {}", host.settings().partition(), problem);
+      LOGGER.warn("Partition {} {}", runtime.settings().partition(), problem);
       eligibility.setProblem(problem);
     }
   }

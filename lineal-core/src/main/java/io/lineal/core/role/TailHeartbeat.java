@@ -32,14 +32,14 @@ final class TailHeartbeat {
     this.health = health;
     this.commitLog = commitLog;
     this.standbys = standbys;
-    this.requestCount = replica.host().metrics().requests;
+    this.requestCount = replica.runtime().metrics().requests;
     this.requestNanos = health.getClock().getNanos() - REQUEST_TIMEOUT_NANOS;
   }
 
   /** Runs once per tick while the lease is active. */
   void tick() {
-    if (requestCount != replica.host().metrics().requests) {
-      requestCount = replica.host().metrics().requests;
+    if (requestCount != replica.runtime().metrics().requests) {
+      requestCount = replica.runtime().metrics().requests;
       requestNanos = health.getClock().getNanos();
     }
     boolean isIdle = position == replica.state().getPosition() && commitLog.isIdle();

@@ -6,8 +6,8 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.message.Message;
-import io.lineal.core.partition.Host;
 import io.lineal.core.partition.Partition;
+import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.spi.PartitionLog;
 import java.util.List;
 import org.slf4j.Logger;
@@ -24,7 +24,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
 
   private final RoleContext context;
   private final Partition partition;
-  private final Host host;
+  private final ReplicaRuntime runtime;
   private final PartitionLog.Writer writer;
   private Runnable onCommitted = () -> {};
   private boolean closed;
@@ -32,7 +32,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
   TrimmedLogRecovery(RoleContext context, PartitionLog.Writer writer) {
     this.context = context;
     this.partition = context.partition();
-    this.host = partition.host();
+    this.runtime = partition.runtime();
     this.writer = writer;
   }
 
@@ -49,10 +49,10 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
       return;
     }
     LogEntry last = LogEntry.parse(lastEntries.getFirst());
-    Member own = last.membership().getMember(host.getSite());
+    Member own = last.membership().getMember(runtime.getSite());
     Membership membership =
         own.isAdmitted()
-            ? last.membership().withMember(host.getSite(), own.withPhase(Member.Phase.EXPORTING))
+            ? last.membership().withMember(runtime.getSite(), own.withPhase(Member.Phase.EXPORTING))
             : last.membership();
     Progress end =
         new Progress(
@@ -78,7 +78,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
   private void skipTo(Progress end) {
     LOGGER.warn(
         "Partition {} skips from position {} to {}, in order to rebuild",
-        host.settings().partition(),
+        runtime.settings().partition(),
         partition.state().getPosition(),
         end.position());
     partition.applier().submitLocalCopyEnd(end, partition.checkpointer()::requestCheckpoint);
@@ -95,7 +95,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
     if (!closed) {
       LOGGER.warn(
           "Partition {} cannot start its rebuild: {}",
-          host.settings().partition(),
+          runtime.settings().partition(),
           cause.toString());
       context.transition().accept(new Standby(context, 0));
     }
@@ -103,8 +103,8 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
 
   @Override
   public void tick() {
-    host.broadcast(
-        host.getSite(),
+    runtime.broadcast(
+        runtime.getSite(),
         new Message.Candidacy(writer.getRecoveredPosition(), /* impaired= */ false));
   }
 

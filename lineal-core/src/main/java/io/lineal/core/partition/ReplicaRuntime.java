@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A replica's settings, clock and network. */
-public record Host(
+public record ReplicaRuntime(
     ReplicaSettings settings,
     Scheduler scheduler,
     Transport transport,
