@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watches two sites of real processes through Prometheus and Chromium. */
@@ -203,6 +204,30 @@ final class MonitoringTest {
 
     reportVerification(cluster.getConfig().getSite(0).storageNodes().getLast().id(), "0", "true");
     waitUntilAsserted(() -> assertThat(readText("#summary")).doesNotContain("verify"));
+  }
+
+  /** These states would take a full disk, a slow link or a day to produce. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          leader.sites[0].lag_millis = 35000                  | us-west is over 10 s behind us-east
+          leader.synchronized_standby_count = 0               | us-west lacks a standby
+          leader.leader = false                               | us-west has a partition without a known leader
+          leader.healthy = false                              | us-west-storage-1 has an impaired replica
+          node.ready = false                                  | us-west-storage-1 is not ready
+          node.queue_nodes[0].journal.disk_free_bytes = 2**30 | has under 2 GiB of free disk
+          node.monitoring.verifications.push({partition: 99, time_millis: 0, differing_key_count: 0, periodic: true}) | for over a day
+          """)
+  void headlineNamesTheConditionOfAnAlert(String change, String expectedProblem) {
+    waitUntilAsserted(() -> assertThat(page.findProblemsAfter("")).doesNotContain(expectedProblem));
+    waitUntilAsserted(() -> assertThat(page.findProblemsAfter(change)).contains(expectedProblem));
+  }
+
+  @Test
+  void headlineStaysInViewWhenThePageScrolls() {
+    waitUntilAsserted(() -> assertThat(page.isVisibleAtPageEnd("#summary")).isTrue());
   }
 
   @Test

@@ -66,6 +66,33 @@ final class StatusPage implements AutoCloseable {
     return mapElements(selector, "element => element.getAttribute('" + name + "')");
   }
 
+  /** Returns the headline's problems after {@code statement} has changed the first {@code node}. */
+  String findProblemsAfter(String statement) {
+    return String.valueOf(
+        browser.executeScript(
+            """
+            return (async () => {
+              const { findProblems } = await import("/problems.js");
+              const cluster = await (await fetch("/v1/cluster")).json();
+              const node = cluster.nodes[0];
+              const leader = node.replicas?.find((replica) => replica.leader);
+              if (!leader) {
+                return "the node leads nothing yet";
+              }
+              %s;
+              return findProblems(cluster).join("; ");
+            })();
+            """
+                .formatted(statement)));
+  }
+
+  boolean isVisibleAtPageEnd(String selector) {
+    String script =
+        "scrollTo(0, document.body.scrollHeight);"
+            + " return scrollY > 0 && document.querySelector(arguments[0]).getBoundingClientRect().top >= 0";
+    return Boolean.TRUE.equals(browser.executeScript(script, selector));
+  }
+
   void reload() {
     browser.navigate().refresh();
   }
