@@ -90,7 +90,7 @@ partition's latency. One run for each row; rates are those of the last 8 s.
   them. With 10 s, the runs with two partitions skipped none.
 
 So the window is now 32,768 rows or 60 MiB, and `import` defaults to the longest timeout. The explanation of the five-site
-figure is an inference from these runs; [the performance page](../docs/performance.md) has the latest quiet run.
+figure is an inference from these runs; the later runs are below.
 
 At `dd1199a`, 1.5 million records into five new sites on the 32-core machine took 80 s, and the last 10 s ran at 28,000 records/s.
 The host took 6 to 11% of the CPUs and 30% were idle, with the default pinning. The earlier run at five sites reached 35,000/s, so
@@ -152,3 +152,31 @@ and 80,000 rows/s at five sites is not shown.**
 
 Two sites with one node each then took 26, 22 and 25 s for the 900,000 rows, and at most 70,000 in a second. I tried to test the byte limits of five
 sites with 16 KB rows, which need less CPU per byte, but the machine was full at about 100 MB/s, below the goal's 170.
+
+## A window that follows the latency
+
+Five sites on one 8-core virtual machine (AMD EPYC), default settings, a new cluster for each run, and 400,000 rows of 2 KB. **The import did not finish**, and neither did that of 0.1.0:
+it stopped with "the storage node is overloaded". At 8,000 rows/s, a full window is a queue of 4 s. The nodes refuse writes long before that, and a row's seven attempts ended after 3 s.
+Leaders were also replaced, [as under any such queue](speed-measurements.md#overload-replaces-leaders), and the retried rows were then reported as skipped.
+
+| Variant | Runs | Result | Failovers | Wrongly "skipped" |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 1 | Stopped at row 237,549 | 4 | 0 |
+| Before | 2, the first with a profiler | Stopped at rows 87,201 and 31,886 | 2; 0 | 0 |
+| A refusal uses no retry if another write was answered since the last one | 1 | 69 s | 4 | 473 |
+| That, and halve the window on a refusal | 1 | Stopped at row 307,522 | 3 | 0 |
+| Retry refusals for 60 s after the last answer | 3 | 91; 72; 80 s | 6; 4; 7 | 343; 351; 0 |
+| **That, and halve the window when a write takes over 1 s** | 3, alternating with the row above | 52; 61; 50 s | 0 | 0 |
+
+The host stole under 1% in all but the profiled run. I had expected a refusal to be the signal. It comes too late: by then the queues are seconds long. The window now starts at
+2,048 rows, which is also its minimum, so that a WAN with a latency over 1 s still gets about 2,000 rows per round trip.
+
+The cost on a cluster that is not overloaded is within the noise. Two sites with one storage and one queue node each, four partitions, imports by reference, 900,000 rows, alternately:
+
+| Seconds | A fixed window | A window that follows the latency |
+| --- | --- | --- |
+| One shard thread per node | 41; 34; 39 | 37; 37; 35 |
+| Two, on another machine | 26; 29; 29 | 26; 26; 28 |
+
+The five-site rate is 6,600 to 8,000 rows/s on these 8 cores, which were 90% busy: the servers took 0.83 to 0.99 ms per row, compilation included.
+In the profiled run, compilers had 2.7 cores and shards 1.5. **80,000 rows/s at five sites remains unshown**, and would need ten times this rate from four times the cores.

@@ -8,9 +8,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
+import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Locale;
 import java.util.Queue;
@@ -22,17 +25,19 @@ import java.util.concurrent.CompletionException;
  * every write must have a condition that makes repeating it safe.
  */
 public final class WriteWindow {
-  /**
-   * Enough for 50,000 writes/s of 2 KB while the slowest takes 600 ms. An insert takes about 200 ms
-   * across the WAN, and twice that at a busy cluster (journal/import-speed.md).
-   */
-  private static final int MAX_WRITE_COUNT = 32_768;
-
   /** Below the client's default {@code maxInFlightBytes} by more than one record. */
   private static final int MAX_BYTES = 60 << 20;
 
   private static final int MAX_RETRY_COUNT = 6;
   private static final long FIRST_BACKOFF_MILLIS = 50;
+
+  private static final long OVERLOAD_BACKOFF_MILLIS = 400;
+
+  /** Refusals for overload use no retries until this long after the cluster's last answer. */
+  private static final long OVERLOAD_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** A slower write has waited in a queue: two WAN round trips and their commits take less. */
+  private static final long MAX_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Receives outcomes in the order of submission, on the submitting thread. */
   public interface Listener {
@@ -40,13 +45,17 @@ public final class WriteWindow {
     void onWritten(long position, boolean applied);
   }
 
-  private record PendingWrite(long position, int byteCount, CompletableFuture<Boolean> applied) {}
+  private record Outcome(boolean applied, long latencyNanos) {}
+
+  private record PendingWrite(long position, int byteCount, CompletableFuture<Outcome> outcome) {}
 
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final WindowLimit limit = new WindowLimit();
   private final LinealClient client;
   private final String positionName;
   private final Listener listener;
   private long pendingBytes;
+  private volatile long overloadDeadlineNanos = System.nanoTime();
 
   /** {@code positionName}, such as "line", names a write's position in error messages. */
   public WriteWindow(LinealClient client, String positionName, Listener listener) {
@@ -62,9 +71,14 @@ public final class WriteWindow {
    */
   public void submit(Key key, Write write, int fieldBytes, long position) throws IOException {
     int byteCount = key.getBytes().length + fieldBytes;
-    pendingWrites.add(new PendingWrite(position, byteCount, writeWithRetries(key, write, 0)));
+    long startNanos = System.nanoTime();
+    CompletableFuture<Outcome> outcome =
+        writeWithRetries(key, write, 0).thenApply(applied -> recordAnswer(applied, startNanos));
+    pendingWrites.add(new PendingWrite(position, byteCount, outcome));
     pendingBytes += byteCount;
-    while (pendingWrites.size() >= MAX_WRITE_COUNT || pendingBytes >= MAX_BYTES || isOldestDone()) {
+    while (pendingWrites.size() >= limit.getWriteCount()
+        || pendingBytes >= MAX_BYTES
+        || isOldestDone()) {
       awaitOldest();
     }
   }
@@ -82,27 +96,48 @@ public final class WriteWindow {
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure -> {
-              if (LinealException.unwrap(failure) instanceof ConditionFailedException) {
+              Throwable cause = LinealException.unwrap(failure);
+              if (cause instanceof ConditionFailedException) {
                 return completedFuture(false);
               }
-              if (retryCount == MAX_RETRY_COUNT) {
-                return failedFuture(failure);
+              if (isTemporaryOverload(cause)) {
+                return retryWrite(key, write, retryCount, OVERLOAD_BACKOFF_MILLIS);
               }
-              return CompletableFuture.runAsync(
-                      () -> {}, delayedExecutor(FIRST_BACKOFF_MILLIS << retryCount, MILLISECONDS))
-                  .thenCompose(_ -> writeWithRetries(key, write, retryCount + 1));
+              return retryCount == MAX_RETRY_COUNT
+                  ? failedFuture(failure)
+                  : retryWrite(key, write, retryCount + 1, FIRST_BACKOFF_MILLIS << retryCount);
             });
   }
 
+  private CompletableFuture<Boolean> retryWrite(
+      Key key, Write write, int retryCount, long backoffMillis) {
+    return CompletableFuture.runAsync(() -> {}, delayedExecutor(backoffMillis, MILLISECONDS))
+        .thenCompose(_ -> writeWithRetries(key, write, retryCount));
+  }
+
+  private boolean isTemporaryOverload(Throwable cause) {
+    return cause instanceof RefusedException refusal
+        && refusal.getStatus() == Status.OVERLOADED
+        && System.nanoTime() - overloadDeadlineNanos < 0;
+  }
+
+  private Outcome recordAnswer(boolean applied, long startNanos) {
+    long nowNanos = System.nanoTime();
+    overloadDeadlineNanos = nowNanos + OVERLOAD_TIMEOUT_NANOS;
+    return new Outcome(applied, nowNanos - startNanos);
+  }
+
   private boolean isOldestDone() {
-    return !pendingWrites.isEmpty() && pendingWrites.element().applied().isDone();
+    return !pendingWrites.isEmpty() && pendingWrites.element().outcome().isDone();
   }
 
   private void awaitOldest() throws IOException {
     PendingWrite write = pendingWrites.remove();
     pendingBytes -= write.byteCount();
     try {
-      listener.onWritten(write.position(), write.applied().join());
+      Outcome outcome = write.outcome().join();
+      limit.onWriteFinished(outcome.latencyNanos() > MAX_LATENCY_NANOS, pendingWrites.size());
+      listener.onWritten(write.position(), outcome.applied());
     } catch (CompletionException e) {
       pendingWrites.clear();
       throw new IOException(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +222,15 @@ final class BulkImporterTest implements BulkImporter.Listener {
   void refusedWriteIsRetried() throws IOException {
     client.refuseNextWrites(2);
     assertThat(importText("key,name\na,1\n", 1).importedCount()).isEqualTo(1);
+  }
+
+  /** Each round of retries admits half of the rows, so some rows need more than seven attempts. */
+  @Test
+  void overloadedClusterThatAcceptsSomeWritesDoesNotStopImport() throws IOException {
+    client.refuseBeforeEachWrite(1);
+    String rows = IntStream.range(0, 256).mapToObj(row -> row + ",a\n").collect(joining());
+
+    assertThat(importText("key,name\n" + rows, 1).importedCount()).isEqualTo(256);
   }
 
   @Test

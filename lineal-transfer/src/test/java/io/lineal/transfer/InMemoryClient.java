@@ -33,11 +33,18 @@ final class InMemoryClient implements LinealClient {
 
   private final NavigableMap<Key, VersionedRecord> records = new TreeMap<>();
   private int writesToRefuse;
+  private int refusalsPerAcceptedWrite;
   private boolean restricted;
   private long scansToServe = Long.MAX_VALUE;
 
   synchronized void refuseNextWrites(int count) {
     writesToRefuse = count;
+  }
+
+  /** Refuses {@code count} writes before each one that it accepts. */
+  synchronized void refuseBeforeEachWrite(int count) {
+    writesToRefuse = count;
+    refusalsPerAcceptedWrite = count;
   }
 
   synchronized void setRestricted(boolean value) {
@@ -62,6 +69,7 @@ final class InMemoryClient implements LinealClient {
       writesToRefuse--;
       return failedFuture(new RefusedException(Status.OVERLOADED));
     }
+    writesToRefuse = refusalsPerAcceptedWrite;
     WriteRequest request = write.toRequest(0, key, 0, 0);
     VersionedRecord current = get(key, ReadOptions.LATEST);
     if (!request.isConditionMet(current.getVersion(), current.isPresent())) {
