@@ -170,7 +170,7 @@ and the cluster's files reached 70 GiB on a volume with about 80 GB free. The ho
 
 Three pairs of 0.1.0 and `5077242` on 32 vCPUs. Each run had two loads, each on a new cluster of five sites. No report had a violation or a failover.
 
-The first was `peak.toml` at 1,000,000 operations/s, by reference, with 45 s of warm-up and 60 s measured. [Performance](../docs/performance.md#against-010) has its other figures.
+The first was `peak.toml` at 1,000,000 operations/s, by reference, with 45 s of warm-up and 60 s measured. [Another entry](speed-measurements.md#the-new-store-against-010) has its other figures.
 All six runs failed. They end before the second period of stalls above, so their tails do not compare with those of the longer runs.
 
 | | 0.1.0 | `5077242` |

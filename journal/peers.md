@@ -48,6 +48,9 @@ update, and I did not build that. So "twice Valkey" holds for records with field
 
 ## Why Lineal misses on the mix
 
+The first comparison gave Lineal a median of 55,000 per core at 287,000 to 300,000 operations/s, and Valkey 57,900 at 152,000 to 179,000: a ratio of 0.95. On 32 cores, in one run each that did not
+alternate, Valkey served 257,000 of 400,000 a second at 39,600 per core, and Lineal 1,000,000 at 55,900. [A later series](speed-measurements.md#valkey-and-imports-by-value) has the current ratio.
+
 | Five sites, one machine | Lineal storage + queue cores | Valkey cores |
 | --- | --- | --- |
 | 5,000/s | 3.1 + 3.0 | 1.0 |
