@@ -108,8 +108,9 @@ final class SegmentPool implements Closeable {
   }
 
   void delete(JournalSegment segment) throws IOException {
-    segments.remove(segment.getNumber());
     segment.delete();
+    // Only now may the allocator's thread give a new spare the same number, and so the same path.
+    segments.remove(segment.getNumber());
   }
 
   /**
