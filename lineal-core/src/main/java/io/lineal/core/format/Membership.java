@@ -34,6 +34,9 @@ public record Membership(
   /** C5: rebuilds may use half of a generation's versions. The rest is for each record's writes. */
   private static final long MAX_FIRST_VERSION = Generations.VERSIONS_PER_GENERATION / 2;
 
+  /** G8: purges run unattended, so they must leave versions for takeovers and rebuilds. */
+  private static final long MAX_PURGE_OFFSET = MAX_FIRST_VERSION / 2;
+
   /** Is set in the member count if a {@link PurgeState} follows the lease. */
   private static final int PURGE_FLAG = 1 << 6;
 
@@ -142,6 +145,11 @@ public record Membership(
   /** C5: returns false if the losses of sites could raise a version into the next generation. */
   public boolean hasVersionsLeft() {
     return getInsertVersion() <= MAX_FIRST_VERSION;
+  }
+
+  /** G8: returns false if purges have taken more than their share of the versions. */
+  public boolean hasVersionsLeftForPurge() {
+    return hasVersionsLeft() && purge.latest().versionOffset() <= MAX_PURGE_OFFSET;
   }
 
   /** G1: returns the first version, raised above every purged one. */

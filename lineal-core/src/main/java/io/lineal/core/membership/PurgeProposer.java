@@ -8,9 +8,12 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** G1: searches the key index for tombstones past their retention, and starts a round for them. */
 final class PurgeProposer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PurgeProposer.class);
   private static final int TICK_KEY_COUNT = 512;
 
   /** The first version after the loss of a site must exceed an offset that only that site knew. */
@@ -81,8 +84,13 @@ final class PurgeProposer {
             floor + increase >= maxVersion ? horizon : completed.horizon(),
             new SequenceVector());
     Membership started = pending.withPurge(pending.purge().startRound(round));
-    if (started.hasVersionsLeft()) {
+    if (started.hasVersionsLeftForPurge()) {
       membership.update(_ -> started);
+    } else {
+      LOGGER.warn(
+          "Partition {} keeps its tombstones, because its generation has no versions left for a"
+              + " purge; restore a backup into a new generation",
+          replica.runtime().settings().partition());
     }
   }
 }
