@@ -125,5 +125,5 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The time of CI](ci-time.md)
 - [A server archive without the test tools](server-archive.md)
 - [Our assumptions against the libraries' sources](library-assumptions.md)
-- [Review of the operations features](review.md)
+- [Reviews of the operations features, and of the purge and erasure](review.md)
 - [A second reading of the store and of the changed tests](store-review.md)

@@ -49,3 +49,38 @@ This is the list at the end of that review. Later entries resolve most of it; th
 - `export` by an identity with excluded fields omits them without a warning.
 - `lineal-bench` and `lineal-cluster` each have a polling loop, with different exceptions. Many private methods
   are named by a verb alone.
+
+# Review of the purge, erasure, checkpoints, diagnosis and expiry
+
+A reader who had written none of it followed a deleted key through the core, the real store, the queue's journal, feeds and backups.
+The method was to look for what the simulator's store does not model, and for tests that run only on an idle store.
+
+## Faults fixed
+
+| Fault | Why no test saw it | Fix, and its test |
+| --- | --- | --- |
+| Under sustained writes, cleaning for space is always due, and it selects the emptiest segment. A cold segment past the file age was never rewritten, so a deleted value stayed, damage went unnoticed, and removals could not be dropped | The tests of the age bound let the store idle. So did the first version of the new test, which passed: it waited for each flush, and the cleaner caught up meanwhile | After three victims for space, one may be old, unless writes are waiting for the cleaner. Always preferring old ones would stop cleaning for space a day after a bulk load. `RemovalTest` |
+| Purge rounds could raise the first version up to the limit that takeovers and rebuilds test. The purge would then have stopped silently, and the next takeover been refused | It takes 5 × 10^11 writes to keys that are deleted | Purges get half of that limit, and log a warning at its end. `MembershipTest` in the core checks the limits; no test runs `PurgeProposer` up to them |
+| `SegmentPool.delete` freed a file's number before it unlinked the file. After a corrupt header, the allocator could move a new spare to that path in between, and entries written to it would be lost at a restart | It needs damage, and a race of microseconds | The two steps are swapped. No test |
+
+A key that was inserted between a copy's scan and its sweep kept its purged record at the receiver. The purge's author had just fixed that; the fix was read too.
+
+## Suspected, and found sound by reading
+
+- No older version returns after a removal. A removal is dropped only if a later entry of its key is in the same manifest, or no segment before its ordinal is. A delta without its record is ignored.
+- A tombstone and a marker have an empty field mask, also after a rebuilt summary, so neither passes for a stand-in. A damaged tombstone is removed by its index entry, and its repair then ends.
+- A read in flight notices a removal. A sweep has at most one scan's keys, about 1 MiB, which fits a message and a log entry.
+- The compaction of cache IDs keeps the dirty groups, the eviction queues and the expiry blocks. Merging hash tables and leaves keeps every key.
+- A flush commits only after its own group and all older ones. A removal takes the place of the dirty record in that commit.
+- A reused store file is truncated or padded with zeros when it is sealed. A journal file is recycled only after its entries are durable elsewhere, and a read that meets a deleted file looks the entry up again.
+- A later pass of a restore refuses a full increment. No front end takes version 1 to mean an insert.
+- Hot keys and slow requests are filtered by prefix on both scopes and interfaces, have no field, are bounded, and are escaped or set as text.
+- `PrefixCommandTest` is as strict with `waitUntilNodeListens`: that waits for a port, not for readiness or another site, and no assertion changed.
+
+## Left
+
+- Once a partition has purged, a feed's first snapshot that falls behind the trimmed log is refused, where it used to start again. A full backup then fails, with a message that blames the retention. Repeating it is safe.
+- Any identity that may run `verify` can report a result to the status page, including a false one. The metrics of `verify` do not depend on that.
+
+Not read: the takeover, adding and removing sites, insert prefixes, and the status page's other scripts. Of G8 and of `verify` after a purge, only the changed lines were read.
+No library's or kernel's source was consulted: the reviewed commits add only `madvise(MADV_DONTNEED)` before `free`, and unlink files that nothing lists.
