@@ -316,9 +316,19 @@ public final class Router {
       expirer.awaitDelete(call);
     } else if (hasVersion) {
       replier.replyWithRecord(call, handle);
-    } else {
+    } else if (!mayHavePurgedVersion(handle)) {
       handleMissingVersion(call, records.peekHeader(handle));
     }
+  }
+
+  /** G7: an incomplete leader below a round's end cannot tell which versions an absent key had. */
+  private boolean mayHavePurgedVersion(long handle) {
+    return Records.isAbsent(handle)
+        && !replica
+            .state()
+            .getProgress()
+            .cursor()
+            .covers(replica.state().getPurge().completed().end());
   }
 
   /**
