@@ -57,6 +57,7 @@ The first version failed 15 of 500 seeds. Most failures were checks that did not
 | A drain ended before the other sites knew the site's release, so they kept forwarding to it | Simulator |
 | A standby restarted its copy without end if its leader was below the end of the round | Simulator |
 | The fix for that made the standby wait, and a new site's leader then waited for that standby, so its first copy almost stopped | Simulator, in 1 of 11,500 seeds |
+| An incomplete leader answered `VERSION_NOT_FOUND` for a purged version while it was below the end of a later round | Simulator, in 1 of 17,750 seeds |
 | The key index showed the stored placeholder of a damaged live record as a tombstone, so a replica would have removed it | Reading. The simulated store was more exact than the real one; both now share a contract test |
 | A tombstone that the coordinator had not seen could be above the floor, and its version be used again | Reading. A round now covers only versions up to its floor |
 | A failed condition on version 0 was reported as definite, although another attempt could commit after the release | Reading |
@@ -65,7 +66,33 @@ The first version failed 15 of 500 seeds. Most failures were checks that did not
 The longer runs also found an older defect. A site that exports its log started its rebuild once another site's leader had checkpointed it. With imports by
 reference, a failover there then lost five writes. It now waits for all replicas of that site.
 
+## Results
+
+All seeds had purging forced on. In about a third, takeovers, losses and changes of sites, prefixes and expiry each had a probability of 0.5 to 0.7.
+
+| Seeds | Completed a round | Failed |
+| --- | --- | --- |
+| 11,500, after the first fixes | 6,622 | 8: seven errors of the checks, about the writes of a fenced site, and the stalled first copy above. All pass now |
+| 17,750 further ones | 10,306 | 4, all with imports by reference: the wrong `VERSION_NOT_FOUND`, which passes now, and three rebuilds that do not start |
+
+Two of those rebuilds are the first limit below. In the third no round had completed: its only serving site lacked the imports of a lost and of a removed site.
+
+Of 32 planted bugs, 21 were found: 13 by at most 200 seeds, and 8 by scripted tests. Three were found only after a check of each round's end had been added.
+The other 11 survived 120 to 200 seeds, so no quick test protects these rules:
+
+| Rule | Planted bug |
+| --- | --- |
+| G3 | A site still counts as the master of a released tombstone; a drain ignores the release |
+| G5 | A removal does not wait for the checkpoint; a late copy is accepted |
+| G6 | A sweep goes beyond the horizon; a marker has version 1; the source is below the end; streams continue during a sweep; an insert during the scan is ignored |
+| G7 | The floor counts before the end; a forwarded request keeps its purged version |
+
+A cluster on the directories of release 0.1.0, with a retention of 15 s, released that fixture's 39 tombstones after 49 s. 19 of the keys were created again,
+each above its old version. After three restarts `verify` found those and the 235 live records, and no other key. That was one run.
+
 ## Limits
 
+- With imports by reference, a site can lose imports in a failover, or with an old disk. If its leader is then below the end of a round, and the only other site that
+  had them is lost, that site's rebuild finds no source and waits for ever. Imports by value, the default, are in the site's own log.
 - A record of a lost range, which a replica hides, is not removed from its disk.
 - The Java client of 0.1.0 still takes a failed condition on version 0 as definite. That is wrong only if it has another attempt in flight while the key's tombstone is released.
