@@ -13,6 +13,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [The level of a read that names none](read-defaults.md)
 - [Expiry of records](expiry.md)
 - [Purging tombstones](tombstone-purge.md)
+- [Returning the space and the bytes of purged keys](erasure.md)
 - [Deadlines across a suspension](deadline-clock.md)
 - [Failover on real processes, under load](failover.md)
 - [The gap that clients see when a storage node fails](failover-gap.md)
