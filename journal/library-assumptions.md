@@ -110,3 +110,27 @@ The same reader went through each warning in the documents, except those on back
 | Certificates expire after a year, "and no alert warns" | A metric and an alert. Queue nodes report no expiry |
 | Redis reads are `MONOTONIC`, and clients repeat writes | Kept: no answer breaks its stated level, and the protocol has no request ID |
 | `insecure`, the WAN proxy's control port, file modes, tokens on command lines | The defaults are safe: loopback only, owner only, and no such option |
+
+## Linux, the JDK and Netty under the store, the journal and the dialer
+
+A later reader checked `AioContext`, `DirectFile`, the reuse and deletion of files, the journal's relocation and `lineal-net`, by reading only.
+The JDK's source was that of version 25. The kernel's and Netty's were copies of other versions than we run; the whole functions of `fs/aio.c` were from before `RWF_NOWAIT`.
+
+| Confirmed | Where |
+| --- | --- |
+| `io_submit` returns the count of the accepted prefix, or the first request's error. A refused request gives no event, so no tag completes twice | `do_io_submit`, `io_submit_one` |
+| The kernel copies an `iocb` and takes a reference to its file. We may reuse the former, and close or unlink the latter, during the read | The same |
+| An event is in the ring before the eventfd is signalled, and one `io_getevents` takes all up to its limit, which is our number of tags. So an edge-triggered watch misses none | `aio_complete`, `aio_read_events_ring` |
+| `io_destroy` waits for the reads in flight, so their buffers can be freed after it | `io_destroy` |
+| `FileChannel` copies a heap buffer into an aligned one for a direct write, which the journal's headers need | `IOUtil.write` |
+| An exception in one read's callback does not drop the other events of its batch | Our `StoreTasks` |
+| An interrupt closes a `FileChannel` for all threads, after which the journal would mark its entries as corrupt. Its readers are interrupted only when the node stops | Our code |
+
+| Not promised | Source | Effect; none is fixed |
+| --- | --- | --- |
+| Direct writes and cached reads of one journal file are coherent | open(2) advises against the mix. `kiocb_invalidate_post_direct_write` drops the cached pages, and fails the next sync if it cannot | A stale page fails the salted checksum, so the entry is repaired from a peer |
+| An unreadable sector gives an `IOException` | The journal's scan maps the file, so it gives a `SIGBUS`. Not run | The queue node stops when it relocates that file's entries, and at each start, until its disk is emptied. Its peers have the entries. Positional reads would turn this into a repair |
+| A system call may be repeated after `EINTR` | Not `close`, says close(2): the number may belong to another file by then | `Libc` repeats it. I know of that error only from network and FUSE file systems |
+| A `ConnectException` means that the port is closed | Netty's `Errors.newConnectException0` uses it for most error numbers, such as that for no free local port | A needless failover at worst: the fence and the lease do not depend on it (F1, F3) |
+
+Not checked: `RWF_NOWAIT` on each file system, since any failure is repeated by a blocking read; and the system call numbers for AArch64.

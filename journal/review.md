@@ -82,5 +82,32 @@ A key that was inserted between a copy's scan and its sweep kept its purged reco
 - Once a partition has purged, a feed's first snapshot that falls behind the trimmed log is refused, where it used to start again. A full backup then fails, with a message that blames the retention. Repeating it is safe.
 - Any identity that may run `verify` can report a result to the status page, including a false one. The metrics of `verify` do not depend on that.
 
-Not read: the takeover, adding and removing sites, insert prefixes, and the status page's other scripts. Of G8 and of `verify` after a purge, only the changed lines were read.
+Not read: the status page's other scripts. Of G8 and of `verify` after a purge, only the changed lines were read.
 No library's or kernel's source was consulted: the reviewed commits add only `madvise(MADV_DONTNEED)` before `free`, and unlink files that nothing lists.
+
+# Review of the site and prefix commands
+
+A reader who had written none of it read what the simulator does not model of `site takeover`, `site add`, `site remove` and `prefix`: the commands,
+their admin clients, the rights, the placement and the data directory's identity, the greetings of peer links, and the clients' site names.
+The method was to repeat each command after an interruption, with a partition that has no leader, or with an outdated configuration. No cluster was run.
+
+## Fault fixed
+
+| Fault | Why no test saw it | Fix, and its test |
+| --- | --- | --- |
+| A site's report named a site as former if it had left the partitions that had a leader. The partition without one is likely to be still `LEAVING`, or not fenced. A repeated `site remove` then skipped its wait, and unregistered the site for good. The node's own check covers only its readable replicas | It needs an interrupted removal or takeover, and a partition without a leader at another site | No site is former in a report that lacks a leader. `SiteReportTest`; the command's sequence was not reproduced |
+
+## Suspected, and found sound by reading
+
+- Every site and prefix command passes one check of the `admin` right before it is parsed.
+- A second takeover of a site that has rejoined is not mistaken for the first: a report lists only the sites that are lost now.
+- The takeover's command checks less than `site add` does about its configuration. Each partition repeats the checks of majority and silence by itself.
+- A delayed placement cannot bring a removed site back, and no site ID is used twice.
+- The old nodes of a site that was taken over and removed still get the membership, on the connection that they opened, and so stop answering.
+- The Java client and the HTTP interface read site names from the current topology, not from the configuration.
+
+## Left
+
+- The storage node IDs of a removed site can be given to new nodes. A link from an old node with such an ID is then refused, so that node cannot learn of the removal over it.
+  This matters only if a site that was taken over starts again on its old disks, and has clients.
+- `prefix remove` at a site that has not yet heard of the prefix says that it was not set.

@@ -71,26 +71,12 @@ public final class SiteAdmin {
         nodes.fetchStatuses(this::hasAllLeaders).stream()
             .flatMap(NodeStatus::streamReplicas)
             .toList();
-    List<SiteCondition> conditions =
-        replicas.stream().filter(ReplicaStatus::leader).map(ReplicaStatus::siteCondition).toList();
-    List<Integer> activeSites =
-        conditions.stream()
-            .flatMap(condition -> condition.activeSites().stream())
-            .distinct()
-            .sorted()
-            .toList();
-    return new SiteReport(
+    return SiteReport.create(
         client.getSiteName(client.getSite()),
         IntStream.range(0, client.getAdmin().getPartitionCount())
             .mapToObj(partition -> describePartition(partition, replicas))
             .toList(),
-        activeSites,
-        conditions.stream()
-            .flatMap(condition -> condition.inactiveSites().stream())
-            .filter(site -> !activeSites.contains(site))
-            .distinct()
-            .sorted()
-            .toList());
+        replicas.stream().filter(ReplicaStatus::leader).toList());
   }
 
   private boolean hasAllLeaders(List<NodeStatus> statuses) {

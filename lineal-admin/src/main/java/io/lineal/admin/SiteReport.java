@@ -1,6 +1,7 @@
 package io.lineal.admin;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.lineal.core.ReplicaStatus;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The state of a site's partitions. Its JSON form is the output of the {@code site} commands.
  *
  * @param activeSiteIds the sites that take part in any partition
- * @param formerSiteIds the sites that have left every partition
+ * @param formerSiteIds the sites that have left every partition; empty while one has no leader
  */
 public record SiteReport(
     String site,
@@ -82,6 +83,27 @@ public record SiteReport(
           lastSequence,
           lastCommitMillis == 0 ? null : Instant.ofEpochMilli(lastCommitMillis).toString());
     }
+  }
+
+  static SiteReport create(
+      String site, List<PartitionReport> partitions, List<ReplicaStatus> leaders) {
+    List<Integer> activeSites =
+        leaders.stream()
+            .flatMap(leader -> leader.siteCondition().activeSites().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    // A site may still take part in a partition that has no leader to report it.
+    boolean hasAllLeaders =
+        leaders.stream().map(ReplicaStatus::partition).distinct().count() == partitions.size();
+    List<Integer> formerSites =
+        leaders.stream()
+            .flatMap(leader -> leader.siteCondition().inactiveSites().stream())
+            .filter(id -> hasAllLeaders && !activeSites.contains(id))
+            .distinct()
+            .sorted()
+            .toList();
+    return new SiteReport(site, partitions, activeSites, formerSites);
   }
 
   public boolean hasPartitionIn(State state) {
