@@ -130,7 +130,7 @@ The JDK's source was that of version 25. The kernel's and Netty's were copies of
 | --- | --- | --- |
 | Direct writes and cached reads of one journal file are coherent | open(2) advises against the mix. `kiocb_invalidate_post_direct_write` drops the cached pages, and fails the next sync if it cannot | A stale page fails the salted checksum, so the entry is repaired from a peer |
 | An unreadable sector gives an `IOException` | The journal's scan maps the file, so it gives a `SIGBUS`. Not run | The queue node stops when it relocates that file's entries, and at each start, until its disk is emptied. Its peers have the entries. Positional reads would turn this into a repair |
-| A system call may be repeated after `EINTR` | Not `close`, says close(2): the number may belong to another file by then | `Libc` repeats it. I know of that error only from network and FUSE file systems |
+| A system call may be repeated after `EINTR` | Not `close`, says close(2): the number may belong to another file by then | `Libc` repeated it, and no longer does. No test: I know of that error only from network and FUSE file systems |
 | A `ConnectException` means that the port is closed | Netty's `Errors.newConnectException0` uses it for most error numbers, such as that for no free local port | A needless failover at worst: the fence and the lease do not depend on it (F1, F3) |
 
 Not checked: `RWF_NOWAIT` on each file system, since any failure is repeated by a blocking read; and the system call numbers for AArch64.

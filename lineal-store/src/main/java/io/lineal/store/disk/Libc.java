@@ -78,7 +78,8 @@ final class Libc {
       while (true) {
         long result =
             (long) SYSCALL.invokeExact(errno, call.number, first, second, third, fourth, fifth);
-        if (result != -1 || errno.get(JAVA_INT, 0) != EINTR) {
+        // An interrupted close has released its descriptor, which another file may have by now.
+        if (result != -1 || errno.get(JAVA_INT, 0) != EINTR || call == Call.CLOSE) {
           return result == -1 ? -errno.get(JAVA_INT, 0) : result;
         }
       }
