@@ -64,6 +64,9 @@ The last delete was at minute 0. Two rounds had removed every tombstone at minut
 6 journal files and 4 store files then, and neither it nor its value in any file of the cluster, logs included, at the next search, after 11.6 minutes.
 An increment onto the backup from before was a full one, and its restore into a new cluster had no byte of that key.
 
+On an idle cluster with the same settings, only the 10,000 records and the final build, one key was deleted, and the files were searched every 9 s.
+Its value was gone after 2.3 minutes. The key had left the stores after 4.2 minutes, and the queues after 8.0.
+
 ## The scenarios
 
 The check of a history assumes that versions count from 1, and that a key never returns to version 0. Rather than weaken it for every scenario, the three for purges have traffic and a check of their own.
@@ -72,9 +75,9 @@ They ran with `--sites 3 --seed 1`, on 7 cores:
 | Scenario | Calls | Inserts before, after the purge | Violations |
 | --- | --- | --- | --- |
 | `purge-recreate` | 45,146 | 158, 505 | 0 |
-| `purge-cut-off` | 69,248 | 323, 692 | 0 |
+| `purge-cut-off` | 67,715 | 393, 594 | 0 |
 | `purge-clock-steps` | 67,664 | 197, 804 | 0 |
 
 The first run of `purge-clock-steps` found two records with 8 s to live that were gone within 4 s. After a step of all clocks, the expiry clock took its
 tolerance of 2 s at once, and only then ran at twice the rate. The simulator's scenario had allowed 3 s. A step beyond the tolerance now gets none of it.
-Before that, one run each of `purge-cut-off` and `purge-clock-steps` was lost when the machine ran out of memory.
+An earlier run of `purge-cut-off` passed too, with 69,248 calls. Before that, one run each of `purge-cut-off` and `purge-clock-steps` was lost when the machine ran out of memory.
