@@ -196,6 +196,28 @@ class TakeoverScenarioTest extends ScriptedScenario {
     assertThat(awaitVersion(update(3, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
   }
 
+  /** The standby's cursor covers the write to the key, but the raised record has overwritten it. */
+  @Test
+  void standbyThatFinishesTheTakeoverReportsTheWritesThatItsLeaderOverwrote() {
+    loseWritesExceptAtStandbyOfSiteOne();
+    Commit lost = cluster.timelines.getTimeline(KEY).getLatest();
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(4, SiteSet.EMPTY.with(0));
+    waitUntil(() -> environment.getCoverage().containsKey(Coverage.RAISE_ABOVE_LOST_IMPORTS));
+
+    cluster.getNodes(1).getFirst().crash();
+    cluster.getNodes(1).getLast().getProcess().resume();
+    takeOver(0);
+    withdraw.run();
+
+    assertThat(cluster.timelines.getMembership(1).lostRanges())
+        .anyMatch(range -> range.contains(lost.origin, lost.sequence));
+    assertThat(cluster.timelines.getOwnMember(1).takeover().pendingRanges()).isEmpty();
+    cluster.getNodes(1).getFirst().start();
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.getLatest(KEY).fields()).containsOnlyKeys("name");
+  }
+
   @Test
   void takeoverSurvivesACrashOfAllSurvivors() {
     awaitVersion(update(0, KEY, "imported"));

@@ -202,6 +202,9 @@ final class StreamFinalizer {
       ranges = ranges.stream().map(range -> range.withKind(LostRange.Kind.TAKEOVER)).toList();
       boolean lacksImports =
           ranges.stream().anyMatch(range -> required.get(range.site()) > range.lastSequence());
+      if (lacksImports) {
+        setPendingRanges(ranges);
+      }
       reissue =
           new TakeoverReissue(
               replica,
@@ -212,6 +215,17 @@ final class StreamFinalizer {
               () -> isCurrent() && replication.hasCopyCapacity());
     }
     phase = Phase.FINISHING;
+  }
+
+  /**
+   * A raised record overwrites the imports that only a standby has. If that standby finishes the
+   * takeover, its cursor still covers them, so it needs these ranges to report them as lost.
+   */
+  private void setPendingRanges(List<LostRange> pendingRanges) {
+    Member own = membership.getOwnMember();
+    if (!own.takeover().pendingRanges().equals(pendingRanges)) {
+      membership.setOwnMember(own.withTakeover(own.takeover().withPendingRanges(pendingRanges)));
+    }
   }
 
   private LostRange createLostRange(int site) {
@@ -229,7 +243,8 @@ final class StreamFinalizer {
             initial.getMember(site).getBaseSequence(),
             millis,
             LostRange.Kind.EMPTY_TAKEOVER)
-        .includeUnreached(membership.getPending().lostRanges());
+        .includeUnreached(membership.getPending().lostRanges())
+        .includeUnreached(membership.getOwnMember().takeover().pendingRanges());
   }
 
   private void finishIfPossible() {
@@ -284,6 +299,7 @@ final class StreamFinalizer {
     commitLog.addCopyEnd(lastSequences, target, /* predecessors= */ lastSequences);
     ranges.forEach(
         range -> membership.update(pending -> addTakeover(pending, range, successorSite)));
+    setPendingRanges(List.of());
   }
 
   private static Membership addTakeover(Membership pending, LostRange range, int successorSite) {

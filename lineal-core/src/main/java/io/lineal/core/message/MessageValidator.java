@@ -6,6 +6,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.ChangeReader;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
 import io.lineal.core.format.PurgeState;
@@ -199,7 +200,10 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       checkSite(record.masterSite());
       checkVectors(record.after());
     }
-    membership.members().forEach(member -> checkSite(member.takeover().successorSite()));
+    for (Member member : membership.members()) {
+      checkSite(member.takeover().successorSite());
+      member.takeover().pendingRanges().forEach(range -> checkSite(range.site()));
+    }
     membership.lostRanges().forEach(range -> checkSite(range.site()));
     PurgeState purge = membership.purge();
     checkVectors(purge.completed().horizon(), purge.completed().end(), purge.releaseSequences());

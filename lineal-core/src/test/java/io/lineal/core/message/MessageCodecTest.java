@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(84743538L);
+        .isEqualTo(1181841294L);
   }
 
   private List<Message> createMessages() {
@@ -196,6 +196,19 @@ class MessageCodecTest {
                     drawElement(ExpiryChange.Condition.values())));
   }
 
+  private List<LostRange> drawLostRanges() {
+    return Stream.generate(
+            () ->
+                new LostRange(
+                    drawSite(),
+                    drawLong(),
+                    drawLong(),
+                    drawLong(),
+                    drawElement(LostRange.Kind.values())))
+        .limit(random.nextInt(3))
+        .toList();
+  }
+
   private Membership drawMembership() {
     return new Membership(
         drawLong(),
@@ -208,7 +221,8 @@ class MessageCodecTest {
                         drawElement(Member.Phase.values()),
                         drawElement(Member.Drain.values()),
                         drawElement(RestorePhase.values()),
-                        new TakeoverState(drawSiteSet(), drawLong(), drawLong(), drawSite())))
+                        new TakeoverState(
+                            drawSiteSet(), drawLong(), drawLostRanges(), drawLong(), drawSite())))
             .limit(3)
             .toList(),
         new InsertTable(
@@ -216,16 +230,7 @@ class MessageCodecTest {
                 InsertRecord.createDefault(drawLong(), drawSite(), drawVector()),
                 new InsertRecord(
                     KeyPrefix.of("é:"), drawSite(), drawLong(), drawSite(), drawVector()))),
-        Stream.generate(
-                () ->
-                    new LostRange(
-                        drawSite(),
-                        drawLong(),
-                        drawLong(),
-                        drawLong(),
-                        drawElement(LostRange.Kind.values())))
-            .limit(random.nextInt(3))
-            .toList(),
+        drawLostRanges(),
         drawLong(),
         random.nextBoolean() ? PurgeState.NONE : drawPurgeState());
   }
