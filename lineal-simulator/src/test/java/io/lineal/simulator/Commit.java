@@ -32,8 +32,11 @@ final class Commit {
   /** G3: true for a tombstone that a release covers. It is released if its successors are lost. */
   boolean coveredByRelease;
 
-  /** G3: the master's sequence in the earliest release that covers the tombstone. */
-  long releaseSequence = Long.MAX_VALUE;
+  /**
+   * G3, G8: the last sequence at which the master may write the tombstone. It is 0 after the
+   * master's own release, and the fence's base after one that a takeover logged.
+   */
+  long lastWritableSequence = Long.MAX_VALUE;
 
   /**
    * An origin and a sequence. Only in a takeover is {@code author} another site than the origin.

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.PurgeRound;
 import io.lineal.core.format.Sweep;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -76,12 +77,11 @@ final class LivenessChecker {
   /** G6: a leader that has restarted from before a purge cannot be copied until it is complete. */
   private boolean awaitsSweep(Node node) {
     Node leader = cluster.selectLeader(node.site);
-    return node != leader
-        && !cluster
-            .timelines
-            .getMembership(node.site)
-            .purge()
-            .allowsCopy(node.getCursor(), leader.getCursor());
+    PurgeRound round = cluster.timelines.getMembership(node.site).purge().completed();
+    return !cluster.configuration.importsByValue()
+        && node != leader
+        && !node.getCursor().covers(round.horizon())
+        && !leader.getCursor().covers(round.end());
   }
 
   void checkConvergence() {

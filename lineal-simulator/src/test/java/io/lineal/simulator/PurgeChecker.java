@@ -62,8 +62,8 @@ final class PurgeChecker {
             if (isCovered(commit, master, purge.latest())
                 && !timeline.isLost(commit.version.number())) {
               releaseTombstone(commit, isLost || commit == timeline.getLatest());
-              commit.releaseSequence =
-                  Math.min(commit.releaseSequence, purge.releaseSequences().get(master));
+              long lastSequence = site == master ? 0 : purge.releaseSequences().get(master);
+              commit.lastWritableSequence = Math.min(commit.lastWritableSequence, lastSequence);
             }
           }
         }

@@ -357,7 +357,7 @@ final class Timelines {
     Commit previous = timeline.getLatest();
     if (mutation.getOrigin() == previous.version.masterSite()
         && mutation.getAfterSequence() > 0
-        && mutation.getSequence() <= previous.releaseSequence) {
+        && mutation.getSequence() <= previous.lastWritableSequence) {
       // G8: a fenced site that is cut off does not know the release that was logged for it.
       previous.released = false;
     }
