@@ -130,6 +130,40 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void standbyThatMissedTheFirstRoundReadsItsMarkerAsAnAbsentKey() {
+    Node node = cluster.getNodes(2).getLast();
+    Runnable heal =
+        cluster.network.cutLinks(
+            (source, target) -> source == node || target == node, /* buffersMessages= */ false);
+    node.getProcess().pause();
+    deleteKey(KEY);
+    // These records fill several pages, so that the copy continues after the sweep.
+    for (int index = 0; index < 50; index++) {
+      awaitVersion(
+          write(
+              2,
+              Key.of("large" + index),
+              Operation.UPDATE,
+              encodeLargeField(60_000),
+              /* masterSite= */ 2));
+    }
+    waitForPurge(() -> cluster.selectLeader(2).getDisk().getValue(KEY) == null);
+    heal.run();
+    node.getProcess().resume();
+    waitUntil(() -> environment.getCoverage().containsKey(Coverage.RECORD_SWEPT));
+    assertThat(node.getStatus().purgeHorizon()).containsOnly(0L);
+
+    List<Reply> replies = new ArrayList<>();
+    long deadlineNanos = environment.loop.getNanos() + TIMEOUT;
+    cluster.replyChecker.submitRead(
+        node, new ReadRequest(0, KEY, deadlineNanos, ReadLevel.ANY, 0), replies::add);
+    waitUntil(() -> !replies.isEmpty());
+
+    assertThat(replies.getFirst().status()).isEqualTo(Status.OK);
+    assertThat(replies.getFirst().getVersion()).isZero();
+  }
+
+  @Test
   void takeoverLogsTheReleaseThatOnlyTheLostSiteKnew() {
     crashMasterAtItsRelease();
 

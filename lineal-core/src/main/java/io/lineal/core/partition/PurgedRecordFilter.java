@@ -26,7 +26,8 @@ final class PurgedRecordFilter extends ForwardingStore {
   @Override
   public long find(Key key) {
     long handle = store.find(key);
-    if (handle < 0 || !state.getPurge().hasStarted() || getLength(handle) > header.length) {
+    // A standby's copy brings markers before the membership that has their round.
+    if (handle < 0 || getLength(handle) > header.length) {
       return handle;
     }
     read(handle, 0, header, 0, header.length);
