@@ -72,6 +72,17 @@ their streams: with `interrupted-takeover`, seed 151, six `SITES 2` writes ended
 The rejoin logs an ordinary range if it has reissued any record. K8 should leave none, and a temporary assertion found none in 7,000 seeds.
 Seed 151 then passed with 40 copies, five per partition, which is what the rejoining site alone takes.
 
+## A failover after the raise
+
+Seed 502560, with imports by reference, lost two writes outside the reported range. The finalizer's leader lacked imports and raised the lost site's records (K4).
+That overwrote those imports at a standby, which then became the leader, and started the range at its own cursor.
+
+| Option | Result |
+| --- | --- |
+| Start the range at 0 if the log has a raised record | No new state, but it reports every write of the site as possibly lost. Not built |
+| Log the lost range itself before the raise | Replicas act on a lost range as soon as they see it. Not built |
+| Keep the ranges in the finalizer's own member entry until the end | **Chosen.** A later attempt extends its ranges over them, as over those of an unreached takeover |
+
 ## Planted bugs
 
 Each ran alone against `TakeoverScenarioTest`, and against seeds with `-Dsimulator.takeoverProbability=1 -Dsimulator.siteCount=5`

@@ -90,6 +90,32 @@ The other 11 survived 120 to 200 seeds, so no quick test protects these rules:
 A cluster on the directories of release 0.1.0, with a retention of 15 s, released that fixture's 39 tombstones after 49 s. 19 of the keys were created again,
 each above its old version. After three restarts `verify` found those and the 235 live records, and no other key. That was one run.
 
+## Second review
+
+Three seeds failed at 47c2dfb4 and passed later, possibly only through new random draws. Each was replayed at that commit with only the checks of 2a31ded3 added.
+The traces are the same up to the old failure, and all three then run to their end. The checks were wrong, and the product was not:
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 23426, 202102 | Released too early | A site that was taken over, and still cut off, deleted a key. That tombstone is in a lost range and at no survivor, but the horizon was beyond its sequence |
+| 23352 | Write after the release | The takeover had logged the release for a fenced site. That site was cut off and could not know, and the survivors no longer imported its writes |
+
+| Changed check | Verdict |
+| --- | --- |
+| A release skips lost versions | As strict as before for every version that survives |
+| A write up to the release's sequence is allowed | Too wide: it trusted the sequence in a site's own release. It now applies only to a release that another site has logged |
+| The end of a round | New. It requires a checkpoint at one replica per site, which is less than G4's live replicas. G5 rests on each replica's own checkpoint |
+| While a site is cut off, a standby may wait for a leader that is below the end | Too wide: it asked the product's own `allowsCopy`, in either import mode. It now states the condition itself, and only for imports by reference |
+| A lost reissue needs no report unless it survives | Stricter than before. The version that it was raised from is still checked |
+
+Of 8,000 new seeds with the default probabilities and 2,000 with purges and prefixes forced on, one of each failed. Both were defects of the product:
+
+- **601612.** A standby that had missed the first round answered an `ANY` read with a marker: absent, but with the floor as its version and site 127 as its master.
+  The filter had a shortcut for partitions with no round, and a standby adopts the membership only at the end of its copy. The shortcut is gone.
+- **502560** has no purge. It is in the [takeover's journal](site-takeover.md#a-failover-after-the-raise).
+
+The rebuilds of the first limit below still wait. Starting one from an incomplete source could bring a purged record back, so there is no small fix.
+
 ## Limits
 
 - With imports by reference, a site can lose imports in a failover, or with an old disk. If its leader is then below the end of a round, and the only other site that
