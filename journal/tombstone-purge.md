@@ -114,6 +114,9 @@ Of 8,000 new seeds with the default probabilities and 2,000 with purges and pref
   The filter had a shortcut for partitions with no round, and a standby adopts the membership only at the end of its copy. The shortcut is gone.
 - **502560** has no purge. It is in the [takeover's journal](site-takeover.md#a-failover-after-the-raise).
 
+With the takeover's fix, 11,000 default seeds and 2,000 forced ones ran. With both fixes, 6,600 default seeds, 2,100 forced ones and 3,300 with takeovers forced on ran.
+No safety check failed. Two forced seeds, 611981 and 620779, failed with and without the fixes: a rebuild whose only serving site has lost its imports by reference.
+
 The rebuilds of the first limit below still wait. Starting one from an incomplete source could bring a purged record back, so there is no small fix.
 
 ## Limits
