@@ -57,7 +57,7 @@ public final class SiteContacts {
   void tick() {
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
-      Message ping = new Message.Ping(runtime.getNanos());
+      Message ping = new Message.Ping(toggleStartId(runtime.getNanos()));
       leadersBySite.values().forEach(node -> runtime.send(node, ping));
       // E4: a median needs three clocks, so the site's own replicas stand in for other sites.
       if (Integer.bitCount(getStableSites()) < 2) {
@@ -75,13 +75,12 @@ public final class SiteContacts {
   public void handleMessage(int node, Message message) {
     if (message instanceof Message.SiteStatus status) {
       leadersBySite.put(status.site(), node);
-    } else if (message instanceof Message.Ping(long sentNanos)) {
+    } else if (message instanceof Message.Ping(long token)) {
       runtime.send(
           node,
-          new Message.Pong(
-              runtime.getSite(), sentNanos, runtime.scheduler().getExpiryWallMillis()));
-    } else if (message instanceof Message.Pong(int site, long sentNanos, long wallMillis)) {
-      runtime.expiryClock().addReading(node, wallMillis, sentNanos);
+          new Message.Pong(runtime.getSite(), token, runtime.scheduler().getExpiryWallMillis()));
+    } else if (message instanceof Message.Pong(int site, long token, long wallMillis)) {
+      runtime.expiryClock().addReading(node, wallMillis, toggleStartId(token));
       if (!isReached(site)) {
         contactStartNanos[site] = clock.getNanos();
       }
@@ -106,6 +105,15 @@ public final class SiteContacts {
   public boolean isExceededBy(int otherSites) {
     int reachedSites = getReachedSites();
     return otherSites != reachedSites && (reachedSites & ~otherSites) == 0;
+  }
+
+  /**
+   * Converts a send time to a ping's token, and back. After a reboot, the monotonic clock can
+   * repeat a send time of the previous process, whose delayed pong would pass for a current clock
+   * reading.
+   */
+  private long toggleStartId(long value) {
+    return value ^ runtime.settings().startId();
   }
 
   private int selectSites(IntPredicate filter) {

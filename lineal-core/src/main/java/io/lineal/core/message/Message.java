@@ -88,15 +88,15 @@ public sealed interface Message {
 
   /**
    * Any replica to the leader of another site or to a local replica, which answers with a {@link
-   * Pong}.
+   * Pong} that repeats {@code token}.
    */
-  record Ping(long sentNanos) implements Message {}
+  record Ping(long token) implements Message {}
 
   /**
    * Proves that messages pass in both directions between the receiver and {@code site}, and has the
    * sender's wall clock (E4).
    */
-  record Pong(int site, long pingNanos, long wallMillis) implements Message {}
+  record Pong(int site, long pingToken, long wallMillis) implements Message {}
 
   /**
    * F10: asks any replica of another site for its membership.

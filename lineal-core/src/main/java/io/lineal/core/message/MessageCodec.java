@@ -99,12 +99,12 @@ public final class MessageCodec {
           output.putByte(MEMBERSHIP_REQUEST).putLong(request.pauseCount());
       case Message.MembershipReply reply ->
           reply.membership().write(output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()));
-      case Message.Ping ping -> output.putByte(PING).putLong(ping.sentNanos());
+      case Message.Ping ping -> output.putByte(PING).putLong(ping.token());
       case Message.Pong pong ->
           output
               .putByte(PONG)
               .putByte(pong.site())
-              .putLong(pong.pingNanos())
+              .putLong(pong.pingToken())
               .putLong(pong.wallMillis());
       case Candidacy candidacy ->
           output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());
