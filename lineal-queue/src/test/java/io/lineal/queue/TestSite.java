@@ -27,7 +27,8 @@ class TestSite implements AutoCloseable {
   static final String HOST = "127.0.0.1";
   static final InetAddress LOOPBACK = InetAddress.ofLiteral(HOST);
 
-  private static final int FIRST_PORT = 10_000;
+  // Below the ranges of local clusters, which the tests of other modules start meanwhile.
+  private static final int FIRST_PORT = 3_000;
   private static final int PORT_COUNT = 900;
 
   private static final AtomicInteger PORT_INDEX =

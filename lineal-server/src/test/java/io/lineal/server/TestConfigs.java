@@ -18,7 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Creates cluster configurations on free loopback ports. */
 public final class TestConfigs {
   // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-  private static final int FIRST_PORT = 11_000;
+  // Below the ranges of local clusters too, which the tests of other modules start meanwhile.
+  private static final int FIRST_PORT = 4_000;
   private static final int PORT_COUNT = 2_000;
   private static final AtomicLong PORT_INDEX = new AtomicLong(ProcessHandle.current().pid() * 197);
 
