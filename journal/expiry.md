@@ -75,6 +75,15 @@ scenarios check lateness now. And after a suspension it omitted the readings' ti
 
 `lineal check --scenario expiry --sites 3 --rate 300 --duration 10 --seed 1` passed, with 504 records, 1,181 reads before their expiry and 1,120 after. It steps no clock.
 
+## A pong for an earlier process
+
+Seed 1190743, one of 100,000, updated a record 2.5 s after its expiry, with no clock stepped. A node had rebooted during a cut. At the heal it got
+two pongs that were 10 s old and answered its previous process. Its new monotonic clock happened to be within a second of their send times,
+so they passed as current readings, and outvoted its own clock. I first suspected the leader's check of a pending version, which was right.
+
+A ping now carries its send time XOR the replica's random start ID, so another process's pong has a nonsensical round trip and is ignored.
+A field for the start ID would have done the same with a format change. `SiteContactsTest` fails without it, and the seed passes.
+
 ## Side effects
 
 - `verify` reads a key again when its copies differ, and a hidden record would have looked like a conflict. The reply is marked, and `verify` then takes the digest from a scan.
