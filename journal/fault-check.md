@@ -519,3 +519,93 @@ would therefore miss a busy record that never moves again. Nothing changed for a
 | `93f71caa`: the simulator requires no reported range for a lost reissue | No. It exempted every reissue, also one that survives. Now only those in a lost range, or of a replaced finalizer, are exempt. The writes below a reissue were always checked |
 | `b9836d9f`: one "may be lost" line per partition after a rejoin | Yes. It is the same with one partition, and a range for the rejoin itself would still fail it |
 | `d04995eb`: the simulator's `isInTransit` uses the key's own insert record | Yes, because it is the same without prefixes. A prefix's record never has version 0, so that step skips absent keys under a prefix; `checkPrefixesServeAlone` covers those |
+
+## Seventh check
+
+It follows the tombstone purge, erasure, expiry, takeovers, changes of sites and prefixes. Its author wrote none of Lineal and changed no check.
+Every run had three sites, TLS, all three interfaces and, except for the `purge-*` scenarios, a cache of at most 24 MiB. `fadb9dd9` replaced `7ea9093a` after most of the runs; it
+differs in how a pong is matched to its ping. **No run gave a wrong answer or lost a write, beyond what a lost site may lose. The check is not
+clean: five runs at `7ea9093a` and two later ones of `cut-off-takeover` failed, on refused requests, timeouts or lag.** Every run on these commits is listed.
+
+### A second checker
+
+`lineal check --config` needs each key's versions to count from 1, so it cannot run on a cluster that purges. A second checker, which is not in the
+repository, did. All sites insert a key at once, with and without conditions and prefixes. The key is then updated, and deleted or left to expire, and used again after
+two minutes on average. Beside that it reads and writes 15,000 or 20,000 records of 2 KB, with a cache of 8 MiB. It searches for a linearization of each key's writes
+and `LATEST` reads, checks every version and local read, and compares all replicas. That covers P1, P2, P4 to P10, R2, T2, T3, P29 and P30. Both retentions were 15 s.
+
+These controls ran at `d850d45c`:
+
+| Control | Result |
+| --- | --- |
+| `lineal check` on a cluster with `reads.default_level = "any"` | 164 violations |
+| A build whose inserts ignore a purge's version floor | The second checker reported repeated versions |
+| Nine kinds of error planted in its history, on 100 keys each | 892 reported. The other 8 were second inserts beside an unconditional write, which is a legal order |
+
+### One machine per node
+
+At `7ea9093a`, 15 machines, with 4 cores for a storage node and 2 for a queue node, had round trips of 60 to 150 ms. Each ran a node of two clusters, so both
+got the same faults: one with the default retention for `lineal check --config --rate 1000`, and one for the second checker. From the second half's first restart
+on, `O_DIRECT` was removed from the store and the queue. An unsynced control file lost its contents at each power loss.
+
+| Fault | Times |
+| --- | --- |
+| Power loss of a storage node; of a queue node | 8; 2. One of each returned with an empty disk, one had a full disk, and one stayed down for 190 s |
+| Power loss of a site; of all machines | 5, two of them during a cut of the site and one at 20 IOPS; 3 |
+| A full disk; 20 IOPS | 4; 3 |
+| A cut inside a site; of a site | 6; 2 |
+
+| Checker | Seed | Calls | Acknowledged writes | Unknown outcomes | Result |
+| --- | --- | --- | --- | --- | --- |
+| `lineal check`, first half, 510 s | 21401 | 836,509 | 585,386 | 2,556 | Passed; 42 failovers, worst write gap 28 s |
+| `lineal check`, second half, 530 s | 21402 | 852,907 | 568,607 | 4,174 | Passed; 67 failovers, worst write gap 30 s |
+| Second checker, 1,150 s | 21401 | 1,493,452 | 419,687 | 3,665 | Passed; 66,585 deletes, 84,007 writes with an expiry time, 16,416 inserts after an observed purge |
+
+A shorter run at `fadb9dd9` (seed 22401, 150 s) had half the cores, one cluster with the default retention, and so **no purge**. It had a power loss of two storage nodes and then of all
+machines, a full disk, a slow one and a cut inside a site. Both checkers passed: `lineal check` with 223,001 calls, 150,538 acknowledged writes and 29 failovers, and the second
+with 62,939 calls, 2,618 of them writes with an expiry time.
+
+### Purges during changes of sites
+
+At `7ea9093a`, on one machine with `writes.default_sites = 2`, the second checker ran for 600 s (seed 21301). Meanwhile a prefix moved, a site was added, another was killed,
+taken over and rebuilt, and a third was removed. Reads that ended from 5 s before the kill to 2 s after it were not checked. It passed, with 447,296 calls, 130,585 acknowledged writes
+and 5,805 inserts after an observed purge. After ten minutes no data file had the key or the value of any of 150 records that were deleted at the start; the search found all 50 that were kept.
+That search was not made on the separate machines.
+
+### Scenarios
+
+Unless stated they had `--sites 3 --secure --rate 300 --duration 20`, and `random` 90 s. At `7ea9093a` each had an 8-core virtual machine and a 4 MiB cache; those for P22 had their own 8 MiB and `--duration 1`.
+The `purge-*` scenarios, and all runs at `fadb9dd9`, shared a 32-core machine whose load average was 20 to 90.
+
+| Commit | Runs | Calls | Acknowledged writes | Faults | Failovers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `7ea9093a` | 35, seeds 21001 to 21040, 21201 and 21202 | 4,307,757 | 1,675,965 | 117 | 85 | 30 passed, **5 failed** |
+| `7ea9093a` | Three of those five with a 24 MiB cache, to test the cause | 405,653 | 149,445 | 13 | 4 | 2 passed, **1 failed** |
+| `fadb9dd9` | `expiry`, `random`, `site-add-remove`, `purge-clock-steps` and `full-disk`, seeds from 22001, and three repeats (below) | 1,795,591 | 583,322 | 43 | 28 | 7 passed, **1 failed** |
+
+The worst write gaps were 885 ms with `slow-disk`, 1,407 ms with `hung-disk`, 1,232 ms with `cut-from-queue` and 1,088 ms with `cut-from-sites`.
+At `fadb9dd9`, `full-disk` had 186 ms. The acknowledged writes omit those of the `purge-*` scenarios.
+
+At `7ea9093a`, `site-add-remove` (21007) and `purge-clock-steps` (21203) were stopped unfinished. For lack of time these ran on neither commit: `backup-restore`,
+`interrupted-copy`, `rolling-restart`, `site-destroyed`, `new-address`, `resize`, `short-cut`, `link-down`, `altered-record` and `failover-scaling`.
+
+### The failures
+
+A later pass does not cancel any of them. The repeats kept the seed, and changed the cache or the machine to test a cause.
+
+| Scenario and seed | What failed | Cause, as far as known | Repeats |
+| --- | --- | --- | --- |
+| `cut-off-takeover`, 21002 | Before the takeover, a standby stayed behind for over five minutes. The audit reported what it lacked (P1, P2, P11, T5) | No record cache; see below | **Both failed**, with 24 MiB: `OVERLOADED` writes just after the takeover (P26). On the virtual machine, which had 12% of its time stolen, that aborted the scenario during its cut. At `fadb9dd9` it was 1 write of 276,772 calls |
+| `draining-takeover`, 21004 | 660 writes failed after the takeover (P26); those printed were `OVERLOADED`, while records were adopted | No record cache | Passed with 24 MiB |
+| `lagging-takeover`, 21005 | A burst of the scenario's own writes got `OVERLOADED`, before any takeover. It aborted with the cut in force, so the audit reported the cut site's lag (P1, P2, P11, T5) | No record cache | Passed with 24 MiB |
+| `site-replace`, 21008 | 32 calls failed (P27); those printed timed out at the new site in its first second | Probably its cold JVMs, at a load average of 35 on 8 cores. Local reads there took 1.7 s | Passed at `fadb9dd9`, with 24 MiB and 15 cores |
+| `prefix-inserts`, 21009 | 30 calls failed during a change of prefix (P28), which began as a killed site became ready | Probably the same, at a load average of 43. Local reads there took 0.6 s | Passed at `fadb9dd9`, with 15 cores |
+
+**An index that outgrows the cache costs more than memory.** Choosing 4 MiB was my mistake: the index of 200,000 records took 7.5 MB per node. But the effect is worse than
+[the storage page](../docs/storage.md#memory) says. The lagging standby had 5.6 cache misses per mutation against its leader's 0.9, and applied about 45 log entries a second,
+even after the traffic had ended. That resembles the standby of the fourth check, and supports its first guess: prefetched records evict each other. Nothing was changed for it.
+
+**`cut-off-takeover` has no passing run here with data beyond the cache.** Both repeats failed within 0.6 s of the takeover's end, when the scenario sends 2,000 writes to loaded records
+at once through a client that also carries the checked traffic. The likely cause is that client's backlog limit. P26 does not say that an overloaded site may refuse writes, and the check does not allow it.
+
+**A scenario that aborts does not heal its cut.** Its report then lists thousands of missing writes that are only lag.
