@@ -609,3 +609,16 @@ even after the traffic had ended. That resembles the standby of the fourth check
 at once through a client that also carries the checked traffic. The likely cause is that client's backlog limit. P26 does not say that an overloaded site may refuse writes, and the check does not allow it.
 
 **A scenario that aborts does not heal its cut.** Its report then lists thousands of missing writes that are only lag.
+
+### Further runs at `fadb9dd9`
+
+These had default settings and no TLS, and ran two at a time on 32 cores. They are not part of the independent check, and do not cancel its failures.
+
+| Scenario | Sites | Seed | Calls | Result |
+| --- | --- | --- | --- | --- |
+| `cut-off-takeover` | 5 | 9001 | 720,222 | Passed |
+| `site-add-remove` | 5 | 9001 | 655,592 | Passed |
+| `backup-restore` | 3 | 9002 | 310,835 | Passed |
+| `rolling-restart` | 5 | 9002 | 1,195,361 | No verdict: my limit of 270 s stopped it while it checked the history |
+
+Of the simulator's seeds 1,100,000 to 1,199,999, one fails. In 1114282, with imports by reference, a rebuild waits for ever, which is [a known limit](../docs/sites.md).

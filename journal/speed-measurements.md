@@ -152,3 +152,28 @@ One run each while the host was busy, unless stated.
 | `--records 800000 --rate 700000 --fault kill-storage --fault-site us-west --fault-duration 20s`, three runs at `65465c5` | No request failed, and from 2 s after the kill the read p99 was 2.3 to 4.3 ms. It rose to 6.6 ms while the node restarted, which had not rejoined 27 s later |
 | `--connections 1000 --rate 100000 --records 200000 --warmup 30 --duration 25`, one request in flight on each, unpinned, [three runs](log-structured-store.md#a-third-alternation) at `5077242` on a quiet host | All passed with no error, on 7.7 to 8.3 server cores. Local read p99 1.8 to 2.1 ms, and 10 to 11 ms at the master |
 | `lineal import` of 1.5 million 2 KB records into five new sites | 80 s, and 28,000 records/s in the last 10 s. The goal is 50,000 |
+
+## Before and after the purge
+
+The manual's comparisons are of `7ea9093a`, which lacks only the [ping's token](expiry.md#a-pong-for-an-earlier-process). Each round ran 0.1.0, that build and the baseline `01563d3` in turn.
+The host stole most during the new build's runs: 20%, 0.2% and 5.5% of their measured periods. Its one undisturbed run missed the write limit, with a p99 of 37 ms, and I do not know why.
+`lineal get` took 0.73 to 0.88 s on those clusters, just after an import.
+
+The tables below are of builds before the purge, expiry and the diagnosis of requests. The first has runs of 150 s, on another day's host. The ratio to 0.1.0 was then 1.08 to 1.15,
+and is now 1.01 to 1.19 by pairs, so these runs neither show nor exclude a cost of a few percent. From disk, the median fell from 28,900 to 26,400, while that of 0.1.0 rose from 8,600 to 9,000.
+
+| Three alternating runs at 1,000,000 operations/s | 0.1.0 | This version |
+| --- | --- | --- |
+| Operations/s per server core | 68,000; 70,500; 69,600 | **77,500; 81,100; 75,300** |
+| CPU time stolen | 17%; under 1%; unknown | 16%; under 1%; 28% |
+| The undisturbed run: 10 s windows within every limit | **7 of 15** | 15 of 15; p99 of 3.8 ms for local reads and 12 ms for writes |
+| Disk bytes per write, at all sites together | 4.5 KB | 2.9 KB |
+| Disk per stored record | 1.19 KB | 1.83 KB |
+
+| From disk: [2 million records of `dense-site.toml`](../journal/rocksdb-at-its-best.md#measurements), 80,000 operations/s for 40 s | 0.1.0 | `a610dbb` |
+| --- | --- | --- |
+| Operations/s per server core | 9,000; 8,300; 8,600 | 25,900; 28,900; 29,300 |
+| Local read p99, ms | **5.4; 8.4; 6.2** | 2.4; 2.3; 2.2 |
+| Write p99, ms | **25; 34; 27** | 11; 11; 11 |
+| Disk bytes per write | 12,400 to 13,500 | 3,700 to 3,900 |
+| Runs within every limit | **0** | 3 |
