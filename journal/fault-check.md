@@ -620,5 +620,6 @@ These had default settings and no TLS, and ran two at a time on 32 cores. They a
 | `site-add-remove` | 5 | 9001 | 655,592 | Passed |
 | `backup-restore` | 3 | 9002 | 310,835 | Passed |
 | `rolling-restart` | 5 | 9002 | 1,195,361 | No verdict: my limit of 270 s stopped it while it checked the history |
+| The same, alone, with more time | 5 | 9002 | 1,300,946 | Passed |
 
 Of the simulator's seeds 1,100,000 to 1,199,999, one fails. In 1114282, with imports by reference, a rebuild waits for ever, which is [a known limit](../docs/sites.md).
