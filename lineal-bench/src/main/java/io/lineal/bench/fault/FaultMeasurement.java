@@ -12,6 +12,8 @@ import java.util.concurrent.FutureTask;
 
 /** Injects one kind of fault on a thread of its own, and ends it again before the audit. */
 abstract class FaultMeasurement implements TrafficListener {
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
+
   final BenchContext context;
   private final FutureTask<List<Figure>> task = new FutureTask<>(this::runMeasurement);
 
@@ -37,7 +39,18 @@ abstract class FaultMeasurement implements TrafficListener {
   @Override
   public final void onStart(long warmupStartNanos) {
     context.warmupStartNanos = warmupStartNanos;
-    Thread.ofPlatform().name("fault").daemon().start(task);
+    Thread thread = Thread.ofPlatform().name("fault").daemon().start(task);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> abortFault(thread), "abort-fault"));
+  }
+
+  /** The cluster outlives this process, so a signal or an error must not leave a fault in force. */
+  private static void abortFault(Thread thread) {
+    thread.interrupt();
+    try {
+      var _ = thread.join(ABORT_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   @Override

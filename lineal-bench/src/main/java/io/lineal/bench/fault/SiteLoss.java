@@ -5,6 +5,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
 import io.lineal.config.NodeConfig;
 import io.lineal.protocol.Key;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,15 +39,16 @@ final class SiteLoss extends FaultMeasurement {
     List<NodeConfig> nodes = context.site.listNodes();
     List<Figure> figures = new ArrayList<>();
     Thread.sleep(HEALTHY_TIME);
-    // The cut holds back the bytes in the proxy, which would otherwise outlive their sender.
-    context.wan.cutSite(
-        context.site.id(),
-        () -> {
-          context.nodes.sendKill(nodes);
-          Thread.sleep(context.duration);
-          figures.addAll(summarizeLosses());
-        });
-    context.nodes.startNodes(nodes);
+    try (Closeable _ = () -> context.nodes.startNodes(nodes)) {
+      // The cut holds back the bytes in the proxy, which would otherwise outlive their sender.
+      context.wan.cutSite(
+          context.site.id(),
+          () -> {
+            context.nodes.sendKill(nodes);
+            Thread.sleep(context.duration);
+            figures.addAll(summarizeLosses());
+          });
+    }
     context.waitForStatus("the site had rejoined", BenchContext::isCurrent);
     return figures;
   }

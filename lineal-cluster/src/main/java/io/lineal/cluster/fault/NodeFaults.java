@@ -6,6 +6,7 @@ import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.NodeConfig;
 import io.lineal.files.PrivateFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,8 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
   }
 
   /**
-   * Fails {@code nodes}, runs {@code whileDown}, and restores them.
+   * Fails {@code nodes}, runs {@code whileDown}, and restores them, also if {@code whileDown}
+   * throws.
    *
    * @param kind {@code KILL}, {@code FREEZE}, or {@code WIPE} for a kill that also erases the data
    */
@@ -43,8 +45,9 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
                 throw new IllegalArgumentException(
                     "kind is " + kind + "; expected KILL, FREEZE or WIPE");
           }
-          whileDown.run();
-          applyToNodes(nodes, kind == Kind.FREEZE ? cluster::resumeNode : cluster::startNode);
+          try (Closeable _ = () -> restoreNodes(kind, nodes)) {
+            whileDown.run();
+          }
           applyToNodes(nodes, this::waitUntilReady);
         });
   }
@@ -151,6 +154,18 @@ public record NodeFaults(LocalCluster cluster, FaultLog log, Duration recoveryTi
 
   public List<NodeConfig> listNodes(int site) {
     return cluster.getConfig().getNodes().stream().filter(node -> node.site() == site).toList();
+  }
+
+  /** Clears the interrupt status meanwhile, because it would abort the restore too. */
+  private void restoreNodes(Kind kind, List<? extends NodeConfig> nodes) throws IOException {
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      applyToNodes(nodes, kind == Kind.FREEZE ? cluster::resumeNode : cluster::startNode);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   private void killAndWipe(List<? extends NodeConfig> nodes) throws IOException {

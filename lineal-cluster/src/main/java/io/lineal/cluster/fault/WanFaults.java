@@ -5,14 +5,15 @@ import io.lineal.cluster.fault.Concurrently.Step;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * Faults of links between sites. Each lasts while the given step runs. The end of one cut ends all
- * cuts.
+ * Faults of links between sites. Each lasts until the given step returns or throws. The end of one
+ * cut ends all cuts.
  */
 public record WanFaults(ClusterConfig config, LocalCluster cluster, FaultLog log) {
   public void cutSite(int site, Step step) throws IOException, InterruptedException {
@@ -43,31 +44,32 @@ public record WanFaults(ClusterConfig config, LocalCluster cluster, FaultLog log
   public void delayLink(int firstSite, int secondSite, Duration roundTrip, Step step)
       throws IOException, InterruptedException {
     cluster.getWan().setRoundTrip(firstSite, secondSite, roundTrip);
-    log.recordFault(
-        Kind.SLOW_LINK,
-        String.format(
-            Locale.ROOT,
-            "%s <-> %s at %d ms",
-            getSiteName(firstSite),
-            getSiteName(secondSite),
-            roundTrip.toMillis()),
-        firstSite,
-        step);
-    cluster
-        .getWan()
-        .setRoundTrip(firstSite, secondSite, config.getRoundTrip(firstSite, secondSite));
+    Duration configured = config.getRoundTrip(firstSite, secondSite);
+    try (Closeable _ = () -> cluster.getWan().setRoundTrip(firstSite, secondSite, configured)) {
+      log.recordFault(
+          Kind.SLOW_LINK,
+          String.format(
+              Locale.ROOT,
+              "%s <-> %s at %d ms",
+              getSiteName(firstSite),
+              getSiteName(secondSite),
+              roundTrip.toMillis()),
+          firstSite,
+          step);
+    }
   }
 
   /** Caps each link to {@code site}. */
   public void limitBandwidth(int site, long bytesPerSecond, Step step)
       throws IOException, InterruptedException {
     setInboundBandwidth(site, bytesPerSecond);
-    log.recordFault(
-        Kind.SLOW_LINK,
-        String.format(Locale.ROOT, "to %s at %d bytes/s", getSiteName(site), bytesPerSecond),
-        site,
-        step);
-    setInboundBandwidth(site, 0);
+    try (Closeable _ = () -> setInboundBandwidth(site, 0)) {
+      log.recordFault(
+          Kind.SLOW_LINK,
+          String.format(Locale.ROOT, "to %s at %d bytes/s", getSiteName(site), bytesPerSecond),
+          site,
+          step);
+    }
   }
 
   public List<Integer> listOtherSites(int site) {
@@ -83,8 +85,9 @@ public record WanFaults(ClusterConfig config, LocalCluster cluster, FaultLog log
   /** The recorded interval lies within the cut, which the checks rely on. */
   private void runAndHeal(Kind kind, String target, int site, Step step)
       throws IOException, InterruptedException {
-    log.recordFault(kind, target, site, step);
-    cluster.getWan().heal();
+    try (Closeable _ = cluster.getWan()::heal) {
+      log.recordFault(kind, target, site, step);
+    }
   }
 
   private String getSiteName(int site) {
