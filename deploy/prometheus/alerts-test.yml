@@ -106,3 +106,18 @@ tests:
           - exp_labels: {severity: warning, site: eu, node: a}
             exp_annotations:
               summary: The certificate of a expires within 30 days.
+
+  - name: the indexes of a node count together against its cache size
+    interval: 1m
+    input_series:
+      - {series: 'lineal_configured_cache_bytes{site="eu", node="a"}', values: 100x6}
+      - {series: 'lineal_store_index_bytes{site="eu", node="a", partition="0"}', values: 40x6}
+      - {series: 'lineal_store_index_bytes{site="eu", node="a", partition="1"}', values: 30 40x5}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LinealCacheTooSmall}
+      - eval_time: 6m
+        alertname: LinealCacheTooSmall
+        exp_alerts:
+          - exp_labels: {severity: warning, site: eu, node: a}
+            exp_annotations:
+              summary: The key indexes of a take over three quarters of storage.cache_size.

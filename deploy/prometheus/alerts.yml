@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "Site {{ $labels.site }} is {{ $value }} s behind {{ $labels.origin }}."
 
+      - alert: LinealCacheTooSmall
+        expr: sum by (site, node) (lineal_store_index_bytes) > 0.75 * max by (site, node) (lineal_configured_cache_bytes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The key indexes of {{ $labels.node }} take over three quarters of storage.cache_size."
+
       - alert: LinealCertificateExpiring
         expr: min by (site, node) (lineal_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

@@ -18,10 +18,26 @@ class BacklogScenarioTest extends ScriptedScenario {
 
   @Test
   void loadsStayParallelIfTheBacklogExceedsTheCache() {
+    Node standby = resumeStandbyWithBacklog(/* cachedKeyCount= */ 64);
+    environment.loop.runFor(WRITE_COUNT * LOAD_LATENCY / 10);
+
+    assertCaughtUpByReplay(standby);
+  }
+
+  @Test
+  void prefetchShrinksToACacheOfTwoRecords() {
+    Node standby = resumeStandbyWithBacklog(/* cachedKeyCount= */ 2);
+    environment.loop.runFor(2 * WRITE_COUNT * LOAD_LATENCY);
+
+    assertCaughtUpByReplay(standby);
+    assertThat(standby.getStore().getLoadCount()).isLessThan(8 * WRITE_COUNT);
+  }
+
+  private Node resumeStandbyWithBacklog(int cachedKeyCount) {
     liveness.checkConvergence();
     Node leader = cluster.selectLeader(0);
     Node standby = cluster.getNodes(0).getLast();
-    standby.getStore().setCapacity(64);
+    standby.getStore().setCapacity(cachedKeyCount);
     standby.getStore().setLoadLatency(LOAD_LATENCY);
     standby.getProcess().pause();
     environment.loop.runFor(SECOND);
@@ -31,8 +47,11 @@ class BacklogScenarioTest extends ScriptedScenario {
     }
     waitUntil(() -> leader.getStatus().counters().commits() == WRITE_COUNT);
     standby.getProcess().resume();
-    environment.loop.runFor(WRITE_COUNT * LOAD_LATENCY / 10);
+    return standby;
+  }
 
+  private void assertCaughtUpByReplay(Node standby) {
+    Node leader = cluster.selectLeader(0);
     assertThat(standby.getStatus().cursor()).isEqualTo(leader.getStatus().cursor());
     assertThat(standby.getStatus().counters().completedCopies()).isZero();
   }

@@ -57,6 +57,7 @@ final class SimulatedStore implements RecordStore {
   private int unwrittenChangeCount;
   private int capacity = Integer.MAX_VALUE;
   private long loadLatencyNanos;
+  private int loadCount;
   private boolean requiresLoads;
 
   /** {@code onChange} sees each value that could survive a crash. */
@@ -80,6 +81,10 @@ final class SimulatedStore implements RecordStore {
   /** From now on, a load evicts the oldest key if {@code keyCount} are cached. */
   void setCapacity(int keyCount) {
     capacity = keyCount;
+  }
+
+  int getLoadCount() {
+    return loadCount;
   }
 
   /** Adds {@code nanos} to every load. Loads still run in parallel. */
@@ -234,6 +239,7 @@ final class SimulatedStore implements RecordStore {
 
   @Override
   public void load(Key key, Runnable onCached) {
+    loadCount++;
     environment.count(Coverage.CACHE_MISS);
     device.submitRead(
         () -> process.deliver(loadLatencyNanos + drawLatency(), () -> finishLoad(key, onCached)));

@@ -25,9 +25,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects a store's cache and log to the components that fill, drain, scan and clean them. */
 final class CachedStore implements PartitionStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CachedStore.class);
+
   /** The index cannot be evicted, so a store whose index outgrows the rest exceeds its memory. */
   private static final double MIN_RECORD_MEMORY_FRACTION = 0.25;
 
@@ -40,6 +44,7 @@ final class CachedStore implements PartitionStore {
 
   private static final long LOAN_PERIOD_NANOS = Duration.ofMillis(25).toNanos();
   private static final long IDLE_LOAN_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MEMORY_WARNING_PERIOD_NANOS = Duration.ofHours(1).toNanos();
 
   private final SlotRange slots;
   private final RecordCache cache;
@@ -53,6 +58,7 @@ final class CachedStore implements PartitionStore {
   private final Warmer warmer;
   private final FileScanner fileScanner;
   private final MemoryLoan loan;
+  private final long minCacheBytes;
   private final byte @Nullable [] initialMetadata;
   private final Runnable onClose;
   private Consumer<Key> damageListener = _ -> {};
@@ -60,14 +66,20 @@ final class CachedStore implements PartitionStore {
   private long memoryBytes;
   private long lookupCount;
   private long missCount;
+  private long nextWarningNanos;
 
-  /** Creates a store. The owner thread must then call {@link #start}. */
+  /**
+   * Creates a store. The owner thread must then call {@link #start}.
+   *
+   * @param minCacheBytes the capacity that the record cache keeps, even beyond {@code memoryBytes}
+   */
   CachedStore(
       SlotRange slots,
       PagePool pool,
       RecordLog log,
       StoreTasks tasks,
       long memoryBytes,
+      long minCacheBytes,
       MemoryLoan loan,
       Duration maxSegmentAge,
       Runnable onClose) {
@@ -76,6 +88,7 @@ final class CachedStore implements PartitionStore {
     this.log = log;
     this.tasks = tasks;
     this.memoryBytes = memoryBytes;
+    this.minCacheBytes = minCacheBytes;
     this.loan = loan;
     this.onClose = onClose;
     initialMetadata = log.getMetadata();
@@ -92,6 +105,7 @@ final class CachedStore implements PartitionStore {
     log.start();
     cleaner.start();
     warmer.start();
+    nextWarningNanos = tasks.getNanos();
     tasks.schedule(LOAN_PERIOD_NANOS, this::adjustLoan);
   }
 
@@ -356,7 +370,23 @@ final class CachedStore implements PartitionStore {
   private void adjustLoan() {
     loan.adjust(getRecordMemoryBytes(), !isFullyCached() && isAbove(WARM_FRACTION));
     evictor.scheduleIfNeeded();
+    warnIfIndexIsTooLarge();
     tasks.schedule(isFullyCached() ? IDLE_LOAN_PERIOD_NANOS : LOAN_PERIOD_NANOS, this::adjustLoan);
+  }
+
+  private void warnIfIndexIsTooLarge() {
+    if (getIndexBytes() > memoryBytes * (1 - MIN_RECORD_MEMORY_FRACTION)
+        && tasks.getNanos() - nextWarningNanos >= 0) {
+      nextWarningNanos = tasks.getNanos() + MEMORY_WARNING_PERIOD_NANOS;
+      LOGGER.warn(
+          "storage.cache_size is too small: the key index of slots {} to {} takes {} bytes, and"
+              + " their share of the setting is {} bytes. The node exceeds the setting and caches"
+              + " few records; raise it, or add storage nodes",
+          slots.firstSlot(),
+          slots.endSlot() - 1,
+          getIndexBytes(),
+          memoryBytes);
+    }
   }
 
   @Override
@@ -367,7 +397,8 @@ final class CachedStore implements PartitionStore {
   private boolean isAbove(double fraction) {
     long shareBytes = getRecordMemoryBytes();
     long capacityBytes = shareBytes + loan.getBorrowedBytes() - getDeltaBytes();
-    return cache.isAbove(fraction, Math.max(capacityBytes, shareBytes / 16));
+    return cache.isAbove(
+        fraction, Math.max(capacityBytes, Math.max(shareBytes / 16, minCacheBytes)));
   }
 
   private boolean areDeltasAbove(double fraction) {

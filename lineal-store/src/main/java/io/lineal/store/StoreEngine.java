@@ -39,7 +39,12 @@ import java.util.function.Consumer;
 public final class StoreEngine implements AutoCloseable {
   public static final int FORMAT_VERSION = RecordLog.FORMAT_VERSION;
 
+  /**
+   * What a store's record cache keeps, however large its index is. In a smaller one, the cache's
+   * own tables leave so little that parallel loads evict each other (journal/beyond-memory.md).
+   */
   private static final long MIN_CACHE_BYTES = 1 << 20;
+
   private static final long OFFLINE_CACHE_BYTES = 8 << 20;
   private static final int READ_THREAD_COUNT = 32;
 
@@ -211,6 +216,7 @@ public final class StoreEngine implements AutoCloseable {
         log,
         tasks,
         memoryBytes,
+        MIN_CACHE_BYTES,
         new MemoryLoan(offeredBytes),
         maxSegmentAge,
         onClose);

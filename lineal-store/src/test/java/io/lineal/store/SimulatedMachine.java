@@ -58,6 +58,7 @@ final class SimulatedMachine implements SystemScheduler, AutoCloseable {
             log,
             tasks,
             cacheBytes,
+            /* minCacheBytes= */ 0,
             new MemoryLoan(new AtomicLong()),
             MAX_SEGMENT_AGE,
             () -> {});

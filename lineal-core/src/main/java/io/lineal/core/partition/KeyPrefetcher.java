@@ -19,7 +19,6 @@ import java.util.stream.Stream;
  */
 final class KeyPrefetcher {
   private static final int MAX_PENDING_LOAD_COUNT = 1024;
-  private static final int MIN_WINDOW_SIZE = 16;
   private static final int MAX_WINDOW_SIZE = 16_384;
 
   private final RecordStore store;
@@ -61,7 +60,7 @@ final class KeyPrefetcher {
   /** Fills the window. The next change has {@code missingKey}, which is not cached. */
   void handleMiss(Key missingKey) {
     if (examinedCount > 0 && !pendingKeys.contains(missingKey)) {
-      windowSize = Math.max(Math.min(windowSize, examinedCount) / 2, MIN_WINDOW_SIZE);
+      windowSize = Math.max(Math.min(windowSize, examinedCount) / 2, 1);
       discardWindow();
     }
     if (pendingKeys.size() >= MAX_PENDING_LOAD_COUNT) {

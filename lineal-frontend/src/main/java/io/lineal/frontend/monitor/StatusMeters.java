@@ -23,6 +23,8 @@ record StatusMeters(NodeContext node, MeterRegistry registry) {
     addGauge("partitions", "Partitions of each site", tags, node.config().partitionCount());
     int standbyCount = node.config().replicaCount() - 1;
     addGauge("configured.standbys", "Standbys that each leader should have", tags, standbyCount);
+    long cacheLimitBytes = node.config().settings().cacheBytes();
+    addGauge("configured.cache.bytes", "The value of storage.cache_size", tags, cacheLimitBytes);
     status.streamReplicas().forEach(this::addReplica);
     status.replicas().forEach(this::addStore);
     status.queueNodes().forEach(this::addQueueNode);
