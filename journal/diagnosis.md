@@ -47,8 +47,9 @@ Three alerts had no source that a node could see.
 - Certificates: the status has the expiry time.
 - Failovers: the counter starts again with the process, and the usual cause of frequent failovers is a process that dies. Nodes keep them in `monitoring.json`.
   Exchanging them between nodes was the alternative, and would have needed a new message.
-- `verify` wrote only a file for the node exporter. It now sends each result to the partition's replicas. That needs only `verify`'s own right,
-  so an identity that may read everything can also change this part of the headline, though not the alert.
+- `verify` wrote only a file for the node exporter. It now sends each result to the partition's replicas. At first that needed only `verify`'s own right,
+  so any identity that may read everything could hide a difference from the headline. It now needs `admin` too, and is audited. The alert never depended on it,
+  so a background `verify` can keep a read-only token. A right of its own would have served only this command.
 
 For the charts' history, each node keeps its counters of five minutes. The page computes old and new points with the same code.
 

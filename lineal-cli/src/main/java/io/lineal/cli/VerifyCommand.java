@@ -7,6 +7,7 @@ import io.lineal.client.Admin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.SiteConfig;
+import io.lineal.protocol.Status;
 import io.lineal.verify.PartitionReport;
 import io.lineal.verify.Repairer;
 import io.lineal.verify.Throttle;
@@ -23,6 +24,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +75,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   private @Nullable VerifyMetrics metrics;
 
+  /** Set by the first refused result of a pass. */
+  private final AtomicBoolean lacksAdminRight = new AtomicBoolean();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (rate < 1) {
@@ -101,6 +107,7 @@ final class VerifyCommand implements Callable<Integer> {
   /** Connects anew, so that a site that was unreachable takes part again. */
   private VerifyReport runPass(List<SiteConfig> sites) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    lacksAdminRight.set(false);
     List<LinealClient> clients = new ArrayList<>();
     Map<String, String> unreachableSites = new LinkedHashMap<>();
     try (SiteConnections connections = new SiteConnections(cluster::connectToSite)) {
@@ -158,7 +165,9 @@ final class VerifyCommand implements Callable<Integer> {
     if (metrics != null) {
       metrics.addReport(report, unreachableSiteCount);
     }
-    sendToNodes(report, clients, report.unavailable().size() + unreachableSiteCount == 0);
+    if (!lacksAdminRight.get()) {
+      sendToNodes(report, clients, report.unavailable().size() + unreachableSiteCount == 0);
+    }
   }
 
   /** The status page takes the newest result that any node has, so a node may miss one. */
@@ -170,17 +179,33 @@ final class VerifyCommand implements Callable<Integer> {
             Long.toString(report.differingKeyCount()),
             Boolean.toString(complete),
             Boolean.toString(interval != null || metricsFile != null));
-    List<CompletableFuture<Boolean>> deliveries = new ArrayList<>();
+    List<CompletableFuture<Status>> deliveries = new ArrayList<>();
     for (LinealClient client : clients) {
       Admin admin = client.getAdmin();
       for (int node : admin.getReplicas(report.partition())) {
-        deliveries.add(admin.runCommandAsync(node, words).handle((_, failure) -> failure == null));
+        deliveries.add(
+            admin.runCommandAsync(node, words).handle((_, failure) -> toStatus(failure)));
       }
     }
-    if (!deliveries.stream().map(CompletableFuture::join).toList().contains(true)) {
+    List<Status> statuses = deliveries.stream().map(CompletableFuture::join).toList();
+    if (statuses.contains(Status.OK)) {
+      return;
+    }
+    if (!statuses.contains(Status.FORBIDDEN)) {
       printProgress(
           "No node took the result of partition " + report.partition() + " for the status page");
+    } else if (!lacksAdminRight.getAndSet(true)) {
+      printProgress(
+          "The status page will not show these results, because that needs the admin right");
     }
+  }
+
+  private static Status toStatus(@Nullable Throwable failure) {
+    return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+      case null -> Status.OK;
+      case RefusedException refusal -> refusal.getStatus();
+      default -> Status.UNREACHABLE;
+    };
   }
 
   private void printReport(VerifyReport report) throws IOException {

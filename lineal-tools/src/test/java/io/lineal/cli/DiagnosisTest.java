@@ -163,6 +163,21 @@ final class DiagnosisTest {
     }
   }
 
+  @Test
+  void identityWithoutTheAdminRightVerifiesButCannotReport(@TempDir Path directory)
+      throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), reader);
+
+    assertThat(secured.runCommand("verify", "--token-file", tokenFile).assertSuccess().errors())
+        .containsOnlyOnce("that needs the admin right");
+    try (LinealClient client = secured.createBuilder(reader).connect()) {
+      List<String> words = List.of("report-verification", "0", "77", "true", "true");
+      assertThatThrownBy(client.getAdmin().runCommandAsync(secured.getNode().id(), words)::join)
+          .hasMessageContaining("lacks the admin right");
+    }
+    assertThat(sendGet(reader, "/v1/status")).doesNotContain("\"differing_key_count\":77");
+  }
+
   private void readNatively(String key, ReadOptions options) {
     try (LinealClient client = secured.createBuilder(reader).connect()) {
       IntStream.range(0, REQUEST_COUNT)

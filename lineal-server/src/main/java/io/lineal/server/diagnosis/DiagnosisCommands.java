@@ -10,7 +10,7 @@ import io.lineal.status.StatusJson;
 import java.util.List;
 import java.util.Map;
 
-/** The commands that need the read right instead of the admin right. See docs/wire-protocol.md. */
+/** The commands that need the read right. See docs/wire-protocol.md. */
 public record DiagnosisCommands(
     RequestDiagnostics diagnostics, MonitoringEvents events, int partitionCount) {
   private static final String LIST_HOT_KEYS = "list-hot-keys";
@@ -46,6 +46,8 @@ public record DiagnosisCommands(
 
   private Verification reportVerification(List<String> words, AccessPolicy policy) {
     policy.checkDigests();
+    // The node cannot check the result, and a false one would hide replicas that differ.
+    policy.checkAdminCommand(words);
     int partition = Units.parseInteger(words.get(1));
     Limits.checkRange("the partition", partition, 0, partitionCount - 1);
     Verification result =
