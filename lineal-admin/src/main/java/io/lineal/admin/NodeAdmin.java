@@ -102,25 +102,13 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
   /** Waits until each of {@code nodes} is empty if it drains, or else has its share. */
   public MembershipReport waitUntilSettled(List<? extends NodeConfig> nodes, Duration timeout)
       throws IOException {
-    AtomicReference<@Nullable MembershipReport> last = new AtomicReference<>();
-    Polling.Condition isSettled =
-        () -> {
-          MembershipReport report = listNodes();
-          MembershipReport previous = last.getAndSet(report);
-          if (previous == null || !previous.formatSummary().equals(report.formatSummary())) {
-            progress.accept(report.formatSummary());
-          }
-          return nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled);
-        };
-    if (!Polling.waitUntil(timeout, isSettled)) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "the change has not ended after %d s, and goes on: %s",
-              timeout.toSeconds(),
-              requireNonNull(last.get()).formatSummary()));
-    }
-    return requireNonNull(last.get());
+    return Polling.waitForReport(
+        timeout,
+        this::listNodes,
+        MembershipReport::formatSummary,
+        progress,
+        report -> nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled),
+        "the change goes on");
   }
 
   /** Lets this site learn the nodes of {@code site}. */

@@ -16,12 +16,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drains and rebuilds the site of a client. An order is repeated until every partition has logged
@@ -32,7 +29,6 @@ public final class SiteAdmin {
   private final SiteNodes nodes;
   private final Duration timeout;
   private final Consumer<String> onProgress;
-  private @Nullable SiteReport lastReport;
 
   /** Creates an instance that is only for {@link #fetchReport}. */
   public SiteAdmin(LinealClient client) {
@@ -98,28 +94,21 @@ public final class SiteAdmin {
   private SiteReport runOrder(
       ReplicaCommand command, Predicate<State> needsOrder, Predicate<State> isDone)
       throws IOException {
-    boolean finished =
-        Polling.waitUntil(timeout, () -> advanceCommand(command, needsOrder, isDone));
-    SiteReport report = Optional.ofNullable(lastReport).orElseThrow();
-    if (!finished) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "not finished after %d s, and the order stays in effect; %s",
-              timeout.toSeconds(),
-              report.summarize()));
-    }
-    return report;
+    return Polling.waitForReport(
+        timeout,
+        this::fetchReport,
+        SiteReport::summarize,
+        onProgress,
+        report -> advanceCommand(report, command, needsOrder, isDone),
+        "the order stays in effect");
   }
 
   private boolean advanceCommand(
-      ReplicaCommand command, Predicate<State> needsOrder, Predicate<State> isDone)
+      SiteReport report,
+      ReplicaCommand command,
+      Predicate<State> needsOrder,
+      Predicate<State> isDone)
       throws IOException {
-    SiteReport report = fetchReport();
-    if (lastReport == null || !lastReport.summarize().equals(report.summarize())) {
-      onProgress.accept(report.summarize());
-    }
-    lastReport = report;
     List<State> states = report.partitions().stream().map(PartitionReport::state).toList();
     if (states.contains(State.RETIRED)) {
       throw new IOException(

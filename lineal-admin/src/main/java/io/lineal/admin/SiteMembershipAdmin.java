@@ -1,7 +1,5 @@
 package io.lineal.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.lineal.admin.SiteConnections.Members;
 import io.lineal.admin.SiteReport.PartitionReport;
 import io.lineal.admin.SiteReport.State;
@@ -22,13 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes sites. Every step is idempotent, so an interrupted call can be repeated.
@@ -42,13 +37,6 @@ public record SiteMembershipAdmin(
       Set.of(State.JOINING, State.COPYING, State.DRAINED, State.LEAVING, State.REMOVED);
   private static final List<State> LOST_STATES =
       List.of(State.LOST, State.EXHAUSTED, State.RETIRED);
-
-  private interface Step {
-    /**
-     * Sends the orders that {@code report} calls for, and returns true at the end of the change.
-     */
-    boolean advance(SiteReport report) throws IOException;
-  }
 
   /** Adds a site whose nodes run on empty disks, and returns once it serves. */
   public SiteReport addSite(String name) throws IOException {
@@ -211,29 +199,21 @@ public record SiteMembershipAdmin(
     return client;
   }
 
-  private SiteReport runChange(LinealClient client, Step step) throws IOException {
-    AtomicReference<@Nullable SiteReport> last = new AtomicReference<>();
-    Polling.Condition isFinished =
-        () -> {
-          SiteReport report = new SiteAdmin(client).fetchReport();
-          SiteReport previous = last.getAndSet(report);
-          if (previous == null || !previous.summarize().equals(report.summarize())) {
-            onProgress.accept(report.summarize());
-          }
+  /** {@code step} sends the orders that a report calls for, and is met at the end of the change. */
+  private SiteReport runChange(LinealClient client, Polling.ReportCondition<SiteReport> step)
+      throws IOException {
+    return Polling.waitForReport(
+        timeout,
+        new SiteAdmin(client)::fetchReport,
+        SiteReport::summarize,
+        onProgress,
+        report -> {
           if (LOST_STATES.stream().anyMatch(report::hasPartitionIn)) {
             throw new IOException(
                 report.summarize() + "; the site needs a rebuild or a takeover first");
           }
-          return step.advance(report);
-        };
-    if (!Polling.waitUntil(timeout, isFinished)) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "not finished after %d s; run the command again; %s",
-              timeout.toSeconds(),
-              requireNonNull(last.get()).summarize()));
-    }
-    return requireNonNull(last.get());
+          return step.isMet(report);
+        },
+        "run the command again");
   }
 }
