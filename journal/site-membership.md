@@ -47,7 +47,7 @@ The rule that a rebuild starts from a site with all of a removed origin's mutati
 | An identity's `default_sites` exceeds the remaining sites | Each of its writes was refused after the removal | `site remove` refuses, if its host has the identity file |
 | A prefix names a site that has a name but was never admitted | It was logged, and stayed `moving` | The master ignores the order until it has logged the site |
 | A mutation names an unused ID as its master | By reading, not tested: requests that need the master are refused as `UNREACHABLE`. No correct peer sends one | None |
-| `bench` after a removal | It refused the cluster | The driver converts between IDs and indexes. `--fault` still refuses |
+| `bench` after a removal | It refused the cluster | The driver converts between IDs and indexes, and so do the measurements of `--fault` |
 
 ## Planted bugs
 

@@ -11,8 +11,8 @@ public interface TrafficListener {
   /** The warm-up has started at {@code startNanos} of {@link System#nanoTime}. */
   default void onStart(long startNanos) {}
 
-  /** Receives results of the requests that {@code site} was due to send in {@code endSecond}. */
-  default void onTally(int endSecond, int site, Tally tally) {}
+  /** Receives results of the requests that a site was due to send in {@code endSecond}. */
+  default void onTally(int endSecond, int siteIndex, Tally tally) {}
 
   /** Receives the results of all sites for the next second after the warm-up. */
   default void onMeasuredSecond(Tally tally) {}

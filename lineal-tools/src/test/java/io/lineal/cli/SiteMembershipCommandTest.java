@@ -124,6 +124,22 @@ class SiteMembershipCommandTest {
     JsonNode report = new ObjectMapper().readTree(result.output());
     assertThat(report.path("violation_count").asLong(-1)).as(result.errors()).isZero();
     assertThat(report.at("/counts/commits").asLong()).isPositive();
+
+    CommandResult faultResult =
+        secured.runCommand(
+            "bench",
+            "--workload",
+            workload,
+            "--rate=300",
+            "--duration=10",
+            "--fault=cut-link",
+            "--fault-duration=1s",
+            "--json");
+    JsonNode faultReport = new ObjectMapper().readTree(faultResult.output());
+    assertThat(faultReport.at("/load/violation_count").asLong(-1))
+        .as(faultResult.errors())
+        .isZero();
+    assertThat(faultResult.errors()).contains("us-west <-> us-east");
   }
 
   private void checkRestarts() throws IOException {

@@ -49,7 +49,12 @@ final class BenchContext extends FaultContext {
   /** Returns the site that follows {@code site} in the configuration. */
   SiteConfig getNextSite() {
     List<SiteConfig> sites = config.sites();
-    return sites.get((site.id() + 1) % sites.size());
+    return sites.get((getSiteIndex() + 1) % sites.size());
+  }
+
+  /** Returns the index of {@code site} in tallies and lists. It is below its ID after a removal. */
+  int getSiteIndex() {
+    return config.sites().indexOf(site);
   }
 
   /** Polls the status until it meets {@code condition}, and fails if the load ends first. */

@@ -12,7 +12,6 @@ import io.lineal.cluster.ProcessRole;
 import io.lineal.cluster.fault.Fault.Kind;
 import io.lineal.cluster.fault.FaultLog;
 import io.lineal.config.ClusterConfig;
-import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -31,11 +30,6 @@ public final class FaultBenchmark {
     if (plan.fault().needsOtherSite() && cluster.getConfig().sites().size() < 2) {
       throw new IllegalArgumentException(
           "--fault %s requires a cluster of at least 2 sites".formatted(plan.fault()));
-    }
-    List<Integer> siteIds = cluster.getConfig().sites().stream().map(SiteConfig::id).toList();
-    if (siteIds.getLast() != siteIds.size() - 1) {
-      throw new IllegalArgumentException(
-          "--fault requires site IDs from 0 without gaps, but the cluster has " + siteIds);
     }
     if (plan.duration().toSeconds() >= workload.durationSeconds()) {
       throw new IllegalArgumentException(

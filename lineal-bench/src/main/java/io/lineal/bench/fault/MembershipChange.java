@@ -57,10 +57,10 @@ final class MembershipChange extends FaultMeasurement {
   }
 
   @Override
-  public void onTally(int endSecond, int site, Tally tally) {
+  public void onTally(int endSecond, int siteIndex, Tally tally) {
     long nanos = context.getNanos(endSecond - 1);
     Interval ended = change;
-    if (site == context.site.id() && context.getLoad().contains(nanos)) {
+    if (siteIndex == context.getSiteIndex() && context.getLoad().contains(nanos)) {
       (ended == null || ended.contains(nanos) ? changeTally : laterTally).addTally(tally);
     }
   }

@@ -159,9 +159,8 @@ final class NodeFailure extends FaultMeasurement {
   }
 
   private boolean isBalanced(ClusterStatus status) {
-    int site = context.site.id();
     return status.ready()
-        && status.sites().get(site).partitions().stream()
+        && status.sites().get(context.getSiteIndex()).partitions().stream()
             .allMatch(ClusterStatus.Partition::ledByPreferredNode);
   }
 

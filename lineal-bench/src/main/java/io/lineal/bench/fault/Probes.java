@@ -1,14 +1,18 @@
 package io.lineal.bench.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.admin.ClientCredentials;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -16,19 +20,18 @@ import java.util.stream.IntStream;
 /** A client at each site, and the probes that use them. Their keys are outside any workload. */
 final class Probes implements AutoCloseable {
   private final ClusterConfig config;
-  private final List<LinealClient> clients;
+  private final Map<Integer, LinealClient> clientsBySite = new TreeMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   Probes(ClusterConfig config) {
     this.config = config;
-    clients =
-        config.sites().stream()
-            .map(site -> ClientCredentials.createBuilder(config, site).connect())
-            .toList();
+    for (SiteConfig site : config.sites()) {
+      clientsBySite.put(site.id(), ClientCredentials.createBuilder(config, site).connect());
+    }
   }
 
   LinealClient getClient(int site) {
-    return clients.get(site);
+    return requireNonNull(clientsBySite.get(site));
   }
 
   /** Returns an update that keeps its record at {@code masterSite}, whichever site sends it. */
@@ -62,7 +65,7 @@ final class Probes implements AutoCloseable {
   /** Starts the writers from {@code site} to every other site, and back. */
   List<Probe> startRemoteWriters(int site) {
     List<Probe> writers = new ArrayList<>();
-    for (int other = 0; other < clients.size(); other++) {
+    for (int other : clientsBySite.keySet()) {
       if (other != site) {
         writers.addAll(startWriters(site, other));
         writers.addAll(startWriters(other, site));
@@ -93,7 +96,7 @@ final class Probes implements AutoCloseable {
   @Override
   public void close() {
     stopProbes();
-    clients.forEach(LinealClient::close);
+    clientsBySite.values().forEach(LinealClient::close);
   }
 
   private Key findKey(String name, int partition) {

@@ -76,11 +76,12 @@ final class SiteCut extends FaultMeasurement {
   }
 
   @Override
-  public void onTally(int endSecond, int clientSite, Tally tally) {
+  public void onTally(int endSecond, int siteIndex, Tally tally) {
     long nanos = context.getNanos(endSecond - 1);
-    if (clientSite != site && healthyPeriod.contains(nanos)) {
+    boolean isOtherSite = siteIndex != context.getSiteIndex();
+    if (isOtherSite && healthyPeriod.contains(nanos)) {
       healthyTally.addTally(tally);
-    } else if (clientSite != site && catchUpPeriod.contains(nanos)) {
+    } else if (isOtherSite && catchUpPeriod.contains(nanos)) {
       catchUpTally.addTally(tally);
     }
   }

@@ -82,6 +82,6 @@ final class SiteObserver {
   }
 
   private ClusterStatus.Site getSite(ClusterStatus status) {
-    return status.sites().get(context.site.id());
+    return status.sites().get(context.getSiteIndex());
   }
 }
