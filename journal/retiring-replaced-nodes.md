@@ -43,6 +43,19 @@ A retired node keeps its connections, so a client never returned to its seeds.
 A node's name can follow its replacement, and only a new connection resolves it. So the client also reconnects after such a view has
 lasted 1 s, or 12 s while requests are in flight. No test moves a name between two live hosts.
 
+## Reused node IDs
+
+A site is taken over and removed, and a new node gets one of its node IDs. A local cluster does that by itself after its last site was removed.
+If the old node then started on its old disk, the survivors refused its link, because the ID was of another site. It got no membership, and
+served as a cut-off site does: stale `LATEST` reads, and writes that were acknowledged and lost. This was found by reading.
+
+| Option | Verdict |
+| --- | --- |
+| Store the former IDs in the placement, and refuse them | A site that is added or rebuilt later starts from its configuration, and would accept them in `node add` |
+| **Admit the link, with no ID** | Chosen. The answer returns on that connection, and nothing is attributed to the new node. A link that a survivor opens still refuses the old node |
+
+`PeerSessionTest` covers the admission. The whole sequence was not run on a cluster.
+
 ## What remains
 
 Old nodes that reach no other site still serve, as any cut-off site does. `RetirementScenarioTest` asserts that too.

@@ -25,7 +25,7 @@ public final class InboundConnection extends AcceptedConnection {
     super(shard, SILENCE_TIMEOUT, network.getIdentity());
     this.network = network;
     this.node = node;
-    this.session = new PeerSession(network, node);
+    this.session = new PeerSession(network, node, /* inbound= */ true);
   }
 
   @Override

@@ -29,7 +29,7 @@ final class OutboundConnection extends FramedConnection {
     this.link = link;
     this.network = network;
     this.node = node;
-    this.session = new PeerSession(network, node);
+    this.session = new PeerSession(network, node, /* inbound= */ false);
     this.sentGreeting = network.createGreeting(node);
     output.write(network.createHello(targetShard));
     output.write(sentGreeting.toFrame());

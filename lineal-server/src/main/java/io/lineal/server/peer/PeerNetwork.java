@@ -137,8 +137,17 @@ public final class PeerNetwork {
     return own.clusterId() == receiver.getClusterId() && own.queueId() == queueId;
   }
 
-  /** N5: refuses a greeting from {@code node} that misnames its site, or is for another node. */
-  void checkNodes(int node, Greeting greeting) {
+  /** Returns true if {@code site} was removed, and its ID {@code node} now names another node. */
+  boolean isReusedId(int node, int site) {
+    Placement placement = receiver.getPlacement();
+    return site >= 0
+        && site < placement.siteNames().size()
+        && !SiteNames.hasSite(placement.siteNames(), site)
+        && placement.findNode(node) != null;
+  }
+
+  /** N5: refuses a greeting that misnames its site, or is for another node. */
+  void checkNames(Greeting greeting) {
     if (greeting.targetNode() != identity.node()) {
       throw new MalformedFrameException(
           "the address belongs to node ID "
@@ -157,6 +166,10 @@ public final class PeerNetwork {
               + siteNames.get(greeting.site())
               + ", which is not the peer's site");
     }
+  }
+
+  /** N5: refuses a greeting that is not from the site of {@code node}. */
+  void checkSite(int node, Greeting greeting) {
     StorageNodeConfig sender = findNode(node);
     if (sender != null && sender.site() != greeting.site()) {
       throw new MalformedFrameException(

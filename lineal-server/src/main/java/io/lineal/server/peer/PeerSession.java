@@ -7,13 +7,18 @@ import org.jspecify.annotations.Nullable;
 
 /** N5: admits the frames of one connection only while its peer is the expected node. */
 final class PeerSession {
+  /** No storage node has this ID, so a message to it is dropped. */
+  static final int UNKNOWN_NODE = Integer.MAX_VALUE;
+
   private final PeerNetwork network;
   private final int node;
+  private final boolean inbound;
   private @Nullable Greeting received;
 
-  PeerSession(PeerNetwork network, int node) {
+  PeerSession(PeerNetwork network, int node, boolean inbound) {
     this.network = network;
     this.node = node;
+    this.inbound = inbound;
   }
 
   /**
@@ -25,7 +30,8 @@ final class PeerSession {
   boolean receiveFrame(PeerFrame frame, Consumer<PeerFrame> returnPath) {
     if (frame.partition() == PeerFrame.GREETING) {
       Greeting greeting = Greeting.decode(frame.message());
-      network.checkNodes(node, greeting);
+      network.checkNames(greeting);
+      network.checkSite(identifySender(greeting), greeting);
       network.checkIds(greeting);
       received = greeting;
       return true;
@@ -34,7 +40,15 @@ final class PeerSession {
       throw new MalformedFrameException("a peer must send a greeting before its messages");
     }
     network.checkIds(received);
-    network.getReceiver().handleMessage(node, frame, returnPath);
+    network.getReceiver().handleMessage(identifySender(received), frame, returnPath);
     return false;
+  }
+
+  /**
+   * F10: a node of a removed site serves until it gets the membership. So it may ask even if its ID
+   * was reused, but must not pass for the node that has that ID now.
+   */
+  private int identifySender(Greeting greeting) {
+    return inbound && network.isReusedId(node, greeting.site()) ? UNKNOWN_NODE : node;
   }
 }
