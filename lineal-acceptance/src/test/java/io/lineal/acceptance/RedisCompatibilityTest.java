@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,11 +48,7 @@ final class RedisCompatibilityTest {
 
   @AutoClose
   private final LocalCluster cluster =
-      LocalCluster.start(
-          ClusterOptions.forTemporaryDirectory()
-              .withSiteCount(2)
-              .withQueueNodeCount(1)
-              .withPartitionCount(2));
+      LocalCluster.start(TestClusters.createTwoSiteOptions(/* partitionCount= */ 2));
 
   @TempDir private Path directory;
 

@@ -11,7 +11,6 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
-import io.lineal.cluster.ClusterOptions;
 import io.lineal.cluster.LocalCluster;
 import io.lineal.config.Settings;
 import io.lineal.config.StorageNodeConfig;
@@ -59,10 +58,7 @@ final class StockClientsTest {
   @AutoClose
   private final LocalCluster cluster =
       LocalCluster.start(
-          ClusterOptions.forTemporaryDirectory()
-              .withSiteCount(2)
-              .withQueueNodeCount(1)
-              .withPartitionCount(PARTITION_COUNT)
+          TestClusters.createTwoSiteOptions(PARTITION_COUNT)
               .withSetting(Settings.THREADS, "2")
               .withSetting(Settings.SUSPICION_TIMEOUT, "2s"));
 
