@@ -19,6 +19,7 @@ enum Coverage {
   STALE_READ,
   SCAN_PAGE,
   FEED_SKIP,
+  FEED_SKIP_IN_FIRST_SNAPSHOT,
   FEED_RESTART,
   FEED_MUTATION_IN_SNAPSHOT,
   FEED_READ_OF_REMOTE_LOG,
@@ -89,6 +90,7 @@ enum Coverage {
         && this != REPEATED_FENCE
         && this != RELEASE_FOR_LOST_SITE
         && this != WRITE_AFTER_TAKEOVER
+        && this != FEED_SKIP_IN_FIRST_SNAPSHOT
         && this != FEED_RESTART
         && this != LOST_INSERT
         && this != HIDDEN_INSERT;

@@ -12,6 +12,7 @@ import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -207,6 +208,10 @@ final class FeedConsumer {
     position = FeedCursor.parse(page.position(), 0, 1);
     environment.trace("%s moves the feed to %s", node, position);
     environment.count(Coverage.FEED_SKIP, page.skipped() ? 1 : 0);
+    FeedCursor.Snapshot snapshot = position.snapshot();
+    if (page.skipped() && snapshot != null && snapshot.fullScanSlot() < Slots.COUNT) {
+      environment.count(Coverage.FEED_SKIP_IN_FIRST_SNAPSHOT);
+    }
     current = page.current() && cluster.getActiveSites().contains(node.site);
     for (int origin = 0; origin < cluster.getSiteCount(); origin++) {
       if (cluster.timelines.getMembership(node.site).getMember(origin).isDrained()

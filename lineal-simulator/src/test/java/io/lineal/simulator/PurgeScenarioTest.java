@@ -9,6 +9,7 @@ import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.PullRequest.Start;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -206,6 +209,37 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void firstSnapshotContinuesAfterASkipAndGetsTheDeleteThatItMissed() {
+    purgeKey();
+    List<Key> keys = createSortedKeys();
+    SnapshotReader reader = new SnapshotReader();
+    reader.readUntil(() -> reader.keys.contains(keys.get(keys.size() / 2)));
+
+    deleteKey(keys.getFirst());
+    trimLogs();
+    reader.readUntil(() -> reader.current);
+
+    assertThat(reader.skipCount).isOne();
+    assertThat(reader.keys).containsAll(keys).containsOnlyOnce(keys.get(1));
+    assertThat(reader.deletedKeys).containsExactly(keys.getFirst());
+  }
+
+  @Test
+  void firstSnapshotIsRefusedAfterASkipOnceTheDeleteThatItMissedIsPurged() {
+    purgeKey();
+    List<Key> keys = createSortedKeys();
+    SnapshotReader reader = new SnapshotReader();
+    reader.readUntil(() -> reader.keys.contains(keys.get(keys.size() / 2)));
+    deleteKey(keys.getFirst());
+    trimLogs();
+    reader.readUntil(() -> reader.skipCount == 1);
+
+    liveness.checkTombstonesRemoved();
+
+    assertThat(pullFeed(2, requireNonNull(reader.position))).isEqualTo(Status.VERSION_NOT_FOUND);
+  }
+
+  @Test
   void addedSiteCreatesThePurgedKeyAboveItsOldVersions() {
     purgeKey();
 
@@ -258,6 +292,52 @@ class PurgeScenarioTest extends ScriptedScenario {
 
     assertThat(getPurge(1).completed().versionFloor()).isEqualTo(DELETE_VERSION - 1);
     assertThat(awaitVersion(update(1, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  private List<Key> createSortedKeys() {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("key" + index)).toList();
+    keys.forEach(key -> awaitVersion(update(1, key, "name")));
+    liveness.checkConvergence();
+    return keys.stream().sorted().toList();
+  }
+
+  private void trimLogs() {
+    for (int writeCount = 0; writeCount < 20; writeCount++) {
+      awaitVersion(update(1, OTHER_KEY, "name"));
+    }
+    environment.loop.runFor(RETENTION / 2);
+  }
+
+  /** Reads a feed that starts with a snapshot, at site 2. Any refusal fails the test. */
+  private final class SnapshotReader {
+    final List<Key> keys = new ArrayList<>();
+    final List<Key> deletedKeys = new ArrayList<>();
+    @Nullable FeedCursor position;
+    int skipCount;
+    boolean current;
+
+    void readUntil(BooleanSupplier condition) {
+      for (int pullCount = 0; !condition.getAsBoolean(); pullCount++) {
+        assertThat(pullCount).isLessThan(100);
+        List<ChangePage> pages = new ArrayList<>();
+        List<Status> refusals = new ArrayList<>();
+        FeedSource.Pull pull =
+            new FeedSource.Pull(position, Start.SNAPSHOT, pages::add, refusals::add);
+        cluster.selectLeader(2).run(replica -> replica.handlePull(pull));
+        waitUntil(() -> pages.size() + refusals.size() > 0);
+        assertThat(refusals).isEmpty();
+        applyPage(pages.getFirst());
+      }
+    }
+
+    private void applyPage(ChangePage page) {
+      position = FeedCursor.parse(page.position(), 0, 1);
+      skipCount += page.skipped() ? 1 : 0;
+      current = page.current();
+      for (ChangePage.Entry entry : page.entries()) {
+        (RecordFormat.isPresent(entry.record(), 0) ? keys : deletedKeys).add(entry.key());
+      }
+    }
   }
 
   private void crashMasterAtItsRelease() {

@@ -3,6 +3,7 @@ package io.lineal.core.feed;
 import io.lineal.core.format.ByteSink;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.nio.BufferUnderflowException;
@@ -22,8 +23,44 @@ import org.jspecify.annotations.Nullable;
 public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapshot snapshot) {
   public static final int FORMAT_VERSION = 2;
 
-  /** A snapshot in progress: the consumer has the records after {@code next} as of {@code base}. */
-  public record Snapshot(SequenceVector base, ScanPosition next) {}
+  /** Set in the encoded slot of a snapshot whose {@code fullScanSlot} follows. */
+  private static final int FULL_SCAN_FLAG = 0x8000;
+
+  /**
+   * A snapshot in progress: the consumer has the records after {@code next} as of {@code base}. A
+   * base of length 0 means that it has none of them.
+   *
+   * @param fullScanSlot the slot in which a skip interrupted the feed's first snapshot, or {@link
+   *     Slots#COUNT}. The consumer has only some records of that slot, and none of later slots
+   */
+  public record Snapshot(SequenceVector base, ScanPosition next, int fullScanSlot) {
+    public Snapshot(SequenceVector base, ScanPosition next) {
+      this(base, next, Slots.COUNT);
+    }
+
+    /** Returns true if the scan from {@code next} must return the record of this mutation. */
+    boolean needsRecord(int origin, long sequence) {
+      return next.slot() >= fullScanSlot || !base.covers(origin, sequence);
+    }
+
+    /** Ends a page that {@link #needsRecord} has filtered where the full scan starts. */
+    ScanPage limitPage(ScanPage page) {
+      ScanPosition end = page.next();
+      int endSlot = end == null ? Slots.COUNT - 1 : end.slot();
+      if (next.slot() >= fullScanSlot || endSlot < fullScanSlot) {
+        return page;
+      }
+      return new ScanPage(
+          page.entries().stream().filter(entry -> entry.key().getSlot() < fullScanSlot).toList(),
+          ScanPosition.atSlot(fullScanSlot));
+    }
+
+    Snapshot advanceTo(ScanPosition position) {
+      return position.slot() > fullScanSlot
+          ? new Snapshot(new SequenceVector(), position)
+          : new Snapshot(base, position, fullScanSlot);
+    }
+  }
 
   /**
    * Parses and checks a position from a client.
@@ -40,14 +77,17 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
         return new FeedCursor(clusterId, cursor, null);
       }
       SequenceVector base = readVector(input);
-      int slot = Short.toUnsignedInt(input.getShort());
-      requireValid(
-          Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
+      int flaggedSlot = Short.toUnsignedInt(input.getShort());
+      int slot = checkSlot(flaggedSlot & ~FULL_SCAN_FLAG, partition, partitionCount);
+      int fullScanSlot =
+          flaggedSlot == slot
+              ? Slots.COUNT
+              : checkSlot(Short.toUnsignedInt(input.getShort()), partition, partitionCount);
       requireValid(input.remaining() <= Limits.MAX_KEY_BYTES, "its key is too long");
       byte[] afterKey = new byte[input.remaining()];
       input.get(afterKey);
       return new FeedCursor(
-          clusterId, cursor, new Snapshot(base, new ScanPosition(slot, afterKey)));
+          clusterId, cursor, new Snapshot(base, new ScanPosition(slot, afterKey), fullScanSlot));
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("the feed position is invalid: it is truncated", e);
     }
@@ -58,7 +98,9 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
     return snapshot == null
         ? this
         : new FeedCursor(
-            clusterId, cursor, new Snapshot(snapshot.base(), mapper.apply(snapshot.next())));
+            clusterId,
+            cursor,
+            new Snapshot(snapshot.base(), mapper.apply(snapshot.next()), snapshot.fullScanSlot()));
   }
 
   /**
@@ -73,11 +115,17 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
             && !snapshot.base().covers(horizon));
   }
 
-  /** Returns the base, never of length 0, of a snapshot that starts again at the first key. */
-  SequenceVector getRestartBase() {
+  /**
+   * W2: returns the snapshot from {@code first} that a skip starts. What a first snapshot has
+   * delivered is current as of {@code cursor}, so only later changes of that are needed again.
+   */
+  Snapshot createSkipSnapshot(ScanPosition first) {
+    if (snapshot != null && snapshot.base().getSiteCount() > 0) {
+      return new Snapshot(snapshot.base(), first, snapshot.fullScanSlot());
+    }
     SequenceVector base = new SequenceVector(1);
-    base.raiseTo(snapshot == null ? cursor : snapshot.base());
-    return base;
+    base.raiseTo(cursor);
+    return new Snapshot(base, first, snapshot == null ? Slots.COUNT : snapshot.next().slot());
   }
 
   public byte[] encode() {
@@ -85,9 +133,20 @@ public record FeedCursor(long clusterId, SequenceVector cursor, @Nullable Snapsh
     cursor.write(output);
     if (snapshot != null) {
       snapshot.base().write(output);
-      output.putShort(snapshot.next().slot()).put(snapshot.next().afterKey());
+      if (snapshot.fullScanSlot() == Slots.COUNT) {
+        output.putShort(snapshot.next().slot());
+      } else {
+        output.putShort(snapshot.next().slot() | FULL_SCAN_FLAG).putShort(snapshot.fullScanSlot());
+      }
+      output.put(snapshot.next().afterKey());
     }
     return output.finish();
+  }
+
+  private static int checkSlot(int slot, int partition, int partitionCount) {
+    requireValid(
+        Slots.getPartition(slot, partitionCount) == partition, "it names another partition");
+    return slot;
   }
 
   private static SequenceVector readVector(ByteBuffer input) {

@@ -22,7 +22,6 @@ import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.PullRequest.Start;
 import io.lineal.protocol.ScanPage;
 import io.lineal.protocol.ScanPosition;
-import io.lineal.protocol.Slots;
 import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -116,26 +115,26 @@ public final class FeedSource {
   private void startFeed(Pull pull) {
     SequenceVector empty = new SequenceVector();
     switch (pull.start()) {
-      case CURRENT -> startAtCursor(pull, empty, /* base= */ null, /* skipped= */ false);
-      case SNAPSHOT -> startAtCursor(pull, empty, empty, /* skipped= */ false);
+      case CURRENT -> startAtCursor(pull, empty, /* snapshot= */ null, /* skipped= */ false);
+      case SNAPSHOT ->
+          startAtCursor(pull, empty, new Snapshot(empty, getFirstPosition()), /* skipped= */ false);
       case END -> endFinder.findEnd(pull);
     }
   }
 
-  /**
-   * Moves a consumer to this replica's cursor, with a snapshot of the changes since {@code base}.
-   */
+  private ScanPosition getFirstPosition() {
+    return ScanPosition.atSlot(runtime.getSlots().firstSlot());
+  }
+
+  /** Moves a consumer to this replica's cursor. {@code snapshot} brings the records before that. */
   private void startAtCursor(
-      Pull pull, SequenceVector reached, @Nullable SequenceVector base, boolean skipped) {
+      Pull pull, SequenceVector reached, @Nullable Snapshot snapshot, boolean skipped) {
     if (!state.hasAllPredecessors()) {
       pull.onRefusal().accept(Status.NOT_LEADER);
       return;
     }
     SequenceVector cursor = reached.copy();
     cursor.raiseTo(state.getProgress().cursor());
-    int firstSlot =
-        Slots.getFirstSlot(runtime.settings().partition(), runtime.settings().partitionCount());
-    Snapshot snapshot = base == null ? null : new Snapshot(base, ScanPosition.atSlot(firstSlot));
     sendPage(
         pull,
         List.of(),
@@ -270,9 +269,9 @@ public final class FeedSource {
           .scan(
               snapshot.next(),
               SCAN_BYTES,
-              (origin, sequence) -> !snapshot.base().covers(origin, sequence),
+              snapshot::needsRecord,
               page -> {
-                records = page;
+                records = snapshot.limitPage(page);
                 replica.runAfterSubmitted(this::fetchRuns);
               });
     }
@@ -320,7 +319,8 @@ public final class FeedSource {
       }
       Snapshot snapshot = from.snapshot();
       if (trimmed) {
-        startAtCursor(pull, from.cursor(), from.getRestartBase(), /* skipped= */ true);
+        startAtCursor(
+            pull, from.cursor(), from.createSkipSnapshot(getFirstPosition()), /* skipped= */ true);
         return;
       }
       if (records != null && isFirstRecordAhead(records, applied)) {
@@ -330,7 +330,7 @@ public final class FeedSource {
       PageBuilder builder = new PageBuilder(from);
       builder.mergeMutations(runs, applied.cursor());
       if (snapshot != null && records != null) {
-        builder.addRecords(records, snapshot.base(), runtime.scheduler().getWallMillis());
+        builder.addRecords(records, snapshot, runtime.scheduler().getWallMillis());
       }
       sendPage(pull, builder.finishEntries(), builder.getPosition(), /* skipped= */ false, applied);
     }

@@ -66,7 +66,7 @@ final class PageBuilder {
    * Adds the scanned records up to the first one that the merged mutations have not reached. A
    * later page would otherwise deliver older versions of it.
    */
-  void addRecords(ScanPage page, SequenceVector base, long timeMillis) {
+  void addRecords(ScanPage page, Snapshot scanned, long timeMillis) {
     for (ScanPage.Entry entry : page.entries()) {
       byte[] record = entry.record();
       if (!cursor.coversRecord(record)) {
@@ -74,9 +74,9 @@ final class PageBuilder {
       }
       entries.add(new Entry(Kind.SNAPSHOT, entry.key(), timeMillis, record));
       snapshotVersions.put(entry.key(), RecordFormat.getVersion(record, 0));
-      snapshot = new Snapshot(base, ScanPosition.after(entry.key()));
+      snapshot = scanned.advanceTo(ScanPosition.after(entry.key()));
     }
-    snapshot = page.next() == null ? null : new Snapshot(base, page.next());
+    snapshot = page.next() == null ? null : scanned.advanceTo(page.next());
   }
 
   FeedCursor getPosition() {

@@ -24,9 +24,15 @@ class FeedCursorTest {
       @ForAll @IntRange(max = 8191) int slot,
       @ForAll @Size(max = 1024) byte[] afterKey) {
     FeedCursor position = createPosition(sequence, new ScanPosition(slot, afterKey));
+    FeedCursor resumed =
+        new FeedCursor(
+            position.clusterId(),
+            position.cursor(),
+            new FeedCursor.Snapshot(position.cursor(), new ScanPosition(slot / 2, afterKey), slot));
     FeedCursor streaming = new FeedCursor(position.clusterId(), position.cursor(), null);
 
     assertThat(parseCursor(position.encode())).usingRecursiveComparison().isEqualTo(position);
+    assertThat(parseCursor(resumed.encode())).usingRecursiveComparison().isEqualTo(resumed);
     assertThat(parseCursor(streaming.encode())).usingRecursiveComparison().isEqualTo(streaming);
   }
 
