@@ -89,7 +89,7 @@ public record ReplicaRuntime(
   }
 
   private static Lane selectCallLane(int byteCount) {
-    return byteCount > MAX_SMALL_CALL_BYTES ? Lane.LARGE_CALL : Lane.CONTROL;
+    return byteCount > MAX_SMALL_CALL_BYTES ? Lane.LARGE_CALL : Lane.CALL;
   }
 
   /** Returns this site's replica nodes, preferred leader first. */

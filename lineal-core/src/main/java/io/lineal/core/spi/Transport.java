@@ -19,10 +19,13 @@ public interface Transport {
    */
   int CATCH_UP_MESSAGE_BYTES = 128 << 10;
 
-  /** Lanes use separate connections, so that bulk data never delays a request or a keep-alive. */
+  /** Lanes use separate connections, so that the backlog of one does not delay another. */
   enum Lane {
+    /** Includes the messages whose delay counts as a failure: pings, statuses and keep-alives. */
     CONTROL,
-    /** Forwarded requests and replies with large records, which would delay the statuses. */
+    /** Forwarded requests and their replies, which queue under overload. */
+    CALL,
+    /** Forwarded requests and replies with large records, which would delay the small ones. */
     LARGE_CALL,
     STREAM,
     COPY

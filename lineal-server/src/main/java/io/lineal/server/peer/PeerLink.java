@@ -56,6 +56,11 @@ final class PeerLink {
     }
   }
 
+  /** Returns true if the peer has answered on the current connection. */
+  boolean isEstablished() {
+    return established;
+  }
+
   long getUnsentBytes() {
     return connection == null ? 0 : connection.getBufferedBytes();
   }
@@ -73,7 +78,7 @@ final class PeerLink {
    */
   private long getMaxUnsentBytes() {
     return switch (lane) {
-      case CONTROL -> 16 << 20;
+      case CONTROL, CALL -> 16 << 20;
       case LARGE_CALL -> 32 << 20;
       case STREAM, COPY -> 64 << 20;
     };

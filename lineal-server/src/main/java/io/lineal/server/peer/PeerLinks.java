@@ -26,7 +26,7 @@ public final class PeerLinks {
   public void send(int node, Transport.Lane lane, PeerFrame frame) {
     StorageNodeConfig target = network.findNode(node);
     if (target != null) {
-      getLink(target, lane, frame.partition()).send(frame);
+      selectLink(target, lane, frame.partition()).send(frame);
     }
   }
 
@@ -36,7 +36,7 @@ public final class PeerLinks {
     if (target == null) {
       return true;
     }
-    PeerLink link = getLink(target, lane, partition);
+    PeerLink link = selectLink(target, lane, partition);
     return !link.isHalfFull()
         && (lane != Transport.Lane.LARGE_CALL
             || link.getUnsentBytes() == 0
@@ -50,12 +50,26 @@ public final class PeerLinks {
         .sum();
   }
 
-  /** Opens the link that {@link #send} would use, unless it is open. */
+  /** Opens the link of {@code lane}, unless it is open. */
   public void connect(int node, Transport.Lane lane, int partition) {
     StorageNodeConfig target = network.findNode(node);
     if (target != null) {
       getLink(target, lane, partition).connect();
     }
+  }
+
+  /**
+   * Returns the link of {@code lane}, or the {@code CONTROL} link while the {@code CALL} link
+   * connects. The statuses that make a site reachable prove only that the {@code CONTROL} link is
+   * up, and after a cut another link can take seconds longer.
+   */
+  private PeerLink selectLink(StorageNodeConfig target, Transport.Lane lane, int partition) {
+    PeerLink link = getLink(target, lane, partition);
+    if (lane != Transport.Lane.CALL || link.isEstablished()) {
+      return link;
+    }
+    link.connect();
+    return getLink(target, Transport.Lane.CONTROL, partition);
   }
 
   private PeerLink getLink(StorageNodeConfig target, Transport.Lane lane, int partition) {
