@@ -4,6 +4,8 @@ import static io.lineal.simulator.EventLoop.MICROSECOND;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
+import io.lineal.core.message.Message;
+import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Limits;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ final class SimulatedNetwork {
   private final int[] siteResetCounts;
   private final Map<Integer, SharedLink> linksByTargetSite = new HashMap<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private long forwardIntervalNanos;
 
   /** {@code nodes} is indexed by node ID, and may be filled after this call. */
   SimulatedNetwork(Environment environment, Configuration configuration, List<Node> nodes) {
@@ -72,15 +75,18 @@ final class SimulatedNetwork {
             + queueNanos
             + siteLatencies[source.site][target.site]
             + environment.random.nextLong(MILLISECOND);
+    Connection connection = new Connection(source.id, target.id, lane);
     boolean isDelayed = environment.drawFault(rates.messageDelay());
     if (isDelayed) {
       arrivalNanos += environment.drawDuration(MILLISECOND, 2 * SECOND);
     }
+    if (forwardIntervalNanos > 0 && MessageCodec.decode(message) instanceof Message.Forward) {
+      long previousNanos = lastArrivalNanos.getOrDefault(connection, 0L);
+      arrivalNanos = Math.max(arrivalNanos, previousNanos + forwardIntervalNanos);
+    }
     // Most delayed messages are overtaken. The others stall their connection.
     if (!isDelayed || environment.drawBoolean(0.2)) {
-      arrivalNanos =
-          lastArrivalNanos.merge(
-              new Connection(source.id, target.id, lane), arrivalNanos, Math::max);
+      arrivalNanos = lastArrivalNanos.merge(connection, arrivalNanos, Math::max);
     }
     int resetCount = siteResetCounts[source.site];
     environment.loop.schedule(
@@ -97,6 +103,14 @@ final class SimulatedNetwork {
     SharedLink link = new SharedLink(environment.loop, bytesPerSecond);
     linksByTargetSite.put(site, link);
     return link;
+  }
+
+  /**
+   * Models a master that reads at most {@code requestsPerSecond} forwarded requests from each
+   * connection. The connection's other messages wait behind them.
+   */
+  void limitForwardRate(int requestsPerSecond) {
+    forwardIntervalNanos = SECOND / requestsPerSecond;
   }
 
   void addLatency(int sourceSite, int targetSite, long nanos) {

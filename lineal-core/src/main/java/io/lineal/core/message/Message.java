@@ -98,6 +98,12 @@ public sealed interface Message {
    */
   record Pong(int site, long pingToken, long wallMillis) implements Message {}
 
+  /** O7: leader to leader, behind the {@code requestCount} requests that it has forwarded there. */
+  record CallProbe(long senderEpoch, long requestCount) implements Message {}
+
+  /** Repeats a {@link CallProbe} that the leader of {@code site} has read. */
+  record CallProbeReply(int site, long senderEpoch, long requestCount) implements Message {}
+
   /**
    * F10: asks any replica of another site for its membership.
    *

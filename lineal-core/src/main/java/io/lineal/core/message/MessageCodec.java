@@ -73,6 +73,8 @@ public final class MessageCodec {
   private static final int MEMBERSHIP_REQUEST = 40;
   private static final int MEMBERSHIP_REPLY = 41;
   private static final int PREFIX_REQUEST = 50;
+  private static final int CALL_PROBE = 51;
+  private static final int CALL_PROBE_REPLY = 52;
 
   private static final Impairment[] IMPAIRMENTS = Impairment.values();
   private static final Status[] STATUSES = Status.values();
@@ -100,6 +102,14 @@ public final class MessageCodec {
       case Message.MembershipReply reply ->
           reply.membership().write(output.putByte(MEMBERSHIP_REPLY).putLong(reply.pauseCount()));
       case Message.Ping ping -> output.putByte(PING).putLong(ping.token());
+      case Message.CallProbe probe ->
+          output.putByte(CALL_PROBE).putLong(probe.senderEpoch()).putLong(probe.requestCount());
+      case Message.CallProbeReply reply ->
+          output
+              .putByte(CALL_PROBE_REPLY)
+              .putByte(reply.site())
+              .putLong(reply.senderEpoch())
+              .putLong(reply.requestCount());
       case Message.Pong pong ->
           output
               .putByte(PONG)
@@ -176,6 +186,9 @@ public final class MessageCodec {
       case MEMBERSHIP_REPLY -> new Message.MembershipReply(input.getLong(), Membership.read(input));
       case PING -> new Message.Ping(input.getLong());
       case PONG -> new Message.Pong(input.get(), input.getLong(), input.getLong());
+      case CALL_PROBE -> new Message.CallProbe(input.getLong(), input.getLong());
+      case CALL_PROBE_REPLY ->
+          new Message.CallProbeReply(input.get(), input.getLong(), input.getLong());
       case CANDIDACY -> new Candidacy(input.getLong(), readBoolean(input));
       case HANDOVER ->
           new Handover(

@@ -52,6 +52,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
             applied.cursor(), applied.required(), applied.predecessors(), applied.copied());
         checkMembership(applied.membership());
       }
+      case Message.CallProbeReply reply -> checkSite(reply.site());
       case Message.Pong pong -> {
         checkSite(pong.site());
         checkRange("wallMillis", pong.wallMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
@@ -113,6 +114,7 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.StandbyStatus status -> checkVectors(status.checkpointed());
       case Message.KeepAlive _,
           Message.Ping _,
+          Message.CallProbe _,
           Message.MembershipRequest _,
           Message.Candidacy _,
           Message.Handover _,

@@ -78,6 +78,7 @@ public record ReplicaRuntime(
           case Message.Push _, Message.Heartbeat _, Message.Handover _ -> Lane.STREAM;
           case Message.CopyPage _, Message.MutationPage _ -> Lane.COPY;
           case Message.Forward _, Message.ForwardReply _ -> selectCallLane(bytes.length);
+          case Message.CallProbe _, Message.CallProbeReply _ -> Lane.CALL;
           default -> Lane.CONTROL;
         };
     transport.send(node, lane, bytes);

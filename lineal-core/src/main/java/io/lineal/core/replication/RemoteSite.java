@@ -175,6 +175,11 @@ public final class RemoteSite implements SourceSite {
     return leaderNode;
   }
 
+  /** Returns the moving average of the round trip of statuses, or 0 before the first one. */
+  public long getRoundTripNanos() {
+    return roundTripMeter.getAverageNanos();
+  }
+
   public long getSilenceNanos() {
     return runtime.getNanos() - statusNanos;
   }

@@ -4,7 +4,7 @@ import io.lineal.core.message.Message.RoundTripProbe;
 import io.lineal.core.partition.ReplicaRuntime;
 import java.time.Duration;
 
-/** O4: times the statuses that two leaders exchange, which travel the path of their requests. */
+/** O4: times the statuses that two leaders exchange, on the network path of their requests. */
 final class RoundTripMeter {
   /**
    * A probe that was held for longer is not echoed. The holding time is added to the echo, so the
@@ -12,15 +12,22 @@ final class RoundTripMeter {
    */
   private static final long MAX_HOLD_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final int SMOOTHING_DIVISOR = 8;
+
   private final ReplicaRuntime runtime;
   private final CongestionWindow window;
   private long remoteEpoch;
   private long remoteSentNanos;
   private long receivedNanos;
+  private long averageNanos;
 
   RoundTripMeter(ReplicaRuntime runtime, CongestionWindow window) {
     this.runtime = runtime;
     this.window = window;
+  }
+
+  long getAverageNanos() {
+    return averageNanos;
   }
 
   RoundTripProbe createProbe() {
@@ -35,7 +42,10 @@ final class RoundTripMeter {
     remoteSentNanos = probe.sentNanos();
     receivedNanos = runtime.getNanos();
     if (probe.echoEpoch() == ownEpoch) {
-      window.addSample(receivedNanos - probe.echoNanos());
+      long sampleNanos = receivedNanos - probe.echoNanos();
+      window.addSample(sampleNanos);
+      long changeNanos = Math.max(sampleNanos, 0) - averageNanos;
+      averageNanos += averageNanos == 0 ? changeNanos : changeNanos / SMOOTHING_DIVISOR;
     }
   }
 }

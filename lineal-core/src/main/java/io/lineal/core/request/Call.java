@@ -89,6 +89,9 @@ final class Call extends IntrusiveList.Node<Call> {
     boolean inFlight;
     boolean needsCopy;
 
+    /** O7: the result of {@link ForwardLimiter#recordAttempt}. */
+    long number;
+
     /** This site's version of the record when the attempt was sent. */
     long localVersion;
 

@@ -5,6 +5,8 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.CallProbe;
+import io.lineal.core.message.Message.CallProbeReply;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.PartitionState;
@@ -15,6 +17,7 @@ import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
@@ -39,6 +42,7 @@ final class Forwarder {
   private final Lease lease;
   private final Replication replication;
   private final PendingCalls calls;
+  private final ForwardLimiter[] limitersBySite = new ForwardLimiter[Limits.MAX_SITE_COUNT];
 
   Forwarder(
       ReplicaView replica,
@@ -54,6 +58,35 @@ final class Forwarder {
     this.lease = lease;
     this.replication = replication;
     this.calls = calls;
+    Arrays.setAll(limitersBySite, _ -> new ForwardLimiter(runtime.getNanos()));
+  }
+
+  /** O7: probes the queue of forwarded requests to each site. */
+  void tick() {
+    long nowNanos = runtime.getNanos();
+    for (RemoteSite site : replication.getSites()) {
+      ForwardLimiter limiter = getLimiter(site);
+      if (!site.isReachable()) {
+        limiter.reset(nowNanos);
+      }
+      limiter.tick(nowNanos, nowNanos - site.getSilenceNanos(), site.getRoundTripNanos());
+      long requestCount = limiter.startProbe(nowNanos);
+      if (requestCount > 0) {
+        site.send(new CallProbe(epoch, requestCount));
+      }
+    }
+  }
+
+  void handleProbeReply(CallProbeReply reply) {
+    if (reply.senderEpoch() == epoch) {
+      limitersBySite[reply.site()].handleProbeReply(reply.requestCount(), runtime.getNanos());
+    }
+  }
+
+  private ForwardLimiter getLimiter(RemoteSite site) {
+    ForwardLimiter limiter = limitersBySite[site.getSite()];
+    limiter.followLeader(site.getEpoch(), runtime.getNanos());
+    return limiter;
   }
 
   /**
@@ -120,6 +153,18 @@ final class Forwarder {
       calls.awaitBarrier(call);
       return;
     }
+    ForwardLimiter limiter = getLimiter(master);
+    long nowNanos = runtime.getNanos();
+    if (attempt.inFlight && attempt.site == site && limiter.isQueued(attempt.number, nowNanos)) {
+      // The attempt is not lost, so another one would only lengthen the queue (O7).
+      attempt.retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
+      calls.awaitReply(call);
+      return;
+    }
+    if (attempt.site == Call.NO_SITE && !limiter.tryAdmitRequest(nowNanos)) {
+      calls.fail(call, Status.OVERLOADED);
+      return;
+    }
     if (!master.hasCallCapacity(call.getMemoryBytes())) {
       if (call.unresolvedAttempts == 0) {
         calls.fail(call, Status.OVERLOADED);
@@ -130,7 +175,8 @@ final class Forwarder {
     attempt.epoch = master.getEpoch();
     attempt.routeVersion = routeVersion;
     attempt.localVersion = localVersion;
-    attempt.retryNanos = runtime.getNanos() + REPLY_TIMEOUT_NANOS;
+    attempt.number = limiter.recordAttempt();
+    attempt.retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
     attempt.inFlight = true;
     calls.awaitReply(call);
     long deadlineNanos = master.toRemoteNanos(call.request.deadlineNanos());

@@ -4,6 +4,8 @@ import io.lineal.core.catchup.CopySource;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
+import io.lineal.core.message.Message.CallProbe;
+import io.lineal.core.message.Message.CallProbeReply;
 import io.lineal.core.message.Message.Forward;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.partition.Records;
@@ -127,6 +129,15 @@ public final class Router {
     forwarder.handleReply(reply);
   }
 
+  public void handleCallProbe(int node, CallProbe probe) {
+    runtime.send(
+        node, new CallProbeReply(runtime.getSite(), probe.senderEpoch(), probe.requestCount()));
+  }
+
+  public void handleCallProbeReply(CallProbeReply reply) {
+    forwarder.handleProbeReply(reply);
+  }
+
   public void handleRecordChange(Key key) {
     calls.notifyChange(key);
   }
@@ -158,6 +169,7 @@ public final class Router {
   public void tick() {
     calls.getTimer().readClock();
     sequencer.tick();
+    forwarder.tick();
     expirer.deleteExpiredRecords();
     calls.routeDueCalls();
   }

@@ -153,6 +153,8 @@ public final class Leader implements Role, Appender.Listener {
       case Message.StreamBatch batch -> replication.handleBatch(batch);
       case Message.Forward forward -> router.handleForward(node, forward);
       case Message.ForwardReply reply -> router.handleForwardReply(reply);
+      case Message.CallProbe probe -> router.handleCallProbe(node, probe);
+      case Message.CallProbeReply reply -> router.handleCallProbeReply(reply);
       case Message.StandbyStatus status -> {
         standbys.handleStatus(node, status);
         router.resumeWrites();

@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(1181841294L);
+        .isEqualTo(598662857L);
   }
 
   private List<Message> createMessages() {
@@ -101,6 +101,8 @@ class MessageCodecTest {
             random.nextInt()),
         new Message.KeepAlive(drawLong(), drawLong(), random.nextInt()),
         new Message.Ping(drawLong()),
+        new Message.CallProbe(drawLong(), drawLong()),
+        new Message.CallProbeReply(drawSite(), drawLong(), drawLong()),
         new Message.Pong(drawSite(), drawLong(), random.nextInt(Integer.MAX_VALUE)),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),

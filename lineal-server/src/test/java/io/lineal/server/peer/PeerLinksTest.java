@@ -151,6 +151,27 @@ class PeerLinksTest {
     await().until(() -> exitedNodes.contains(target.id()));
   }
 
+  @Test
+  void callsUseTheControlLinkOnlyUntilTheirOwnIsEstablished() throws IOException {
+    try (NativeListener _ = startListener()) {
+      assertThat(fillCallLaneAndTestControlCapacity()).isFalse();
+
+      await().until(this::fillCallLaneAndTestControlCapacity);
+    }
+    assertThat(connectionCount).hasValue(2);
+  }
+
+  private boolean fillCallLaneAndTestControlCapacity() {
+    return senderShard
+        .submit(
+            () -> {
+              links.send(target.id(), Transport.Lane.CALL, new PeerFrame(0, new byte[9 << 20]));
+              return links.hasCapacity(target.id(), Transport.Lane.CONTROL, 0);
+            })
+        .syncUninterruptibly()
+        .getNow();
+  }
+
   private void assertRefused(PeerNetwork network) throws IOException {
     try (NativeListener _ = startListener(network)) {
       sendUntilRefused();
