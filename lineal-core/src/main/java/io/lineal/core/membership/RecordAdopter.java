@@ -91,7 +91,12 @@ final class RecordAdopter implements MastershipScan.Policy {
 
   @Override
   public boolean canContinue() {
-    return isPageDue && lease.isActive();
+    return lease.isActive();
+  }
+
+  @Override
+  public boolean isPageDue() {
+    return isPageDue;
   }
 
   @Override

@@ -153,7 +153,8 @@ final class PendingCalls {
   }
 
   void awaitLoad(Call call) {
-    if (!loadLimiter.tryStartLoad()) {
+    if (!loadLimiter.tryStartLoad(
+        replica.runtime().getDeadlineClockNanos(), call.request.deadlineNanos())) {
       fail(call, Status.OVERLOADED);
       return;
     }
