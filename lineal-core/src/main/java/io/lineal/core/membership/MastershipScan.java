@@ -5,12 +5,9 @@ import io.lineal.core.partition.PartitionWalk;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
-import io.lineal.core.spi.Responder;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPage;
-import io.lineal.protocol.Status;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,12 +19,6 @@ import java.util.function.Consumer;
  * writes.
  */
 final class MastershipScan {
-  /**
-   * A page holds thousands of small records. Clients' requests would queue behind that many moves,
-   * for the disk and for the log, and be refused (journal/bursts-and-cold-sites.md).
-   */
-  private static final int MAX_PENDING_MOVE_COUNT = 128;
-
   private final ReplicaView replica;
   private final Replication replication;
   private final MoveSubmitter moveSubmitter;
@@ -115,58 +106,20 @@ final class MastershipScan {
       onHandled.accept(selected.isEmpty());
       return;
     }
-    new PageMover(selected, sites, onHandled).submitMoves();
+    List<PageMover.Move> moves =
+        selected.stream()
+            .map(
+                entry ->
+                    new PageMover.Move(
+                        entry.key(),
+                        getNamedSite(entry),
+                        sites.get(entry.key().getSlot() % sites.size())))
+            .toList();
+    new PageMover(moves, moveSubmitter, () -> isCurrent() && policy.canContinue(), onHandled)
+        .submitMoves();
   }
 
   private static int getNamedSite(ScanPage.Entry entry) {
     return RecordFormat.getMasterSite(entry.record(), 0);
-  }
-
-  /** Moves the records of one page, and reports after the last reply whether all have moved. */
-  private final class PageMover implements Responder {
-    private final Iterator<ScanPage.Entry> entries;
-    private final List<Integer> sites;
-    private final Consumer<Boolean> onHandled;
-    private int pendingCount;
-    private boolean succeeded = true;
-    private boolean submitting;
-
-    private PageMover(
-        List<ScanPage.Entry> entries, List<Integer> sites, Consumer<Boolean> onHandled) {
-      this.entries = entries.iterator();
-      this.sites = sites;
-      this.onHandled = onHandled;
-    }
-
-    private void submitMoves() {
-      if (submitting) {
-        return; // The reply came inside submitMove, and the loop below continues.
-      }
-      submitting = true;
-      while (succeeded && entries.hasNext() && pendingCount < MAX_PENDING_MOVE_COUNT) {
-        ScanPage.Entry entry = entries.next();
-        pendingCount++;
-        int site = sites.get(entry.key().getSlot() % sites.size());
-        moveSubmitter.submitMove(entry.key(), getNamedSite(entry), site, this);
-      }
-      submitting = false;
-      if (pendingCount == 0) {
-        onHandled.accept(succeeded);
-      }
-    }
-
-    @Override
-    public void respond(
-        long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
-      pendingCount--;
-      succeeded &=
-          status == Status.OK
-              || status == Status.UNCHANGED
-              || (status == Status.NOT_LEADER && recordLength > 0);
-      if (entries.hasNext()) {
-        succeeded &= isCurrent() && policy.canContinue();
-      }
-      submitMoves();
-    }
   }
 }
