@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** O7: a leader whose disk reads are slow gets a burst of writes to uncached records. */
+/** A leader whose disk reads are slow gets a burst of writes to uncached records. */
 class BurstScenarioTest extends ScriptedScenario {
   private static final int WRITE_COUNT = 2000;
 
