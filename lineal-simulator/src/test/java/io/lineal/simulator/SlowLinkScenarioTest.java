@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** O4: site 2 returns from a cut, over a link whose one queue also carries its requests. */
 class SlowLinkScenarioTest {
@@ -39,6 +40,27 @@ class SlowLinkScenarioTest {
     assertThat(catchUp.maxWriteNanos).isLessThan(1500 * MILLISECOND);
     assertThat(link.getMaxQueueNanos()).isLessThan(SECOND);
     assertThat(durationNanos).isLessThan(BACKLOG_BYTES * SECOND / (bytesPerSecond * 2 / 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastLinkDeliversTheBacklogWithinAFewRoundTrips(boolean copies) {
+    CatchUp catchUp = new CatchUp(20_000, copies);
+    catchUp.cluster.network.limitBandwidth(2, 1000 * MEGABIT_BYTES);
+
+    // Without slow start, this takes 2.4 s or more.
+    assertThat(catchUp.runUntilCurrent()).isLessThanOrEqualTo(2 * SECOND);
+  }
+
+  @Test
+  void streamResumesWithoutAStallTimeoutAfterTheHeal() {
+    CatchUp catchUp = new CatchUp(20_000, /* copies= */ false);
+    long sequenceBeforeHeal = catchUp.getCursor().get(0);
+
+    catchUp.heal.run();
+    catchUp.environment.loop.runFor(500 * MILLISECOND);
+
+    assertThat(catchUp.getCursor().get(0)).isGreaterThan(sequenceBeforeHeal);
   }
 
   @Test
@@ -110,8 +132,12 @@ class SlowLinkScenarioTest {
       return durationNanos;
     }
 
+    private List<Long> getCursor() {
+      return cluster.selectLeader(2).getStatus().cursor();
+    }
+
     private boolean hasReached(List<Long> target) {
-      List<Long> cursor = cluster.selectLeader(2).getStatus().cursor();
+      List<Long> cursor = getCursor();
       return cursor.get(0) >= target.get(0) && cursor.get(1) >= target.get(1);
     }
   }

@@ -192,9 +192,10 @@ public sealed interface Message {
    *
    * @param sentNanos the sender's monotonic clock
    * @param echoEpoch the leader whose probe is echoed, or 0
-   * @param echoNanos the {@code sentNanos} of that probe, plus the time since it arrived
+   * @param echoNanos the {@code sentNanos} of that probe
+   * @param holdNanos the time since that probe arrived
    */
-  record RoundTripProbe(long sentNanos, long echoEpoch, long echoNanos) {}
+  record RoundTripProbe(long sentNanos, long echoEpoch, long echoNanos, long holdNanos) {}
 
   /**
    * X1: consecutive mutations of {@code origin}. Empty if the source no longer has the next (S1).

@@ -302,7 +302,8 @@ public final class MessageCodec {
     recovery.copied().write(output);
     recovery.lastCommitMillis().write(output);
     RoundTripProbe probe = status.probe();
-    output.putLong(probe.sentNanos()).putLong(probe.echoEpoch()).putLong(probe.echoNanos());
+    output.putLong(probe.sentNanos()).putLong(probe.echoEpoch());
+    output.putLong(probe.echoNanos()).putLong(probe.holdNanos());
   }
 
   private static SiteStatus readSiteStatus(ByteBuffer input) {
@@ -329,7 +330,7 @@ public final class MessageCodec {
             SequenceVector.read(input),
             SequenceVector.read(input),
             SequenceVector.read(input)),
-        new RoundTripProbe(input.getLong(), input.getLong(), input.getLong()));
+        new RoundTripProbe(input.getLong(), input.getLong(), input.getLong(), input.getLong()));
   }
 
   private static void writeForward(ByteSink output, Forward forward) {

@@ -29,7 +29,11 @@ final class BulkFlow {
       window.markPaused();
       return false;
     }
-    return inFlightBytes == 0 || inFlightBytes + lastMessageBytes <= window.getBytes();
+    if (inFlightBytes > 0 && inFlightBytes + lastMessageBytes > window.getBytes()) {
+      window.markFull();
+      return false;
+    }
+    return true;
   }
 
   void recordMessage(long byteCount, long inFlightBytes) {

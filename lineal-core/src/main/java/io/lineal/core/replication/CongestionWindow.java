@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
  * {@link #MAX_QUEUE_NANOS}. All partitions on a link see that delay, so they empty the queue
  * together. A delay that two reductions leave unchanged has another cause, and is tolerated from
  * then on (journal/catch-up-pacing.md).
+ *
+ * <p>Until the first congestion, the window is in slow start: it grows once per round trip, by as
+ * much as the delay of a probe behind a full window allows.
  */
 final class CongestionWindow {
   private static final long MAX_QUEUE_NANOS = Duration.ofMillis(80).toNanos();
@@ -29,6 +32,9 @@ final class CongestionWindow {
   private static final int INITIAL_LINK_BYTES = 512 << 10;
   private static final int MIN_LINK_BYTES = 32 << 10;
 
+  /** A probe follows a burst by up to one status period, so it can underestimate the queue. */
+  private static final double MAX_SLOW_START_GROWTH = 4;
+
   private static final double FAST_GROWTH = 1.4;
   private static final double SLOW_GROWTH = 1.1;
   private static final int SLOW_INTERVAL_COUNT = 10;
@@ -43,6 +49,15 @@ final class CongestionWindow {
   private long windowBytes;
   private boolean used;
   private boolean paused;
+  private boolean inSlowStart;
+
+  /** Whether, and since when, a flow has waited for the window at its current size. */
+  private boolean full;
+
+  private long fullNanos;
+
+  /** True from a slow-start step until the larger window is full. */
+  private boolean filling;
 
   private long intervalStartNanos;
   private long intervalRoundTripNanos = NO_SAMPLE;
@@ -63,10 +78,10 @@ final class CongestionWindow {
 
   /** Starts small again, as after a cut, when a backlog waits and the route may be another one. */
   void reset() {
-    windowBytes = Math.max(initialBytes / 4, minBytes);
+    setBytes(Math.max(initialBytes / 4, minBytes));
+    inSlowStart = true;
 
-    intervalStartNanos = clockNanos.getAsLong();
-    intervalRoundTripNanos = NO_SAMPLE;
+    startInterval();
     firstProbeNanos = intervalStartNanos;
     congestedRoundTripNanos = NO_SAMPLE;
     remainingSlowIntervals = 0;
@@ -89,6 +104,22 @@ final class CongestionWindow {
     used = true;
   }
 
+  /** Records that a flow has more to send than the window allows. */
+  void markFull() {
+    // A window that only lost or earlier messages occupy has not been tested.
+    if (!used || full) {
+      return;
+    }
+    full = true;
+    fullNanos = clockNanos.getAsLong();
+    if (filling) {
+      // Probes that were sent ahead of the step's burst would justify further growth.
+      filling = false;
+      firstProbeNanos = fullNanos;
+      intervalRoundTripNanos = NO_SAMPLE;
+    }
+  }
+
   /**
    * Doubles the current interval, because a flow pauses after a record larger than the window. Such
    * a record delays probes by itself, so only a longer delay shows that the window is too large.
@@ -98,10 +129,25 @@ final class CongestionWindow {
     paused = true;
   }
 
-  /** Ignores a probe that is older than the effect of the last reduction. */
-  void addSample(long roundTripNanos) {
-    if (roundTripNanos >= 0 && clockNanos.getAsLong() - roundTripNanos - firstProbeNanos >= 0) {
-      intervalRoundTripNanos = Math.min(intervalRoundTripNanos, roundTripNanos);
+  /** Ignores a probe that is older than the effect of the last reduction or slow-start step. */
+  void addSample(long sentNanos, long roundTripNanos) {
+    if (roundTripNanos < 0 || sentNanos - firstProbeNanos < 0) {
+      return;
+    }
+    intervalRoundTripNanos = Math.min(intervalRoundTripNanos, roundTripNanos);
+    if (inSlowStart && full && sentNanos - fullNanos >= 0) {
+      full = false;
+      growInSlowStart(roundTripNanos);
+    }
+  }
+
+  /** The queue behind a full window is proportional to its size, so it limits the next step. */
+  private void growInSlowStart(long roundTripNanos) {
+    long queueNanos = Math.max(roundTripNanos - minRoundTripNanos, 1);
+    if (minRoundTripNanos != NO_SAMPLE && queueNanos < MAX_QUEUE_NANOS / 2) {
+      grow(Math.min((double) MAX_QUEUE_NANOS / queueNanos, MAX_SLOW_START_GROWTH));
+      startInterval();
+      filling = true;
     }
   }
 
@@ -111,11 +157,15 @@ final class CongestionWindow {
       intervalStartNanos = nowNanos;
     } else if (nowNanos - intervalStartNanos >= (paused ? 2 : 1) * INTERVAL_NANOS) {
       adjustWindow(intervalRoundTripNanos);
-      intervalStartNanos = nowNanos;
-      intervalRoundTripNanos = NO_SAMPLE;
-      used = false;
-      paused = false;
+      startInterval();
     }
+  }
+
+  private void startInterval() {
+    intervalStartNanos = clockNanos.getAsLong();
+    intervalRoundTripNanos = NO_SAMPLE;
+    used = false;
+    paused = false;
   }
 
   private void adjustWindow(long roundTripNanos) {
@@ -131,13 +181,23 @@ final class CongestionWindow {
     boolean isFast = remainingSlowIntervals == 0 && queueNanos < MAX_QUEUE_NANOS / 2;
     remainingSlowIntervals = Math.max(remainingSlowIntervals - 1, 0);
     if (used) {
-      // The constant term makes the windows of the partitions converge.
-      long grownBytes = (long) (windowBytes * (isFast ? FAST_GROWTH : SLOW_GROWTH)) + minBytes / 2;
-      windowBytes = Math.min(grownBytes, MemoryLimits.MAX_STREAM_BYTES);
+      grow(isFast ? FAST_GROWTH : SLOW_GROWTH);
     }
   }
 
+  private void grow(double factor) {
+    // The constant term makes the windows of the partitions converge.
+    setBytes(Math.min((long) (windowBytes * factor) + minBytes / 2, MemoryLimits.MAX_STREAM_BYTES));
+  }
+
+  private void setBytes(long byteCount) {
+    windowBytes = byteCount;
+    full = false;
+  }
+
   private void handleCongestion(long roundTripNanos, long queueNanos) {
+    inSlowStart = false;
+    filling = false;
     boolean isFirst = congestedRoundTripNanos == NO_SAMPLE;
     boolean hasFallen = roundTripNanos < congestedRoundTripNanos * DRAIN_FACTOR;
     ineffectiveReductionCount = hasFallen ? 0 : ineffectiveReductionCount + 1;

@@ -115,7 +115,14 @@ final class InboundStream {
   void restartIfStalled() {
     if (unavailable && getAppendedSequence() > lastAvailableSequence) {
       restart(source); // Delayed batches of an earlier source have passed the trimmed mutation.
-    } else if (unavailable || !batches.isEmpty() || !source.isReachable() || !mayHaveMore()) {
+      return;
+    }
+    // The timeout runs during a cut, so the restart follows the heal at once. No later batch would
+    // reveal the gap, because the lost ones fill the source's congestion window.
+    if (!source.isReachable()) {
+      return;
+    }
+    if (unavailable || !batches.isEmpty() || !mayHaveMore()) {
       activityNanos = runtime.getNanos();
     } else if (runtime.hasReached(activityNanos + stallTimeoutNanos)) {
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);

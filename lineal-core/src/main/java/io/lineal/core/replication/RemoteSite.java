@@ -60,7 +60,7 @@ public final class RemoteSite implements SourceSite {
             Membership.createInitial(
                 runtime.settings().partition(), runtime.settings().configuredSites()),
             new RecoveryStatus(SiteSet.EMPTY, false, zero, zero, zero),
-            new RoundTripProbe(0, 0, 0));
+            new RoundTripProbe(0, 0, 0, 0));
     this.statusNanos = runtime.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
     this.contactNanos = statusNanos;
     this.broadcastNanos = statusNanos;

@@ -7,8 +7,8 @@ import java.time.Duration;
 /** O4: times the statuses that two leaders exchange, on the network path of their requests. */
 final class RoundTripMeter {
   /**
-   * A probe that was held for longer is not echoed. The holding time is added to the echo, so the
-   * drift between the two clocks would distort the round trip.
+   * A probe that was held for longer is not echoed. The holding time is subtracted from the round
+   * trip, so the drift between the two clocks would distort the result.
    */
   private static final long MAX_HOLD_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -34,7 +34,7 @@ final class RoundTripMeter {
     long nowNanos = runtime.getNanos();
     long holdNanos = nowNanos - receivedNanos;
     return new RoundTripProbe(
-        nowNanos, holdNanos < MAX_HOLD_NANOS ? remoteEpoch : 0, remoteSentNanos + holdNanos);
+        nowNanos, holdNanos < MAX_HOLD_NANOS ? remoteEpoch : 0, remoteSentNanos, holdNanos);
   }
 
   void handleProbe(RoundTripProbe probe, long senderEpoch, long ownEpoch) {
@@ -42,8 +42,8 @@ final class RoundTripMeter {
     remoteSentNanos = probe.sentNanos();
     receivedNanos = runtime.getNanos();
     if (probe.echoEpoch() == ownEpoch) {
-      long sampleNanos = receivedNanos - probe.echoNanos();
-      window.addSample(sampleNanos);
+      long sampleNanos = receivedNanos - probe.echoNanos() - probe.holdNanos();
+      window.addSample(probe.echoNanos(), sampleNanos);
       long changeNanos = Math.max(sampleNanos, 0) - averageNanos;
       averageNanos += averageNanos == 0 ? changeNanos : changeNanos / SMOOTHING_DIVISOR;
     }

@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(598662857L);
+        .isEqualTo(3216546773L);
   }
 
   private List<Message> createMessages() {
@@ -135,7 +135,7 @@ class MessageCodecTest {
             drawMembership(),
             new Message.RecoveryStatus(
                 drawSiteSet(), random.nextBoolean(), drawVector(), drawVector(), drawVector()),
-            new Message.RoundTripProbe(drawLong(), drawLong(), drawLong())),
+            new Message.RoundTripProbe(drawLong(), drawLong(), drawLong(), drawLong())),
         new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Forward(
             drawSite(),
