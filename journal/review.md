@@ -79,8 +79,8 @@ A key that was inserted between a copy's scan and its sweep kept its purged reco
 
 ## Left
 
-- Once a partition has purged, a feed's first snapshot that falls behind the trimmed log is refused, where it used to start again. A full backup then fails, with a message that blames the retention. Repeating it is safe.
-- Any identity that may run `verify` can report a result to the status page, including a false one. The metrics of `verify` do not depend on that.
+- Once a partition has purged, a feed's first snapshot that falls behind the trimmed log is refused, where it used to start again. A full backup then fails, with a message that blames the retention. Repeating it is safe. [Fixed later](tombstone-purge.md#a-skip-during-a-first-snapshot).
+- Any identity that may run `verify` can report a result to the status page, including a false one. The metrics of `verify` do not depend on that. It now needs the admin right.
 
 Not read: the status page's other scripts. Of G8 and of `verify` after a purge, only the changed lines were read.
 No library's or kernel's source was consulted: the reviewed commits add only `madvise(MADV_DONTNEED)` before `free`, and unlink files that nothing lists.
@@ -109,5 +109,19 @@ The method was to repeat each command after an interruption, with a partition th
 ## Left
 
 - The storage node IDs of a removed site can be given to new nodes. A link from an old node with such an ID is then refused, so that node cannot learn of the removal over it.
-  This matters only if a site that was taken over starts again on its old disks, and has clients.
+  This matters only if a site that was taken over starts again on its old disks, and has clients. [Fixed later](retiring-replaced-nodes.md#reused-node-ids).
 - `prefix remove` at a site that has not yet heard of the prefix says that it was not set.
+
+# Review of the ping's token, and of two purge checks
+
+A reader who had written neither read e473ffcc and 3607a24f.
+
+| Change | Verdict |
+| --- | --- |
+| A ping carries its send time XOR the start ID | Right. The server and the simulator draw all 64 bits at each start, so another process's pong has a round trip within the accepted second with a probability of 5 × 10^-11. No value overflows `addReading`. Such a pong still counts as contact for 650 ms, as any delayed one does; that affects only which replica leads |
+| Only a release that another site logged lets the master write up to its sequence | Right. A site commits its own release before any other has it, so that one always allows nothing. But the check had a gap, below |
+| A standby may wait for a leader that is below a round's end | Right, and no wider than G6. It needs imports by reference, and every reachable leader below the end, because their cursors must be equal. The convergence after the heal has no exemption |
+
+The gap: the checker records an entry's mutations before its release. A write that was ordered after the release, but in the same entry, therefore passed.
+With the guard in `Sequencer` removed, 17 of 1,000 seeds failed, and seed 2100042 had such a write and passed. `PurgeChecker` now compares sequences there too,
+and 18 fail. Without that planted bug, none of 6,000 new seeds with purges forced on failed.

@@ -58,6 +58,9 @@ final class PurgeChecker {
           // Which of a lost site's versions will be the latest is not known yet.
           Timeline timeline = timelines.getTimeline(key);
           for (Commit commit : timeline.getCommits()) {
+            if (site == master) {
+              checkPrecedesRelease(commit, master, purge);
+            }
             // A horizon beyond a lost range does not cover the writes that were lost in it.
             if (isCovered(commit, master, purge.latest())
                 && !timeline.isLost(commit.version.number())) {
@@ -69,6 +72,21 @@ final class PurgeChecker {
         }
       }
     }
+  }
+
+  /** G3: the entry of a release can have mutations that were ordered after it. */
+  private static void checkPrecedesRelease(Commit commit, int master, PurgeState purge) {
+    Commit previous = commit.previous;
+    Violation.require(
+        previous == null
+            || previous.released
+            || commit.origin != master
+            || purge.releaseSequences().covers(master, commit.sequence)
+            || !isCovered(previous, master, purge.latest()),
+        "write in the entry of the release",
+        "%s follows the release in %s",
+        commit,
+        purge);
   }
 
   /** G4: checks a round when the first site logs its completion. */
