@@ -60,4 +60,5 @@ For the charts' history, each node keeps its counters of five minutes. The page 
 - node-redis 6.4 stalled for 6.08 s after a kill, and for 1.07 s with `topologyRefreshOnReconnectionAttemptStrategy: 500` (one kill, four keys each, one machine).
   The delay is the client's own timer, and a dead node can send no redirect, so the manual names the option.
 - Of 272 variants of import, configuration and workload files, the only ordinary ones that were refused had an expiry time with a space or an offset such as `+0000`.
-  A row of totals is imported as the key `Total`; nothing distinguishes it from a record.
+  A row of totals is imported as the key `Total`; nothing distinguishes it from a record. That stays: its label depends on the language, a real key can have that name,
+  and a last row that equals the sum of the others is common in small files. Skipping it would lose a record, and a refusal would come only after all other rows were written.

@@ -119,6 +119,27 @@ No safety check failed. Two forced seeds, 611981 and 620779, failed with and wit
 
 The rebuilds of the first limit below still wait. Starting one from an incomplete source could bring a purged record back, so there is no small fix.
 
+## A skip during a first snapshot
+
+A first snapshot that fell behind the trimmed log started again with a base of 0. That position could not tell how current the consumer's records were,
+so G9 refused it once the partition had purged anything, and a full backup failed.
+
+| Option | Result |
+| --- | --- |
+| Exempt a base of 0 from G9 | The consumer keeps a record whose delete it skipped, if that is purged before the new scan gets there |
+| Start again, and keep the cursor of the skip for G9 | Safe, but copies the partition again |
+| Keep that cursor as the base, and the slot that the scan had reached | **Chosen.** Before that slot only changes are repeated. Past it, the position is that of a first snapshot again |
+
+The position keeps a slot, not a key, because keys in positions must be masked for restricted identities. A flag in the slot's spare bit announces it, so stored positions stay valid.
+
+Of 8,000 new seeds with a purge probability of 0.7, 847 had such a skip, and none failed. A page that was not ended at that slot failed 4 of 500 seeds.
+Dropping G9 for such a position survived 1,000 seeds, so `PurgeScenarioTest` and `FeedCursorTest` have that case. No backup of a real cluster was made to skip.
+
+## The walk after a restart
+
+`TombstoneRemover` walks the key index once after each start, at 1,024 keys per 50 ms and replica. That stays. The walk is also what repeats the removals
+that a crash lost. Skipping it needs a mark in the checkpoint that is durable only after those removals, and a wrong mark would keep an erased key on disk.
+
 ## Limits
 
 - With imports by reference, a site can lose imports in a failover, or with an old disk. If its leader is then below the end of a round, and the only other site that

@@ -63,6 +63,25 @@ class FeedCursorTest {
         .hasMessageContaining("too many sites");
   }
 
+  @Test
+  void skippedFirstSnapshotMayLackLaterDeletesUntilItHasPassedItsInterruptedSlot() {
+    SequenceVector skipCursor = createPosition(7, ScanPosition.atSlot(0)).cursor();
+    SequenceVector laterCursor = createPosition(9, ScanPosition.atSlot(0)).cursor();
+    FeedCursor.Snapshot first =
+        new FeedCursor.Snapshot(new SequenceVector(), new ScanPosition(5, new byte[] {1}));
+    FeedCursor.Snapshot resumed =
+        new FeedCursor(1, skipCursor, first).createSkipSnapshot(ScanPosition.atSlot(0));
+    FeedCursor inSlot = new FeedCursor(1, laterCursor, resumed.advanceTo(ScanPosition.atSlot(5)));
+    FeedCursor pastSlot = new FeedCursor(1, laterCursor, resumed.advanceTo(ScanPosition.atSlot(6)));
+
+    assertThat(inSlot.mayLackDeletes(skipCursor)).isFalse();
+    assertThat(inSlot.mayLackDeletes(laterCursor)).isTrue();
+    assertThat(pastSlot.mayLackDeletes(laterCursor)).isFalse();
+    assertThat(inSlot.createSkipSnapshot(ScanPosition.atSlot(0)))
+        .usingRecursiveComparison()
+        .isEqualTo(resumed);
+  }
+
   private static FeedCursor parseCursor(byte[] encoding) {
     return FeedCursor.parse(encoding, 0, PARTITION_COUNT);
   }
