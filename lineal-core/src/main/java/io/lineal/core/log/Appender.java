@@ -28,6 +28,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final Lease lease;
   private final Listener listener;
   private final BatchPolicy policy;
+  private final CatchUpLimit catchUpLimit = new CatchUpLimit(MAX_PENDING_CATCH_UP_BYTES);
   private final SequenceVector appended;
   private final ByteSink allChanges = new ByteSink(1024);
   private final ByteSink loggedChanges = new ByteSink(1024);
@@ -69,6 +70,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     private final int importBytes;
     private final List<Runnable> callbacks;
     private long sentNanos;
+    private long committedNanos;
 
     private Batch(
         long position,
@@ -125,8 +127,10 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   }
 
   @Override
-  public boolean hasCatchUpCapacity() {
-    return pendingImportBytes < MAX_PENDING_CATCH_UP_BYTES && importAllowanceBytes > 0;
+  public int getCatchUpCapacityBytes() {
+    return importAllowanceBytes > 0
+        ? (int) Math.max(catchUpLimit.getBytes() - pendingImportBytes, 0)
+        : 0;
   }
 
   @Override
@@ -338,6 +342,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
       Batch batch = uncommitted.removeFirst();
       uncommittedBytes -= batch.loggedEntry.length;
       lease.extend(batch.sentNanos);
+      batch.committedNanos = runtime.getNanos();
       partition.applier().submitEntry(batch.entry, this::handleApplied);
     }
     flushEntry();
@@ -355,6 +360,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     Batch batch = unapplied.removeFirst();
 
     pendingImportBytes -= batch.importBytes;
+    catchUpLimit.recordEntry(batch.importBytes, runtime.getNanos() - batch.committedNanos);
     batch.callbacks.forEach(Runnable::run);
     listener.onApplied();
   }

@@ -12,7 +12,8 @@ public interface CommitLog {
 
   boolean hasImportCapacity();
 
-  boolean hasCatchUpCapacity();
+  /** X7: returns how much of a backlog or a copy may be added now. */
+  int getCatchUpCapacityBytes();
 
   /**
    * Returns true if a record that a master has attached to its reply may be added (S6). A request

@@ -132,10 +132,11 @@ final class Importer {
       return; // The commit, status or tick that ends this condition schedules the next turn.
     }
     copier.cancelCopyIfDisallowed();
-    boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(QUANTUM_BYTES);
+    int turnBytes = Math.min(commitLog.getCatchUpCapacityBytes(), QUANTUM_BYTES);
+    boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(turnBytes);
     commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
-      imported |= !copier.isSweeping() && stream.importMutations(QUANTUM_BYTES);
+      imported |= !copier.isSweeping() && stream.importMutations(turnBytes);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {
@@ -169,7 +170,7 @@ final class Importer {
    * otherwise fall out of the history, and be unable to lead until it had taken a copy (X7).
    */
   private boolean hasCatchUpCapacity() {
-    return mayImport() && commitLog.hasCatchUpCapacity() && !standbys.isAnyBacklogged();
+    return mayImport() && commitLog.getCatchUpCapacityBytes() > 0 && !standbys.isAnyBacklogged();
   }
 
   /**

@@ -1,0 +1,45 @@
+package io.lineal.simulator;
+
+import static io.lineal.simulator.EventLoop.MILLISECOND;
+import static io.lineal.simulator.EventLoop.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.Key;
+import org.junit.jupiter.api.Test;
+
+/** X7: a leader that misses its cache for every import catches up after a cut. */
+class SlowCatchUpScenarioTest extends ScriptedScenario {
+  private static final int BACKLOG_COUNT = 10_000;
+  private static final int KEY_COUNT = 200;
+
+  SlowCatchUpScenarioTest() {
+    super(/* importsByValue= */ true, /* retentionBytes= */ 100 << 20);
+  }
+
+  @Test
+  void localWritesDoNotWaitForTheBacklog() {
+    liveness.checkConvergence();
+    cluster.prefixOperator.setHomeSite("remote", 2);
+    liveness.checkPrefixesAtHome();
+    awaitVersion(update(0, KEY, "name"));
+    Node leader = cluster.selectLeader(0);
+    leader.getStore().setCapacity(32);
+    leader.getStore().setLoadLatency(10 * MILLISECOND);
+    Runnable heal = cluster.network.isolateSite(0);
+    for (int index = 0; index < BACKLOG_COUNT; index++) {
+      submitUpdate(2, Key.of("remote" + index % KEY_COUNT), _ -> {});
+      environment.loop.runFor(MILLISECOND / 4);
+    }
+    environment.loop.runFor(SECOND);
+    heal.run();
+
+    long deadlineNanos = environment.loop.getNanos() + 30 * SECOND;
+    while (leader.getStatus().cursor().get(2) < BACKLOG_COUNT) {
+      long startNanos = environment.loop.getNanos();
+      awaitVersion(update(0, KEY, "name"));
+      assertThat(environment.loop.getNanos())
+          .isLessThan(startNanos + SECOND / 2)
+          .isLessThan(deadlineNanos);
+    }
+  }
+}
