@@ -70,6 +70,21 @@ class PrefixScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void prefixWaitsForAHomeSiteThatLacksItsEarlierInserts() {
+    setHomeSite("a", 0);
+    cluster.network.stallStreams(0, 2, 5 * SECOND);
+    awaitVersion(update(0, Key.of("a1"), "name"));
+    setHomeSite("a", 1);
+
+    cluster.prefixOperator.setHomeSite("a", 2);
+    environment.loop.runFor(SECOND);
+
+    assertThat(cluster.timelines.getMasterSite(Key.of("a2"))).isEqualTo(1);
+    assertThat(awaitVersion(update(1, Key.of("a2"), "name"))).isEqualTo(1);
+    waitUntil(() -> getPrefixes(1).equals(List.of(new PrefixStatus("a", 2, 2, false))));
+  }
+
+  @Test
   void prefixLeavesADrainedSiteAndReturns() {
     setHomeSite("a", 1);
 

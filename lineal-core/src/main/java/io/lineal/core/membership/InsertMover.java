@@ -6,7 +6,9 @@ import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
+import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -14,11 +16,18 @@ import java.util.List;
  * from this site while it is drained (M6).
  */
 final class InsertMover {
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
   private final CommitLog commitLog;
   private final MembershipController membership;
   private final Replication replication;
+  private long sampleNanos;
+  private long newerSequence;
+
+  /** This site's sequence one to two sample intervals ago. */
+  private long olderSequence;
 
   InsertMover(
       ReplicaView replica,
@@ -30,10 +39,18 @@ final class InsertMover {
     this.commitLog = commitLog;
     this.membership = membership;
     this.replication = replication;
+    this.sampleNanos = runtime.getNanos();
+    this.newerSequence = commitLog.getAppended().get(runtime.getSite());
+    this.olderSequence = newerSequence;
   }
 
   /** The leader must be active, and its site serving. */
   void moveRecords() {
+    if (runtime.hasReached(sampleNanos + SAMPLE_INTERVAL_NANOS)) {
+      sampleNanos = runtime.getNanos();
+      olderSequence = newerSequence;
+      newerSequence = commitLog.getAppended().get(runtime.getSite());
+    }
     for (InsertRecord record : getTable().records()) {
       if (record.masterSite() != runtime.getSite()) {
         continue;
@@ -80,7 +97,9 @@ final class InsertMover {
   /** Only a draining site moves a record to another site than {@code targetSite}. */
   private void moveRecord(InsertRecord record, int targetSite) {
     List<Integer> sites = replication.listReceivingSites();
-    if (sites.contains(targetSite) || (isDraining() && !sites.isEmpty())) {
+    if (isDraining()
+        ? !sites.isEmpty()
+        : sites.contains(targetSite) && isCurrent(targetSite, record)) {
       int site =
           sites.contains(targetSite)
               ? targetSite
@@ -88,6 +107,17 @@ final class InsertMover {
       InsertRecord moved = record.moveTo(site, commitLog.getAppended().get(runtime.getSite()));
       membership.updateInsertTable(table -> table.withRecord(moved));
     }
+  }
+
+  /**
+   * Returns true if {@code site} could start to order the inserts of {@code record} within a
+   * second. Inserts wait until their new site has those of the earlier ones (B6), and would time
+   * out.
+   */
+  private boolean isCurrent(int site, InsertRecord record) {
+    RemoteSite target = replication.getSite(site);
+    return target.hasApplied(runtime.getSite(), olderSequence)
+        && target.getStatus().cursor().covers(record.after());
   }
 
   private boolean isDraining() {
