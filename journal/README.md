@@ -7,6 +7,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 
 - [The commit path](commit-path.md)
 - [Imports by reference or by value](imports-by-reference.md)
+- [A rebuild with no complete source](salvage.md)
 - [Owners for the leader's state](leader-state-owners.md)
 - [Contended keys](contended-keys.md)
 - [Prefixes that name their insert site](insert-prefixes.md)
@@ -63,6 +64,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Checkpoints](checkpoints.md)
 - [Overlapping checkpoints](overlapping-checkpoints.md)
 - [Four times more data than memory](beyond-memory.md)
+- [An index that outgrows the cache](oversized-index.md)
 - [The seconds after the hot set shifts](hot-set-shift.md)
 - [400 million records at one site](full-size.md)
 

@@ -117,7 +117,7 @@ Of 8,000 new seeds with the default probabilities and 2,000 with purges and pref
 With the takeover's fix, 11,000 default seeds and 2,000 forced ones ran. With both fixes, 6,600 default seeds, 2,100 forced ones and 3,300 with takeovers forced on ran.
 No safety check failed. Two forced seeds, 611981 and 620779, failed with and without the fixes: a rebuild whose only serving site has lost its imports by reference.
 
-The rebuilds of the first limit below still wait. Starting one from an incomplete source could bring a purged record back, so there is no small fix.
+The rebuilds of the first limit below still wait. Starting one from an incomplete source could bring a purged record back, so there is no small fix. [A later change](salvage.md) ends that wait.
 
 ## A skip during a first snapshot
 
@@ -143,6 +143,6 @@ that a crash lost. Skipping it needs a mark in the checkpoint that is durable on
 ## Limits
 
 - With imports by reference, a site can lose imports in a failover, or with an old disk. If its leader is then below the end of a round, and the only other site that
-  had them is lost, that site's rebuild finds no source and waits for ever. Imports by value, the default, are in the site's own log.
+  had them is lost, that site's rebuild found no source and waited for ever, until it learned to [salvage](salvage.md). Imports by value, the default, are in the site's own log.
 - A record of a lost range, which a replica hides, is not removed from its disk.
 - The Java client of 0.1.0 still takes a failed condition on version 0 as definite. That is wrong only if it has another attempt in flight while the key's tombstone is released.

@@ -191,6 +191,7 @@ class MalformedMessageTest {
             new FilePosition(0, 0),
             ScanPosition.atSlot(slot),
             1,
-            4096));
+            4096,
+            /* skipsSweeps= */ false));
   }
 }

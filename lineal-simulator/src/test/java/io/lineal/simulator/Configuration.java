@@ -96,6 +96,21 @@ record Configuration(
         retention);
   }
 
+  Configuration withImportsByReference() {
+    return new Configuration(
+        replicaCounts,
+        /* importsByValue= */ false,
+        suspicionTimeout,
+        leaseDuration,
+        historyBytes,
+        memoryBytes,
+        retentionBytes,
+        maxLogBytes,
+        rates,
+        copyBytesPerSecond,
+        tombstoneRetention);
+  }
+
   static Configuration draw(Environment environment) {
     int siteCount =
         Integer.getInteger(

@@ -76,6 +76,8 @@ enum Coverage {
   RELEASE_FOR_LOST_SITE,
   REBUILD,
   REBUILD_WITH_LOG,
+  SALVAGE,
+  LOSS_OF_REMOVED_SITE,
   REISSUE_OF_MOVED_RECORD,
   LOST_WRITE,
   LOST_INSERT,
@@ -84,6 +86,8 @@ enum Coverage {
   /** Returns false for a path that only a few seeds in a thousand reach. A scripted test has it. */
   boolean isCommon() {
     return this != REBUILD_WITH_LOG
+        && this != SALVAGE
+        && this != LOSS_OF_REMOVED_SITE
         && this != REISSUE_OF_MOVED_RECORD
         && this != TAKEOVER_OF_TWO_SITES
         && this != RAISE_ABOVE_LOST_IMPORTS

@@ -127,6 +127,41 @@ final class FaultInjector {
         });
   }
 
+  /**
+   * B11: after {@code delayNanos}, destroys a site, and gives nearly all other nodes their present
+   * disk back. Only an image that can still replay its site's log is used.
+   */
+  void scheduleImportLoss(long delayNanos) {
+    List<Runnable> restores = new ArrayList<>();
+    for (Node node : cluster.nodes) {
+      SimulatedLog log = cluster.getLog(node.site);
+      SimulatedDisk image = node.getDisk().createCrashImage(environment);
+      long position = node.getCheckpoint().position();
+      restores.add(
+          () -> {
+            if (cluster.nodes.contains(node)
+                && node.isRunning()
+                && cluster.getLog(node.site) == log
+                && cluster.getActiveSites().contains(node.site)
+                && position + 1 >= log.getTrimPosition()
+                && environment.drawBoolean(0.9)) {
+              crashNode(node);
+              node.replaceDisk(image);
+            }
+          });
+    }
+    scheduleFault(
+        delayNanos,
+        () -> {
+          int site = cluster.drawSite();
+          if (canLoseSite(site)) {
+            wipeSite(site);
+            cluster.operator.rebuild(site);
+            restores.forEach(Runnable::run);
+          }
+        });
+  }
+
   /** Restarts {@code site} with an empty queue and empty disks. */
   void wipeSite(int site) {
     environment.trace("site %d is destroyed", site);

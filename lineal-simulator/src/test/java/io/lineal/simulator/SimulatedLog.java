@@ -35,6 +35,7 @@ final class SimulatedLog {
   private long epoch;
   private long firstPosition = 1;
   private long trimPosition = 1;
+  private boolean trimmingSuspended;
 
   private record Silence(Predicate<SimulatedProcess> affected, long startNanos) {}
 
@@ -108,6 +109,12 @@ final class SimulatedLog {
 
   long getLastPosition() {
     return entries.size();
+  }
+
+  /** Ignores requests to trim until the returned action runs. */
+  Runnable suspendTrimming() {
+    trimmingSuspended = true;
+    return () -> trimmingSuspended = false;
   }
 
   /** Returns the lowest position that no writer has allowed the log to discard. */
@@ -342,7 +349,7 @@ final class SimulatedLog {
 
     @Override
     public void trim(long position) {
-      if (currentWriter != this || position <= trimPosition) {
+      if (currentWriter != this || position <= trimPosition || trimmingSuspended) {
         return;
       }
       Violation.require(

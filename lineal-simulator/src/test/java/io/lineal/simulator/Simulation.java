@@ -25,6 +25,9 @@ final class Simulation {
   private static final double PURGE_PROBABILITY =
       Double.parseDouble(System.getProperty("simulator.purgeProbability", "0.15"));
 
+  /** B11: imports are by reference, and a site is destroyed as the others return to old disks. */
+  private static final boolean LOSES_IMPORTS = Boolean.getBoolean("simulator.losesImports");
+
   private final Environment environment;
   private final boolean purgesTombstones;
   private final Cluster cluster;
@@ -38,7 +41,10 @@ final class Simulation {
   Simulation(long seed) {
     environment = new Environment(seed);
     Configuration configuration = Configuration.draw(environment);
-    purgesTombstones = environment.drawBoolean(PURGE_PROBABILITY);
+    if (LOSES_IMPORTS) {
+      configuration = configuration.withImportsByReference();
+    }
+    purgesTombstones = environment.drawBoolean(LOSES_IMPORTS ? 0.5 : PURGE_PROBABILITY);
     if (purgesTombstones) {
       configuration = configuration.withTombstoneRetention(Configuration.SHORT_TOMBSTONE_RETENTION);
     }
@@ -55,8 +61,10 @@ final class Simulation {
   /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
   void run() {
     boolean takesSitesOver =
-        cluster.getSiteCount() > 1 && environment.drawBoolean(TAKEOVER_PROBABILITY);
-    boolean isLongRun = environment.drawBoolean(0.4);
+        !LOSES_IMPORTS
+            && cluster.getSiteCount() > 1
+            && environment.drawBoolean(TAKEOVER_PROBABILITY);
+    boolean isLongRun = LOSES_IMPORTS || environment.drawBoolean(0.4);
     long durationNanos =
         environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1)
             + (takesSitesOver ? 40 * SECOND : 0)
@@ -64,6 +72,9 @@ final class Simulation {
     boolean losesSites = environment.drawBoolean(SITE_LOSS_PROBABILITY);
     if (losesSites) {
       scheduleSiteLosses(durationNanos);
+    }
+    if (LOSES_IMPORTS) {
+      scheduleImportLoss(durationNanos);
     }
     if (environment.drawBoolean(0.1)) {
       environment.loop.schedule(
@@ -87,6 +98,7 @@ final class Simulation {
     }
     runFaultPhase(durationNanos);
     if (!losesSites
+        && !LOSES_IMPORTS
         && !takesSitesOver
         && cluster.siteChanger.isIdle()
         && haveSitesJoined()
@@ -198,6 +210,20 @@ final class Simulation {
             faults.scheduleFault(delayNanos, takeovers::startRandomLoss);
           }
         });
+  }
+
+  /** B11: the disk images are from before the removal of a site, and before most purges. */
+  private void scheduleImportLoss(long durationNanos) {
+    long imageNanos = environment.random.nextLong(SECOND, durationNanos / 8);
+    long lossNanos = environment.random.nextLong(durationNanos / 2, durationNanos - SECOND);
+    faults.scheduleFault(imageNanos, () -> faults.scheduleImportLoss(lossNanos - imageNanos));
+    cluster.nodes.forEach(
+        node -> faults.scheduleHeal(lossNanos, cluster.getLog(node.site).suspendTrimming()));
+    for (int changeCount = environment.random.nextInt(4); changeCount > 0; changeCount--) {
+      environment.loop.schedule(
+          environment.random.nextLong(imageNanos, durationNanos / 4),
+          cluster.siteChanger::startRandomChange);
+    }
   }
 
   private void scheduleTakeovers(long durationNanos) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One key's versions, and the sites whose queues have them. */
 final class Timeline {
@@ -128,10 +129,11 @@ final class Timeline {
   }
 
   /** Continues from what the rebuild has kept, and returns how many versions that gives up. */
-  int finishRebuild(LostRange range) {
+  int finishRebuild(LostRange range, List<LostRange> removedSiteRanges) {
+    List<LostRange> ranges = Stream.concat(Stream.of(range), removedSiteRanges.stream()).toList();
     boolean isKept =
         reissued == Commit.NEVER_EXISTED
-            ? !range.contains(latest.origin, latest.sequence)
+            ? ranges.stream().noneMatch(lost -> lost.contains(latest.origin, latest.sequence))
             : latest.descendsFrom(reissued);
     if (isKept) {
       return 0;
@@ -143,6 +145,7 @@ final class Timeline {
         latest = lost;
         return lostCount;
       }
+      checkReported(lost, ranges);
       checkLoss(lost, range);
       lostCount++;
     }
@@ -212,7 +215,6 @@ final class Timeline {
   }
 
   private void checkLoss(Commit lost, LostRange range) {
-    checkReported(lost, List.of(range));
     require(
         lost.write == null || !lost.write.acknowledged || lost.write.request.siteCount() < 2,
         "multi-site write lost",

@@ -183,8 +183,19 @@ final class Timelines {
       finishRebuild(
           range.kind() == LostRange.Kind.EMPTY_REJOIN
               ? new LostRange(site, 0, 0, 0, range.kind())
-              : range);
+              : range,
+          listRemovedSiteRanges(entry.membership(), range));
     }
+  }
+
+  /** B11: a removed site's loss counts only with a {@code range} that reports no time. */
+  private static List<LostRange> listRemovedSiteRanges(Membership membership, LostRange range) {
+    return membership.lostRanges().stream()
+        .filter(other -> membership.isRemovedSite(other.site()) && range.lastCommitMillis() == 0)
+        .filter(
+            other ->
+                other.endSequence() == membership.getMember(other.site()).getNextBaseSequence())
+        .toList();
   }
 
   private void recordChange(int site, Member member, Change change) {
@@ -230,6 +241,10 @@ final class Timelines {
 
   private boolean isReissue(int site, Change change) {
     Member origin = getMembership(site).getMember(change.getOrigin());
+    if (getMembership(site).isRemovedSite(change.getOrigin()) && change.getOrigin() != site) {
+      return getOwnMember(site).phase() == Member.Phase.REBUILDING
+          && change.getSequence() == origin.getNextBaseSequence();
+    }
     return change.getOrigin() == site
         ? change.getSequence() == origin.getBaseSequence()
         : origin.isDeclaredLost() && change.getSequence() >= origin.getBaseSequence();
@@ -264,15 +279,17 @@ final class Timelines {
               null));
       environment.count(Coverage.RAISE_ABOVE_LOST_IMPORTS, copy.getOrigin() == site ? 0 : 1);
     }
-    if (copy.getOrigin() == site && !takeoverChecker.isTakenOver(site)) {
+    if ((copy.getOrigin() == site || getMembership(site).isRemovedSite(copy.getOrigin()))
+        && !takeoverChecker.isTakenOver(site)) {
       timeline.recordReissue(number);
     }
   }
 
   private long computeReissueIncrease(int site, Change copy, Version base) {
     Succession succession = getMembership(site).getSuccession();
-    if (succession.resolveMaster(base.masterSite()) == site) {
-      return base.masterSite() == site
+    int master = succession.resolveMaster(base.masterSite());
+    if (master == site || (getMembership(site).isRemovedSite(master) && copy.getOrigin() == site)) {
+      return base.masterSite() == master
           ? getOwnMember(site).incarnation() * Membership.VERSION_STEP
           : succession.getVersionIncrease(base.masterSite());
     }
@@ -340,11 +357,12 @@ final class Timelines {
         write);
   }
 
-  private void finishRebuild(LostRange range) {
+  private void finishRebuild(LostRange range, List<LostRange> removedSiteRanges) {
     boolean hadLog = salvagedSites.remove(range.site());
     environment.count(hadLog ? Coverage.REBUILD_WITH_LOG : Coverage.REBUILD);
+    environment.count(Coverage.LOSS_OF_REMOVED_SITE, removedSiteRanges.size());
     for (Timeline timeline : timelines.values()) {
-      int lostCount = timeline.finishRebuild(range);
+      int lostCount = timeline.finishRebuild(range, removedSiteRanges);
       require(!hadLog || lostCount == 0, "logged write lost", "%s lost %d", range, lostCount);
       environment.count(Coverage.LOST_WRITE, lostCount);
       environment.count(

@@ -41,7 +41,7 @@ public final class StoreEngine implements AutoCloseable {
 
   /**
    * What a store's record cache keeps, however large its index is. In a smaller one, the cache's
-   * own tables leave so little that parallel loads evict each other (journal/beyond-memory.md).
+   * own tables leave so little that parallel loads evict each other (journal/oversized-index.md).
    */
   private static final long MIN_CACHE_BYTES = 1 << 20;
 

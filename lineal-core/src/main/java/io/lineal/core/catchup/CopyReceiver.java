@@ -71,6 +71,11 @@ public final class CopyReceiver {
       return FilePosition.NONE;
     }
 
+    /** B11: returns true if the receiver has no purged record, so that any source will do. */
+    default boolean skipsSweeps() {
+      return false;
+    }
+
     /** Returns the nodes that can serve a page now. */
     List<Integer> getSourceNodes();
 
@@ -313,7 +318,8 @@ public final class CopyReceiver {
             range.filePosition,
             range.position,
             range.endSlot,
-            pageBytes));
+            pageBytes,
+            current.skipsSweeps()));
   }
 
   private long countInFlightBytes(int node) {

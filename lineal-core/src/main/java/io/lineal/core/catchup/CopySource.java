@@ -100,7 +100,8 @@ public final class CopySource {
         && hasAllWriteIds()
         && progress.position() >= request.minPosition()
         && progress.cursor().covers(request.target())
-        && replica.state().getPurge().allowsCopy(request.base(), progress.cursor())) {
+        && (request.skipsSweeps()
+            || replica.state().getPurge().allowsCopy(request.base(), progress.cursor()))) {
       activePageCount++;
       PageScan page = new PageScan(node, request);
       waitingScans.addLast(() -> page.startScan(request.from()));
@@ -214,7 +215,7 @@ public final class CopySource {
               this::isMissing,
               page -> {
                 sweep =
-                    replica.state().getPurge().needsSweep(request.base())
+                    !request.skipsSweeps() && replica.state().getPurge().needsSweep(request.base())
                         ? new SweepBuilder(replica, from, clampToRange(page.next()))
                         : null;
                 if (sweep != null && sweep.hasUnscannedChange(page, cursor)) {

@@ -16,6 +16,7 @@ final class SiteCopy implements CopyReceiver.Copy {
   private final List<? extends SourceSite> sites;
   private final SequenceVector base;
   private final SequenceVector target;
+  private final boolean skipsSweeps;
   private final Runnable onFinished;
   private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
@@ -26,11 +27,13 @@ final class SiteCopy implements CopyReceiver.Copy {
       List<? extends SourceSite> sites,
       SequenceVector base,
       SequenceVector target,
+      boolean skipsSweeps,
       Runnable onFinished) {
     this.commitLog = commitLog;
     this.sites = sites;
     this.base = base;
     this.target = target;
+    this.skipsSweeps = skipsSweeps;
     this.onFinished = onFinished;
   }
 
@@ -47,6 +50,11 @@ final class SiteCopy implements CopyReceiver.Copy {
   @Override
   public long getMinPosition() {
     return 0;
+  }
+
+  @Override
+  public boolean skipsSweeps() {
+    return skipsSweeps;
   }
 
   List<? extends SourceSite> getSources() {
@@ -77,7 +85,11 @@ final class SiteCopy implements CopyReceiver.Copy {
 
   @Override
   public void finish() {
-    commitLog.addCopyEnd(base, target, computePredecessors());
+    // B11: only the end of the rebuild raises the cursor of a salvage, so that a later leader can
+    // tell its records from those of an old disk.
+    SequenceVector zero = new SequenceVector();
+    commitLog.addCopyEnd(
+        skipsSweeps ? zero : base, skipsSweeps ? zero : target, computePredecessors());
     onFinished.run();
   }
 

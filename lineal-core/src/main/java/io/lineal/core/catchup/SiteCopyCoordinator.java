@@ -96,18 +96,38 @@ public final class SiteCopyCoordinator {
 
   /** K4: like the other overload, for a takeover that merges the writes of {@code fencedSites}. */
   public boolean isCopyAllowed(SequenceVector base, SequenceVector target, SiteSet fencedSites) {
+    return avoidsLostWrites(base, target, fencedSites)
+        && membership.getPending().purge().allowsCopy(base, target);
+  }
+
+  /** B11: returns true if {@link #startSalvage} may copy from {@code base} to {@code target}. */
+  public boolean isSalvageAllowed(SequenceVector base, SequenceVector target) {
+    return avoidsLostWrites(base, target, getRemovedSites());
+  }
+
+  private SiteSet getRemovedSites() {
+    return SiteSet.select(membership.getPending()::isRemovedSite);
+  }
+
+  private boolean avoidsLostWrites(
+      SequenceVector base, SequenceVector target, SiteSet exemptSites) {
     Membership pending = membership.getPending();
     SiteSet sealedSites =
         SiteSet.select(
             origin -> pending.isRetired(origin, Math.max(base.get(origin), target.get(origin))));
-    return fencedSites.with(runtime.getSite()).containsAll(sealedSites)
-        && pending.purge().allowsCopy(base, target);
+    return exemptSites.with(runtime.getSite()).containsAll(sealedSites);
   }
 
   public void cancelCopyIfDisallowed() {
-    if (copy != null && !isCopyAllowed(copy.getBase(), copy.getTarget(), mergedSites)) {
+    if (copy != null && !isAllowed(copy)) {
       cancelCopy();
     }
+  }
+
+  private boolean isAllowed(SiteCopy current) {
+    return current.skipsSweeps()
+        ? isSalvageAllowed(current.getBase(), current.getTarget())
+        : isCopyAllowed(current.getBase(), current.getTarget(), mergedSites);
   }
 
   public void tick() {
@@ -146,7 +166,13 @@ public final class SiteCopyCoordinator {
       return false;
     }
     SiteCopy resumed =
-        new SiteCopy(commitLog, sites, progress.base(), progress.target(), this::endCopy);
+        new SiteCopy(
+            commitLog,
+            sites,
+            progress.base(),
+            progress.target(),
+            /* skipsSweeps= */ false,
+            this::endCopy);
     if (resumed.getSources().isEmpty()) {
       return false;
     }
@@ -174,6 +200,21 @@ public final class SiteCopyCoordinator {
       SequenceVector base,
       SequenceVector target,
       Runnable onFinished) {
+    startCopy(sources, base, target, /* skipsSweeps= */ false, onFinished);
+  }
+
+  /** B11: copies from an incomplete {@code source} to a site that has no purged record. */
+  public void startSalvage(
+      SourceSite source, SequenceVector base, SequenceVector target, Runnable onFinished) {
+    startCopy(List.of(source), base, target, /* skipsSweeps= */ true, onFinished);
+  }
+
+  private void startCopy(
+      List<? extends SourceSite> sources,
+      SequenceVector base,
+      SequenceVector target,
+      boolean skipsSweeps,
+      Runnable onFinished) {
     LOGGER.info(
         "Partition {} copies from other sites: cursor {}, target {}",
         runtime.settings().partition(),
@@ -185,6 +226,7 @@ public final class SiteCopyCoordinator {
             sources,
             base,
             target,
+            skipsSweeps,
             () -> {
               endCopy();
               onFinished.run();

@@ -187,6 +187,10 @@ public record Change(byte[] bytes, int offset) {
     return kind != Kind.COPY_END && kind != Kind.SWEEP;
   }
 
+  public boolean isTombstone() {
+    return !RecordFormat.isPresent(bytes, getRecordOffset());
+  }
+
   public boolean isMultiSite() {
     return (bytes[offset + FLAGS] & MULTI_SITE_FLAG) != 0;
   }

@@ -167,6 +167,11 @@ public record Member(
     return (long) incarnation << INCARNATION_SHIFT;
   }
 
+  /** B11: returns a sequence above all of this incarnation's. */
+  public long getNextBaseSequence() {
+    return getBaseSequence(incarnation + 1);
+  }
+
   /** K5: returns the cursor with which the stream of a site that is declared lost ends. */
   public long getFinalSequence() {
     return getBaseSequence() + 1;

@@ -200,11 +200,13 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   @Override
   public void addImport(Change mutation) {
     boolean critical = mutation.getNextMasterSite() == runtime.getSite() || mutation.isMultiSite();
-    // Log the payload if the origin is a former site, which cannot send it again (A5).
+    // Log the payload if the origin is a former site, which cannot send it again (A5). Log a
+    // tombstone too, so that a replay from any checkpoint leaves no purged record behind (B10).
     addImportedChange(
         mutation,
         critical
             || runtime.settings().importsByValue()
+            || mutation.isTombstone()
             || !membership.getMember(mutation.getOrigin()).isActive());
     countItem(
         critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());

@@ -97,6 +97,11 @@ public final class StandbyFeed {
     return !runtime.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
+  /** Returns true if the standby has sent a status to this leader, and is still live. */
+  public boolean isFollowing() {
+    return status != null && isLive();
+  }
+
   /** Returns true if the standby could take over, however long that would take. */
   boolean isPromotable() {
     return status != null && status.promotable() && !status.copying() && isLive();
@@ -104,8 +109,13 @@ public final class StandbyFeed {
 
   /** Returns true if the standby could take over with a short pause. */
   public boolean isSynchronized() {
+    return isPromotable() && isCurrent();
+  }
+
+  /** Returns true if the standby has applied nearly all of the log, even if it lacks imports. */
+  public boolean isCurrent() {
     return status != null
-        && isPromotable()
+        && !status.copying()
         && state.getPosition() - status.appliedPosition() <= MAX_SYNCHRONIZED_LAG_ENTRIES
         && !runtime.hasReached(statusNanos + MAX_SYNCHRONIZED_SILENCE_NANOS);
   }

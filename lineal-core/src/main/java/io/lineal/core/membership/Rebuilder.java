@@ -44,7 +44,14 @@ final class Rebuilder {
   private final List<RemoteSite> unmergedSites = new ArrayList<>();
   private final Member member;
   private final PartitionWalk reissue;
+  private final SalvagePolicy salvagePolicy;
   private Phase phase = Phase.SEALING;
+
+  /** B11: true if no site is a complete source, so that the copies have no sweeps. */
+  private boolean salvaging;
+
+  /** B11: the mutations of removed sites that no site has any more. */
+  private List<LostRange> removedSiteRanges = List.of();
 
   /**
    * The sequences that this attempt's copies cover. The replica's cursor cannot serve for that,
@@ -99,6 +106,7 @@ final class Rebuilder {
         new PartitionWalk(
             replica, () -> isCurrent() && replication.hasCopyCapacity(), this::reissuePage);
     this.merged = new SequenceVector();
+    this.salvagePolicy = new SalvagePolicy(replica, membership, sites);
   }
 
   /** Returns false once the rebuild has ended, or its incarnation was refused. */
@@ -119,9 +127,13 @@ final class Rebuilder {
   }
 
   List<Integer> listAwaitedSites() {
-    return phase == Phase.SEALING
-        ? exchange.listUninformedSites()
-        : exchange.listUnavailableSites();
+    if (phase == Phase.SEALING) {
+      return exchange.listUninformedSites();
+    }
+    List<Integer> unavailableSites = exchange.listUnavailableSites();
+    return unavailableSites.isEmpty() && phase == Phase.COPYING && !copier.isCopying()
+        ? salvagePolicy.listAwaitedSites()
+        : unavailableSites;
   }
 
   void tick() {
@@ -145,6 +157,7 @@ final class Rebuilder {
       membership.update(pending -> pending.releaseForLostSite(runtime.getSite()));
       unmergedSites.addAll(sites);
       phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.COPYING;
+      salvagePolicy.restartDelay();
       retryExpiryNanos =
           runtime.getNanos() + TimeUnit.MILLISECONDS.toNanos(RecentWrites.RETENTION_MILLIS);
       commitLog.addBarrier(
@@ -157,28 +170,44 @@ final class Rebuilder {
 
   private void startNextCopy() {
     if (unmergedSites.retainAll(sites) && unmergedSites.isEmpty() && phase == Phase.MERGING) {
-      phase = Phase.REISSUING;
+      startReissue();
     }
-    Optional<RemoteSite> source =
-        unmergedSites.stream()
-            .filter(
-                site ->
-                    site.isReachable()
-                        && (site.getMember().isServing() || site.getMember().isNew()))
-            .filter(site -> phase == Phase.MERGING || hasRemovedOrigins(site))
-            .filter(site -> copier.isCopyAllowed(merged, site.getStatus().cursor()))
-            .findFirst();
+    Optional<RemoteSite> source = unmergedSites.stream().filter(this::isSource).findFirst();
     if (source.isPresent()) {
-      RemoteSite site = source.get();
-      SiteStatus status = site.getStatus();
-      copier.startCopy(
-          phase == Phase.MERGING ? List.of(site) : sites,
-          merged,
-          status.cursor(),
-          () -> {
-            awaitingCommit = true;
-            commitLog.addBarrier(() -> finishCopy(site, status));
-          });
+      salvagePolicy.restartDelay();
+      startCopy(source.get());
+    } else if (phase == Phase.COPYING && salvagePolicy.isSalvageDue()) {
+      LOGGER.warn(
+          "Partition {} is rebuilt from incomplete sites: each has lost imports by reference",
+          runtime.settings().partition());
+      salvaging = true;
+      phase = Phase.MERGING;
+    }
+  }
+
+  private boolean isSource(RemoteSite site) {
+    if (!site.isReachable() || !(site.getMember().isServing() || site.getMember().isNew())) {
+      return false;
+    }
+    SequenceVector cursor = site.getStatus().cursor();
+    return salvaging
+        ? copier.isSalvageAllowed(merged, cursor)
+        : (phase == Phase.MERGING || hasRemovedOrigins(site))
+            && copier.isCopyAllowed(merged, cursor);
+  }
+
+  private void startCopy(RemoteSite source) {
+    SiteStatus status = source.getStatus();
+    Runnable onFinished =
+        () -> {
+          awaitingCommit = true;
+          commitLog.addBarrier(() -> finishCopy(source, status));
+        };
+    if (salvaging) {
+      copier.startSalvage(source, merged, status.cursor(), onFinished);
+    } else {
+      List<RemoteSite> sources = phase == Phase.MERGING ? List.of(source) : sites;
+      copier.startCopy(sources, merged, status.cursor(), onFinished);
     }
   }
 
@@ -188,11 +217,8 @@ final class Rebuilder {
    * merge (A5).
    */
   private boolean hasRemovedOrigins(RemoteSite source) {
-    SequenceVector required = new SequenceVector();
-    sites.forEach(site -> required.raiseTo(site.getStatus().recovery().required()));
-    return SiteSet.select(
-            origin -> membership.getPending().getMember(origin).phase() == Member.Phase.REMOVED)
-        .stream()
+    SequenceVector required = salvagePolicy.computeRequired();
+    return SiteSet.select(membership.getPending()::isRemovedSite).stream()
         .allMatch(origin -> source.hasApplied(origin, required.get(origin)));
   }
 
@@ -205,7 +231,15 @@ final class Rebuilder {
     if (phase == Phase.MERGING) {
       unmergedSites.remove(site);
     }
-    phase = unmergedSites.isEmpty() ? Phase.REISSUING : Phase.MERGING;
+    phase = Phase.MERGING;
+    if (unmergedSites.isEmpty()) {
+      startReissue();
+    }
+  }
+
+  private void startReissue() {
+    removedSiteRanges = salvagePolicy.createLostRanges(merged);
+    phase = Phase.REISSUING;
   }
 
   private void reissueThenFinish() {
@@ -223,34 +257,46 @@ final class Rebuilder {
    * version, and only needs the new sequence, because replicas hide that range.
    */
   private void reissuePage(List<ScanPage.Entry> records, Consumer<Boolean> onHandled) {
-    int site = runtime.getSite();
-    LostRange range = createLostRange();
+    LostRange ownRange = createLostRange();
     for (ScanPage.Entry entry : records) {
       byte[] record = entry.record();
       int origin = RecordFormat.getOrigin(record, 0);
       long sequence = RecordFormat.getSequence(record, 0);
-      boolean isReissued = origin == site && sequence == range.endSequence();
-      boolean isMastered =
-          membership
-                  .getPending()
-                  .getSuccession()
-                  .resolveMaster(RecordFormat.getMasterSite(record, 0))
-              == site;
+      boolean isReissued = origin == ownRange.site() && sequence == ownRange.endSequence();
+      boolean isMastered = isMastered(record);
+      LostRange range = isMastered ? ownRange : findRemovedSiteRange(origin).orElse(ownRange);
       boolean needsReissue =
           (isMastered || range.contains(origin, sequence))
               && !membership.getPending().purge().isReleased(record);
       hasReissuedRecords |= isReissued || needsReissue;
       if (needsReissue && !isReissued) {
         commitLog.addCopy(
-            Change.createCopy(entry.key(), reissueRecord(record, isMastered), List.of()));
+            Change.createCopy(entry.key(), reissueRecord(record, range, isMastered), List.of()));
       }
     }
     commitLog.addBarrier(() -> onHandled.accept(true));
   }
 
-  private byte[] reissueRecord(byte[] record, boolean raisesVersion) {
+  /**
+   * A record that names a removed site has lost its last move. That move was to this site, because
+   * any other one would have it in full in its log (B3).
+   */
+  private boolean isMastered(byte[] record) {
+    int master =
+        membership
+            .getPending()
+            .getSuccession()
+            .resolveMaster(RecordFormat.getMasterSite(record, 0));
+    return master == runtime.getSite() || findRemovedSiteRange(master).isPresent();
+  }
+
+  private Optional<LostRange> findRemovedSiteRange(int site) {
+    return removedSiteRanges.stream().filter(range -> range.site() == site).findFirst();
+  }
+
+  private byte[] reissueRecord(byte[] record, LostRange range, boolean raisesVersion) {
     byte[] reissued = record.clone();
-    RecordFormat.setLastMutation(reissued, runtime.getSite(), member.getBaseSequence());
+    RecordFormat.setLastMutation(reissued, range.site(), range.endSequence());
     if (raisesVersion) {
       long version =
           RecordFormat.getVersion(record, 0)
@@ -266,7 +312,7 @@ final class Rebuilder {
    * the incarnation, because an earlier incarnation, since lost, may have raised the same version.
    */
   private long getVersionIncrease(int namedSite) {
-    return namedSite == runtime.getSite()
+    return namedSite == runtime.getSite() || membership.getPending().isRemovedSite(namedSite)
         ? member.incarnation() * Membership.VERSION_STEP
         : membership.getPending().getSuccession().getVersionIncrease(namedSite);
   }
@@ -285,7 +331,8 @@ final class Rebuilder {
             runtime.getSite(),
             merged.get(runtime.getSite()),
             member.getBaseSequence(),
-            lastCommitMillis,
+            // The operator sees only this range, so its time must hold for the removed sites too.
+            removedSiteRanges.isEmpty() ? lastCommitMillis : 0,
             LostRange.Kind.REBUILD)
         .includeUnreached(membership.getPending().lostRanges());
   }
@@ -297,11 +344,16 @@ final class Rebuilder {
   private void finishRebuild() {
     LostRange range = createLostRange();
     SequenceVector base = new SequenceVector();
-    SequenceVector target = base.copy();
+    SequenceVector target = salvaging ? merged.copy() : base.copy();
     target.set(runtime.getSite(), range.endSequence());
+    removedSiteRanges.forEach(removed -> target.set(removed.site(), removed.endSequence()));
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
-    if (followsTakeover(range) && !hasReissuedRecords) {
+    removedSiteRanges.forEach(this::addRemovedSiteRange);
+    if (followsTakeover(range)
+        && !hasReissuedRecords
+        && !salvaging
+        && removedSiteRanges.isEmpty()) {
       membership.update(
           pending -> pending.withLostRange(range.withKind(LostRange.Kind.EMPTY_REJOIN)));
     } else {
@@ -310,6 +362,17 @@ final class Rebuilder {
           runtime.settings().partition(),
           member.incarnation(),
           range.lastSequence());
+      membership.update(pending -> pending.withLostRange(range));
+    }
+  }
+
+  private void addRemovedSiteRange(LostRange range) {
+    LOGGER.warn(
+        "Partition {} has lost the imports of the removed site {} after sequence {}",
+        runtime.settings().partition(),
+        range.site(),
+        range.lastSequence());
+    if (!membership.getPending().lostRanges().contains(range)) {
       membership.update(pending -> pending.withLostRange(range));
     }
   }

@@ -175,6 +175,7 @@ public sealed interface Message {
    *
    * @param heardSites K1: the sites that the sender has heard from too recently to fence them
    * @param retriesExpired K3: true if no write from before the latest fence can still be repeated
+   * @param standbysLive B11: true if every other replica of the sender's site follows the sender
    * @param required see {@link Progress#required}
    * @param copied see {@link Progress#copied}
    * @param lastCommitMillis for each origin, when it committed a mutation that the sender's cursor
@@ -183,6 +184,7 @@ public sealed interface Message {
   record RecoveryStatus(
       SiteSet heardSites,
       boolean retriesExpired,
+      boolean standbysLive,
       SequenceVector required,
       SequenceVector copied,
       SequenceVector lastCommitMillis) {}
@@ -249,6 +251,7 @@ public sealed interface Message {
    * @param sourceEpoch S8: that of the only leader that may answer, or 0 for any
    * @param filePosition unless it is finished, the page continues there instead of at {@code from}
    * @param pageBytes the size at which the page ends
+   * @param skipsSweeps B11: true if the receiver has no purged record, whatever its {@code base}
    */
   record CopyRequest(
       long receiverStartId,
@@ -260,7 +263,8 @@ public sealed interface Message {
       FilePosition filePosition,
       ScanPosition from,
       int endSlot,
-      int pageBytes)
+      int pageBytes,
+      boolean skipsSweeps)
       implements Message {}
 
   /**

@@ -297,7 +297,7 @@ public final class MessageCodec {
     status.membership().write(output);
     RecoveryStatus recovery = status.recovery();
     recovery.heardSites().write(output);
-    output.putBoolean(recovery.retriesExpired());
+    output.putBoolean(recovery.retriesExpired()).putBoolean(recovery.standbysLive());
     recovery.required().write(output);
     recovery.copied().write(output);
     recovery.lastCommitMillis().write(output);
@@ -326,6 +326,7 @@ public final class MessageCodec {
         Membership.read(input),
         new RecoveryStatus(
             SiteSet.read(input),
+            readBoolean(input),
             readBoolean(input),
             SequenceVector.read(input),
             SequenceVector.read(input),
@@ -405,7 +406,7 @@ public final class MessageCodec {
     output.putLong(request.minPosition()).putLong(request.sourceEpoch());
     writeFilePosition(output, request.filePosition());
     writePosition(output, request.from());
-    output.putInt(request.endSlot()).putInt(request.pageBytes());
+    output.putInt(request.endSlot()).putInt(request.pageBytes()).putBoolean(request.skipsSweeps());
   }
 
   private static CopyRequest readCopyRequest(ByteBuffer input) {
@@ -419,7 +420,8 @@ public final class MessageCodec {
         readFilePosition(input),
         readPosition(input),
         input.getInt(),
-        input.getInt());
+        input.getInt(),
+        readBoolean(input));
   }
 
   private static void writeCopyProgress(ByteSink output, CopyProgress progress) {

@@ -2,6 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Progress;
+import io.lineal.core.format.PurgeState;
 import io.lineal.core.format.Sweep;
 import io.lineal.core.spi.FilePage;
 import io.lineal.core.spi.FilePosition;
@@ -23,6 +24,9 @@ final class LostRecordFilter extends ForwardingStore {
   private final byte[] header = new byte[RecordFormat.HEADER_BYTES];
   private @Nullable MutationFilter lostMutations;
 
+  /** B10: the purge, if its open round has released tombstones that are in a lost range. */
+  private PurgeState overlappingPurge = PurgeState.NONE;
+
   LostRecordFilter(RecordStore store) {
     super(store);
   }
@@ -37,6 +41,12 @@ final class LostRecordFilter extends ForwardingStore {
             .filter(range -> progress.cursor().covers(range.site(), range.endSequence()))
             .toList();
     lostMutations = (origin, sequence) -> containsSequence(ranges, origin, sequence);
+    PurgeState purge = progress.membership().purge();
+    overlappingPurge =
+        !purge.released().isEmpty()
+                && progress.membership().endsInLostRange(purge.latest().horizon())
+            ? purge
+            : PurgeState.NONE;
   }
 
   private static boolean containsSequence(List<LostRange> ranges, int origin, long sequence) {
@@ -79,7 +89,12 @@ final class LostRecordFilter extends ForwardingStore {
   @Override
   public void scanFiles(
       FilePosition from, int maxBytes, MutationFilter filter, Consumer<FilePage> onPage) {
-    store.scanFiles(from, maxBytes, excludeLost(filter), onPage);
+    PurgeState purge = overlappingPurge;
+    store.scanFiles(
+        from,
+        maxBytes,
+        excludeLost(filter, purge),
+        page -> onPage.accept(new FilePage(keepReleased(page.entries(), purge), page.next())));
   }
 
   @Override
@@ -89,7 +104,13 @@ final class LostRecordFilter extends ForwardingStore {
       int maxBytes,
       MutationFilter filter,
       Consumer<ScanPage> onPage) {
-    store.scan(from, minAddress, maxBytes, excludeLost(filter), onPage);
+    PurgeState purge = overlappingPurge;
+    store.scan(
+        from,
+        minAddress,
+        maxBytes,
+        excludeLost(filter, purge),
+        page -> onPage.accept(new ScanPage(keepReleased(page.entries(), purge), page.next())));
   }
 
   @Override
@@ -99,9 +120,30 @@ final class LostRecordFilter extends ForwardingStore {
         page.entries().stream().filter(entry -> !isLost(entry.record())).toList(), page.next());
   }
 
-  private MutationFilter excludeLost(MutationFilter filter) {
+  /**
+   * Drops the lost records other than released tombstones. Those are not reissued (G8), and no
+   * sweep stands in for them yet, so a copy needs them to replace the receiver's older versions.
+   */
+  private List<ScanPage.Entry> keepReleased(List<ScanPage.Entry> entries, PurgeState purge) {
+    return purge.isRoundOpen()
+        ? entries.stream()
+            .filter(
+                entry -> !isLost(entry.record()) || isReleasedInLostRange(entry.record(), purge))
+            .toList()
+        : entries;
+  }
+
+  private boolean isReleasedInLostRange(byte[] record, PurgeState purge) {
+    int origin = RecordFormat.getOrigin(record, 0);
+    return purge.isReleased(record)
+        && lostMutations != null
+        && lostMutations.accepts(origin, purge.latest().horizon().get(origin));
+  }
+
+  /** Leaves the lost records to {@link #keepReleased} if {@code purge} has an open round. */
+  private MutationFilter excludeLost(MutationFilter filter, PurgeState purge) {
     MutationFilter lost = lostMutations;
-    return lost == null
+    return lost == null || purge.isRoundOpen()
         ? filter
         : (origin, sequence) -> !lost.accepts(origin, sequence) && filter.accepts(origin, sequence);
   }

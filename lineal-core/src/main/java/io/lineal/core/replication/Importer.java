@@ -4,6 +4,7 @@ import io.lineal.core.catchup.CopyReceiver;
 import io.lineal.core.catchup.SiteCopyCoordinator;
 import io.lineal.core.format.Change;
 import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
@@ -113,7 +114,7 @@ final class Importer {
    */
   void importChanges() {
     copier.cancelCopyIfDisallowed();
-    boolean imported = mayImport() && !copier.isSweeping();
+    boolean imported = mayImport() && !areStreamsPaused();
     while (imported && commitLog.hasImportCapacity()) {
       imported = false;
       for (InboundStream stream : streams) {
@@ -136,12 +137,23 @@ final class Importer {
     boolean imported = copier.hasPages() && !isCopyPaused() && copier.importRecords(turnBytes);
     commitLog.appendCatchUpEntryIfFull();
     for (InboundStream stream : streams) {
-      imported |= !copier.isSweeping() && stream.importMutations(turnBytes);
+      imported |= !areStreamsPaused() && stream.importMutations(turnBytes);
       commitLog.appendCatchUpEntryIfFull();
     }
     if (imported) {
       importChanges();
     }
+  }
+
+  /**
+   * Returns true if a stream could bring a purged record that no sweep would remove: one is under
+   * way (G6), or this site has lost its records and its copy may have none (B11).
+   */
+  private boolean areStreamsPaused() {
+    Membership pending = membership.getPending();
+    return copier.isSweeping()
+        || (pending.getMember(runtime.getSite()).isRecovering()
+            && !commitLog.getAppended().covers(pending.purge().latest().horizon()));
   }
 
   private boolean hasBacklog() {

@@ -59,7 +59,7 @@ public final class RemoteSite implements SourceSite {
             false,
             Membership.createInitial(
                 runtime.settings().partition(), runtime.settings().configuredSites()),
-            new RecoveryStatus(SiteSet.EMPTY, false, zero, zero, zero),
+            new RecoveryStatus(SiteSet.EMPTY, false, false, zero, zero, zero),
             new RoundTripProbe(0, 0, 0, 0));
     this.statusNanos = runtime.getNanos() - (active ? 0 : REACHABILITY_TIMEOUT_NANOS);
     this.contactNanos = statusNanos;

@@ -162,6 +162,7 @@ public final class Replication {
     return new RecoveryStatus(
         getHeardSites(),
         replica.state().getFenceTimer().haveRetriesExpired(),
+        standbys.getFeeds().stream().allMatch(StandbyFeed::isFollowing),
         progress.required(),
         progress.copied(),
         lastCommitMillis);

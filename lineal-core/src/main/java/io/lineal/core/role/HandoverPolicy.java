@@ -1,5 +1,7 @@
 package io.lineal.core.role;
 
+import io.lineal.core.format.Member;
+import io.lineal.core.format.Membership;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.log.StandbyFeed;
 import io.lineal.core.log.Standbys;
@@ -39,6 +41,10 @@ final class HandoverPolicy {
     if (moreComplete != null) {
       return moreComplete;
     }
+    Integer incomplete = findIncompleteSuccessor(missingCount);
+    if (incomplete != null) {
+      return incomplete;
+    }
     Integer candidate =
         standbys.findSuccessor(feed -> isEligible(feed, missingCount) && !feed.isOnProbation());
     if (candidate == null
@@ -50,6 +56,26 @@ final class HandoverPolicy {
         ? standbys.findSuccessor(
             feed -> Objects.equals(feed.getNode(), candidate) && feed.isCaughtUp())
         : null;
+  }
+
+  /**
+   * B7: returns a standby that lacks fewer imports than this leader but not none, or null. After a
+   * restart it is not promotable, and stays so if the origin of those imports is lost. A rebuild
+   * copies only from leaders, so it would give up what this standby has.
+   */
+  private @Nullable Integer findIncompleteSuccessor(long missingCount) {
+    return standbys.getFeeds().stream()
+        .filter(feed -> feed.isCurrent() && isEligible(feed, missingCount - 1))
+        .filter(feed -> !isEligible(feed, 0) && isAnotherSiteRebuilding())
+        .map(StandbyFeed::getNode)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isAnotherSiteRebuilding() {
+    Membership membership = replica.state().getMembership();
+    return membership.getMember(runtime.getSite()).isServing()
+        && membership.members().stream().anyMatch(Member::isRecovering);
   }
 
   /**

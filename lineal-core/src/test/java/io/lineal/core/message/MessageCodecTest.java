@@ -60,7 +60,7 @@ class MessageCodecTest {
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(3216546773L);
+        .isEqualTo(172681996L);
   }
 
   private List<Message> createMessages() {
@@ -134,7 +134,12 @@ class MessageCodecTest {
             random.nextBoolean(),
             drawMembership(),
             new Message.RecoveryStatus(
-                drawSiteSet(), random.nextBoolean(), drawVector(), drawVector(), drawVector()),
+                drawSiteSet(),
+                random.nextBoolean(),
+                random.nextBoolean(),
+                drawVector(),
+                drawVector(),
+                drawVector()),
             new Message.RoundTripProbe(drawLong(), drawLong(), drawLong(), drawLong())),
         new Message.StreamBatch(drawSite(), drawLong(), drawLong(), drawLong(), drawBytes()),
         new Message.Forward(
@@ -167,7 +172,8 @@ class MessageCodecTest {
             new FilePosition(drawLong(), drawLong()),
             drawPosition(),
             random.nextInt(),
-            random.nextInt()),
+            random.nextInt(),
+            random.nextBoolean()),
         new Message.CopyPage(
             drawLong(),
             drawLong(),

@@ -1,0 +1,58 @@
+# A rebuild with no complete source
+
+## Problem
+
+With [imports by reference](imports-by-reference.md), a site that returns to an old or empty disk must fetch its imports again. If the only site that had them is
+then destroyed, its rebuild waited for ever. Seed 1114282 and five forced seeds showed it. Two rules kept the first copy from starting:
+
+| Rule | Why it exists | Seeds |
+| --- | --- | --- |
+| A5: the source has all mutations of removed sites | It might lack a move to the rebuilt site, and nobody would master that record | 1114282, 121660 |
+| G6: the source covers the end of the last purge | It might have a purged record, and its sweep might drop a live one | 23464, 124264 |
+| Both | | 611981, 620779 |
+
+In 23464 a standby had more than its leader. It was never promoted, because a restarted replica is promotable only once it is complete.
+In 1114282 no replica had the data, so no amount of waiting helps: the rebuild has to give writes up, and say so.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Trim the log past the references before a removal or a purge ends | Feeds keep the log, and an incomplete replica can checkpoint beyond it. It only makes the state rarer. Not built |
+| Sweep from an incomplete source, with a horizon cut to its cursor | A marker has the round's floor as its version, so it would hide a key that was inserted again and that only a later source has. Not built |
+| Merge all sites, then sweep in a second pass | It still brings back a record whose delete every survivor had only by reference. Not built |
+| Log imported tombstones in full (B10), and merge without sweeps (B11) | **Chosen.** A tombstone has no fields, so that costs its key and header. No leader then has a purged record, whatever its checkpoint |
+| Let the removed site's lost range start at 0 | Simpler, but it hides the base of a later delta that a replica has only by reference. The range starts at the merged cursor |
+
+A record that still names a removed site has lost its last move. Any surviving site would have a move to itself in full, so it went to the rebuilt site, which takes it and raises its version.
+
+The salvage starts only once every replica of every other site has followed its leader for 10 s, since a stopped one may have everything. During a rebuild, a leader now also hands over to
+an incomplete standby that lacks less. By value, the only change is that a recovering site imports no stream before its first copy has passed the purge horizon.
+
+## Testing
+
+The checker accepts the loss of a removed site's write only inside that site's range, and only if the rebuilt site reports no time. Its rules for shipped and multi-site writes are unchanged.
+It now also fails a salvage with imports by value.
+
+All six seeds pass, but that shows little: only 1114282 and 121660 still reach a salvage, and the other four take another path. So `-Dsimulator.losesImports=true` forces the state. My first version of it kept logs by a large
+retention. That also made checkpoints, and so purges, rare: none of its 119 salvages in 3,000 seeds was for a purge alone. It now suspends trimming instead.
+
+That first version still found **a wrong answer, in seeds 250 and 1730**. A tombstone of an open round was released, so the rebuild did not reissue it, and it was in the lost range, so copies
+omitted it. A standby that then copied from its leader kept an older version of the key for good. Logging tombstones in full had made that easy to reach. Copies now include such tombstones.
+
+| Seeds | Salvages | With a removed site's loss | Failed |
+| --- | --- | --- | --- |
+| 2,000 forced, large retention, after that fix | 142 | 139 | 0 |
+| 4,000 forced | 355 | 202 | 2, below |
+| 200 forced, three sites, with takeovers enabled by hand | 11 | 9 | 2, below |
+
+None of those failures was of a safety check. Three planted bugs each fail `SalvageScenarioTest`: tombstones by reference, no handover to an incomplete standby, and copies that omit released tombstones.
+
+## Limits
+
+- **A site that was taken over and has not rejoined.** If every site has lost its imports, another site's rebuild still waits: both failures with takeovers. Treating it like a removed site would leave
+  a feed beyond its final sequence unrefused. That needs a new fence, which a rebuilding site cannot propose.
+- **No rebuild.** In one forced seed the last remaining site lost both disks after a removal. It serves its own records, but stays incomplete.
+- **An old disk that skipped its trimmed log** may have purged records, so it does not salvage. Emptying it helps. No test covers that.
+- The other forced failure has no salvage. Two sites were being added when the only older one was destroyed. One of them knew no other site, and the rebuild waited for it.
+- Logs of 0.1.0 have tombstones by reference. A salvage from a disk older than the upgrade could bring such a record back, if the log were still untrimmed a tombstone retention later.
