@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves record copies and the pages of checkpoint copies, from a leader. */
@@ -93,8 +94,12 @@ public final class CopySource {
     return replica.state().isComplete() || runtime.hasReached(writeIdExpiryNanos);
   }
 
-  /** Answers {@code request}, or ignores it if this replica cannot; the receiver asks again. */
-  public void handleRequest(int node, CopyRequest request) {
+  /**
+   * Answers {@code request}, or ignores it if this replica cannot; the receiver asks again.
+   *
+   * @param onPageSent receives the size of the page in bytes
+   */
+  public void handleRequest(int node, CopyRequest request, IntConsumer onPageSent) {
     Progress progress = replica.state().getProgress();
     if (activePageCount < MAX_CONCURRENT_PAGES
         && hasAllWriteIds()
@@ -103,7 +108,7 @@ public final class CopySource {
         && (request.skipsSweeps()
             || replica.state().getPurge().allowsCopy(request.base(), progress.cursor()))) {
       activePageCount++;
-      PageScan page = new PageScan(node, request);
+      PageScan page = new PageScan(node, request, onPageSent);
       waitingScans.addLast(() -> page.startScan(request.from()));
       startWaitingScans();
     }
@@ -125,6 +130,7 @@ public final class CopySource {
   private final class PageScan {
     private final int node;
     private final CopyRequest request;
+    private final IntConsumer onPageSent;
     private final int scanBytes;
     private final int pageBytes;
     private final ByteSink copies;
@@ -134,9 +140,10 @@ public final class CopySource {
     /** G6: the keys of the last scan, if the receiver may lack a purged delete. */
     private @Nullable SweepBuilder sweep;
 
-    private PageScan(int node, CopyRequest request) {
+    private PageScan(int node, CopyRequest request, IntConsumer onPageSent) {
       this.node = node;
       this.request = request;
+      this.onPageSent = onPageSent;
       this.filePosition = request.filePosition();
       this.pageBytes = request.pageBytes();
       this.scanBytes =
@@ -288,6 +295,7 @@ public final class CopySource {
 
     private void sendPage(@Nullable ScanPosition next) {
       activePageCount--;
+      onPageSent.accept(copies.size());
       runtime.send(
           node,
           new CopyPage(

@@ -61,6 +61,7 @@ final class CongestionWindow {
 
   private long intervalStartNanos;
   private long intervalRoundTripNanos = NO_SAMPLE;
+  private long intervalPageBytes;
   private long firstProbeNanos;
   private long minRoundTripNanos = NO_SAMPLE;
   private long toleranceNanos;
@@ -129,6 +130,11 @@ final class CongestionWindow {
     paused = true;
   }
 
+  /** Counts a page for the other leader, whose own window has admitted it. */
+  void recordServedPage(int byteCount) {
+    intervalPageBytes += byteCount;
+  }
+
   /** Ignores a probe that is older than the effect of the last reduction or slow-start step. */
   void addSample(long sentNanos, long roundTripNanos) {
     if (roundTripNanos < 0 || sentNanos - firstProbeNanos < 0) {
@@ -155,6 +161,7 @@ final class CongestionWindow {
     long nowNanos = clockNanos.getAsLong();
     if (intervalRoundTripNanos == NO_SAMPLE) {
       intervalStartNanos = nowNanos;
+      intervalPageBytes = 0;
     } else if (nowNanos - intervalStartNanos >= (paused ? 2 : 1) * INTERVAL_NANOS) {
       adjustWindow(intervalRoundTripNanos);
       startInterval();
@@ -164,6 +171,7 @@ final class CongestionWindow {
   private void startInterval() {
     intervalStartNanos = clockNanos.getAsLong();
     intervalRoundTripNanos = NO_SAMPLE;
+    intervalPageBytes = 0;
     used = false;
     paused = false;
   }
@@ -182,6 +190,18 @@ final class CongestionWindow {
     remainingSlowIntervals = Math.max(remainingSlowIntervals - 1, 0);
     if (used) {
       grow(isFast ? FAST_GROWTH : SLOW_GROWTH);
+    }
+    if (inSlowStart && isFast) {
+      raiseToPageRate();
+    }
+  }
+
+  /** Pages test the same link, so the replay after a copy needs no second slow start. */
+  private void raiseToPageRate() {
+    long elapsedNanos = clockNanos.getAsLong() - intervalStartNanos;
+    long cycleBytes = intervalPageBytes * Math.min(getCycleNanos(), elapsedNanos) / elapsedNanos;
+    if (cycleBytes > windowBytes) {
+      setBytes(Math.min(cycleBytes, MemoryLimits.MAX_STREAM_BYTES));
     }
   }
 

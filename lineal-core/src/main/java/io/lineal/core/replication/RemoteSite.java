@@ -153,6 +153,10 @@ public final class RemoteSite implements SourceSite {
     return pageBytes;
   }
 
+  void recordServedPage(int byteCount) {
+    window.recordServedPage(byteCount);
+  }
+
   RoundTripMeter getRoundTripMeter() {
     return roundTripMeter;
   }

@@ -254,6 +254,13 @@ public final class Replication {
             && !checkpointed.covers(origin, site.getStatus().checkpointed().get(origin));
   }
 
+  /** O4: counts a page of a copy towards the window of the site that {@code node} leads, if any. */
+  public void recordServedPage(int node, int byteCount) {
+    sites.stream()
+        .filter(site -> site.getLeaderNode() == node)
+        .forEach(site -> site.recordServedPage(byteCount));
+  }
+
   public void handleBatch(StreamBatch batch) {
     if (batch.subscriberEpoch() == getEpoch()) {
       importer.handleBatch(batch);

@@ -162,7 +162,10 @@ public final class Leader implements Role, Appender.Listener {
       }
       case Message.CopyRequest request
           when request.sourceEpoch() == 0 || request.sourceEpoch() == writer.getEpoch() ->
-          context.copySource().handleRequest(node, request);
+          context
+              .copySource()
+              .handleRequest(
+                  node, request, byteCount -> replication.recordServedPage(node, byteCount));
       case Message.SiteStatus status -> {
         if (siteLifecycle.acceptStatus(status) && replication.handleStatus(node, status)) {
           router.routeAll();

@@ -74,6 +74,17 @@ final class CongestionWindowTest {
     assertThat(window.getBytes() / initialBytes).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "60, false", "200, false"})
+  void servedPagesRaiseTheWindowUnlessTheyQueue(int queueMillis, boolean expectedRaised) {
+    int pageBytes = 3 << 20;
+    window.recordServedPage(pageBytes);
+    completeProbe(queueMillis * MILLISECOND);
+    completeInterval();
+    assertThat(window.getBytes() > pageBytes / 2).isEqualTo(expectedRaised);
+    assertThat(window.getBytes()).isLessThanOrEqualTo(pageBytes);
+  }
+
   private void fillWindow() {
     window.markUsed();
     window.markFull();
