@@ -30,6 +30,9 @@ A shard alternates among all of them about a thousand times a second, so my expl
 
 A ratio of 1.5 needs 29% less CPU. The kernel alone has 29% of the samples, and the queue nodes 12% of the total.
 
+A later profile on an EPYC, four minutes into a run at 1.2 million/s and with builds on the same machine, was as flat. Array copies had 10.7% of the storage nodes' samples,
+write-back and cleaning 8.6%, the kernel's zeroing of socket pages 5.5%, the allocation of lambdas 2.0% and Netty's buffer pool 1.8%.
+
 ## Tried
 
 | Change | Method | Result | Kept |
@@ -47,8 +50,11 @@ A ratio of 1.5 needs 29% less CPU. The kernel alone has 29% of the samples, and 
 | Compact headers, a longer allocation prefetch, no accessibility checks in Netty | The same | 1.05 | No |
 | `storage.batch_interval` of 0, 500 us and 1 ms, switched every 10 s | 1,000,000/s on a quiet EPYC | 11.2, 11.3 and 10.5 server cores | No |
 | The same | 1,000 connections at 100,000/s | 7.9, 8.2 and 7.3 | No |
+| A stack of free reply chunks per shard, since Netty's thread cache returns the least recently used one | One node of a site against the other, and then swapped; 40 s each at 250,000/s on 8 vCPUs | Shard CPU 0.985 of the other node; swapped, 1.001 | No |
+| The same | 200 connections at 20,000/s | 0.981; swapped, 0.996 | No |
+| One uncommon trap per method instead of none, which restores the compiler's intrinsics | The same at 250,000/s | 0.955; swapped, 0.977 | No: a failover would discard compiled code again |
 
-I had expected the collector to give 10%, the prefetch 3%, and the batch interval to halve the cost of 1,000 connections. I had also planned to make that interval adapt to the clients.
+I had expected the collector to give 10%, the prefetch and the stack of chunks 3% each, and the batch interval to halve the cost of 1,000 connections. I had also planned to make that interval adapt to the clients.
 A gain of 6 to 8% does not pay for a millisecond on every request of a closed loop.
 
 ## Not built
