@@ -21,6 +21,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Health means progress](health.md)
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
+- [Overload between sites](forwarded-overload.md)
 
 ## Catch-up
 

@@ -65,7 +65,7 @@ Each of those 16 was logged as "does not reach sites that another replica of its
 A site counts as reached for 650 ms after a reply to a ping. By the code, a leader's pings share a thread and a connection with its forwarded requests, and a standby's do not.
 So I infer that a leader whose queues are that long looks cut off beside its standby, which takes over, and gets the same load. 254,000 writes of that run had an unknown outcome.
 
-**This is not fixed.** The importer no longer builds such queues, but an open-loop client can. Counting any message from a site as contact would miss a cut in one direction, so the rule needs more thought and the simulator.
+This was [later reproduced and fixed](forwarded-overload.md). The shared connection was the cause, and the shared thread was not.
 
 ### Production settings
 

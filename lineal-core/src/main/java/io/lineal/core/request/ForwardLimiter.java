@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 /**
  * O7: measures and bounds the queue of forwarded requests to one site. Without a bound, those
  * beyond the master's rate wait until their deadline, and end with an unknown outcome
- * (journal/overload.md).
+ * (journal/forwarded-overload.md).
  *
  * <p>Probes travel in order with the requests and replies, and statuses on another connection. The
  * difference of their round trips is therefore the queue's delay, whatever the network, a commit or
