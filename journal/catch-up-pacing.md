@@ -150,3 +150,55 @@ What the simulator showed on the way:
 
 Open: both directions share one window, so one of two simultaneous catch-ups can get half its link. A feed's reads of another
 site's log are not in the window. No run used real routers, or packet loss.
+
+## Slow start, and the restart after a cut
+
+The window made a catch-up at 1 Gbit/s worse than in 0.1.0: a lag p99 of 1.5 s at the other sites instead of 0.1 s, and 64 to 69% of the links
+instead of 72 to 84%. [The speed measurements](speed-measurements.md#the-catch-up) have the real runs. I had blamed the small first window alone. There were three causes:
+
+1. **A stall timeout of 1 s after the heal.** The batches lost in the cut fill the sender's window, so no later batch reveals the gap, and the subscriber's timeout
+   began only at the heal. In 0.1.0, a small backlog never filled its 12 MiB. The timeout now runs during the cut. In the simulator, the first mutation
+   arrives after 200 ms instead of 1,150 ms.
+2. **Growth by 1.4 per 150 ms** takes 1.9 s from 32 KiB to the 2 MiB that a partition needs. Until the first congestion, the window now grows once per round trip,
+   by 80 ms divided by the delay of a probe behind the full window, and fourfold at most.
+3. **A second start after the copy.** Pages use the receiver's window and batches the sender's, so the replay after a copy began at 32 KiB again. The logs showed it:
+   with the first two changes, the copy ended as early as in 0.1.0, and the replay took 2 s instead of 0.8 s. The sender's window now rises to the rate of the pages that it serves, while they do not queue.
+
+`SlowLinkScenarioTest` at several rates: a backlog of 40 MB in records of 20 KB, one partition, one seed. Each cell has the seconds until current, and the link's longest queue in ms.
+
+| A replay | 20 Mbit/s | 60 | 200 | 1,000 |
+| --- | --- | --- | --- | --- |
+| Before | 17.8; 237 | 7.0; 215 | 3.6; 214 | 3.4; 8 |
+| Change 1 alone | 17.0; 438 | 6.2; 296 | 2.8; 214 | 2.4; 8 |
+| Change 2 alone | 18.4; 404 | 7.0; 171 | 3.2; 269 | 3.0; 8 |
+| **All three** | 17.2; 269 | 6.0; 367 | 2.2; 226 | 1.8; 8 |
+| Change 1, and fourfold growth on any recent probe | 17.0; 1,562 | 5.8; 1,082 | 2.2; 330 | 1.8; 8 |
+
+The longest queue depends much on the phase of the statuses. Over six rates, replays and copies, and records of 20 and 500 KB, the slowest remote write took 664 ms before and 817 ms now.
+That one is a replay of 500 KB records at 20 Mbit/s, and change 1 alone gives the same. I did not repeat the slow links on real processes.
+
+| Option | Verdict |
+| --- | --- |
+| Fourfold growth on any recent probe | The last row, and a queue of 2.4 s at 40 Mbit/s. While the new probes queue behind a burst, the peer keeps echoing an older one, and an echo held only the sum of its send time and holding time. It now has both, and a step waits for a probe that was sent after the window filled |
+| That, while the ordinary growth still used probes from ahead of the burst | A queue of 867 ms at 20 Mbit/s with change 2 alone. Such probes are now discarded |
+| Steps of up to eight | No faster at 1 Gbit/s, and a queue of 570 ms at 20 Mbit/s |
+| A larger first window, or the one from before the cut | Not built. 512 KiB from each of four sites queue for 0.8 s at 20 Mbit/s, and live traffic tests no large window |
+
+What remains is about four round trips in which the sender learns what 0.1.0 assumed. The returning site's own writes wait for them, and they are part of the lag at the other sites.
+
+## The p99 at the other sites
+
+I expected long passes of the shard threads that serve the copy. A temporary build logged the CPU time of each pass, and I sampled the threads' `schedstat`.
+The cluster had one storage node and one queue node per site, on 8 vCPUs, with 6 to 18% stolen. Each column is one run.
+
+| | During the cut | During the copy | The copy, with real-time priority for the other two sites and the generator |
+| --- | --- | --- | --- |
+| CPU use of a source's shard thread | 35% | 50% | 53% |
+| Its time in the run queue | 17% | 28% | 4% |
+| Its longest pass, in CPU time | 9 ms | 10 ms | |
+| Share of its CPU time in passes over 5 ms | Under 1% | 1% | |
+| Read p99 (before the cut), ms | | 20 (9.0) | 7.0 (3.2) |
+| Write p99 (before the cut), ms | | 36 (22) | 28 (13) |
+
+So the passes are short, and most of the excess is the wait for a CPU that the receiver shares. With priority, both figures are within twice their limits. That run is
+not a proof for separate machines: its receiver was starved, so the copy used 48% of the links instead of 77%, although the sources were as busy. I changed nothing for this.
