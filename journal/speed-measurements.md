@@ -83,12 +83,35 @@ it has one thread per 180,000 operations/s, and with TLS its process used 90 to 
 
 ### The catch-up
 
-[The manual](../docs/performance.md#a-catch-up-at-1-gbits) has the six alternating runs. Before the cut, the new build's read p99 was already 13, 9.5 and 6.7 ms, and that of 0.1.0 15, 2.4 and 1.8 ms.
+Six alternating runs with two storage nodes and three queue nodes per site, and 0.1 to 5.2% stolen:
+
+| | 0.1.0 | The new build, before the slow start |
+| --- | --- | --- |
+| Local read p99 at the other sites, ms | 48; 41; 25 | 35; 28; 48 |
+| Write p99 there, ms | 74; 72; 50 | 55; 45; 90 |
+| Lag p99 there, ms | 99; 105; 64 | 1,556; 1,524; 1,466 |
+| Use of the links | 76%; 72%; 84% | 69%; 68%; 64% |
+| From the heal until current, s | 11.8; 12.6; 10.6 | 13.2; 13.3; 14.2 |
+
+Before the cut, the new build's read p99 was already 13, 9.5 and 6.7 ms, and that of 0.1.0 15, 2.4 and 1.8 ms.
 
 - I expected the receiver's work on the shared cores to be the cause. So three more runs had 90 s of warm-up, the receiver on three CPUs, and everything else on five.
   They were worse: a read p99 of 31, 64 and 58 ms, from 16, 13 and 27 before the cut, with 0.3 to 1.5% stolen. Five CPUs are too few for the rest, so this neither confirms nor refutes the guess.
 - **The lag and the use of the links are worse than in 0.1.0.** I infer that [the congestion window](catch-up-pacing.md#a-window-from-the-round-trip), which starts small after a cut, causes both:
   the lag at the other sites includes the writes of the returning site, which wait behind its own backlog. I did not run without the window.
+
+That was [one of three causes](catch-up-pacing.md#slow-start-and-the-restart-after-a-cut). The machine on which I fixed them lost 13 to 26% to its host, and the cluster above saturated it:
+a read p99 of 31 ms before the cut, 40% of the links, and a lag p99 of 1,368 ms. One storage node and one queue node per site gave the earlier figures again, so
+[the manual](../docs/performance.md#a-catch-up-at-1-gbits) now uses that cluster. I did not run the larger one with the fixes.
+
+| Every run on the smaller cluster with default priorities | Lag p99, ms | Use of the links | Until current, s | Read p99, ms | Write p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 59; 51; 51; 61 | 81%; 85%; 85%; 84% | 11.0; 10.4; 10.4; 10.7 | 22; 22; 22; 25 | 43; 39; 40; 41 |
+| Before the fixes | 1,573 | 70% | 13.0 | 17 | 31 |
+| The restart at the heal, and slow start; the first run logged its passes | 401; 279; 533 | 77%; 73%; 75% | 11.7; 12.3; 12.0 | 20; 25; 21 | 36; 42; 43 |
+| Also the window from served pages | 360; 340; 631 | 79%; 79%; 72% | 11.3; 11.4; 12.5 | 18; 29; 40 | 35; 46; 66 |
+
+The last run had 26% stolen, and also missed the limit for an arriving user, with 275 ms against 220. Two runs of 0.1.0 missed it too, with 331 and 288 ms.
 
 ## Earlier runs on 32 vCPUs
 
