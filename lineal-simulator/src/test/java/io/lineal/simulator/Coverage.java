@@ -77,7 +77,7 @@ enum Coverage {
   REBUILD,
   REBUILD_WITH_LOG,
   SALVAGE,
-  LOSS_OF_REMOVED_SITE,
+  LOSS_OF_ENDED_STREAM,
   REISSUE_OF_MOVED_RECORD,
   LOST_WRITE,
   LOST_INSERT,
@@ -87,7 +87,7 @@ enum Coverage {
   boolean isCommon() {
     return this != REBUILD_WITH_LOG
         && this != SALVAGE
-        && this != LOSS_OF_REMOVED_SITE
+        && this != LOSS_OF_ENDED_STREAM
         && this != REISSUE_OF_MOVED_RECORD
         && this != TAKEOVER_OF_TWO_SITES
         && this != RAISE_ABOVE_LOST_IMPORTS

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.LostRange;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -37,7 +38,9 @@ class SalvageScenarioTest extends ScriptedScenario {
 
   @Test
   void rebuildReportsTheLostWritesOfARemovedSite() {
-    removeSiteWhoseLastWritesAreReferences();
+    writeAtSiteTwo();
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
 
     destroySiteZero();
     restartWithEmptyDisks(cluster.getNodes(1));
@@ -53,8 +56,31 @@ class SalvageScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void rebuildReportsTheLostWritesOfASiteThatWasTakenOver() {
+    writeAtSiteTwo();
+    liveness.checkConvergence();
+    var _ = cluster.network.isolateSite(2);
+    Runnable withdraw = cluster.takeoverOperator.orderTakeover(0, SiteSet.EMPTY.with(2));
+    environment.loop.runFor(STALL_NANOS / 2);
+    withdraw.run();
+    assertThat(cluster.timelines.takeoverChecker.isTakenOver(2)).isTrue();
+
+    destroySiteZero();
+    restartWithEmptyDisks(cluster.getNodes(1));
+    rebuildSiteZero();
+
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.getLatest(KEY).number()).isGreaterThan(2 * VERSION_STEP);
+    assertThat(cluster.timelines.getMasterSite(OTHER_KEY)).isEqualTo(1);
+    assertThat(awaitVersion(readAny(1, LOST_KEY))).isZero();
+    liveness.checkKeysWritable();
+  }
+
+  @Test
   void rebuildWaitsForASilentStandbyThatHasTheImports() {
-    removeSiteWhoseLastWritesAreReferences();
+    writeAtSiteTwo();
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
     awaitVersion(update(0, Key.of("uncheckpointed"), "name"));
     environment.loop.runFor(SECOND);
     Node standby = cluster.getNodes(1).getLast();
@@ -133,7 +159,7 @@ class SalvageScenarioTest extends ScriptedScenario {
    * Site 1 has version 3 of {@link #KEY} in its log, which names site 2. Of version 4, the move to
    * site 0 and {@link #LOST_KEY}, it has only references.
    */
-  private void removeSiteWhoseLastWritesAreReferences() {
+  private void writeAtSiteTwo() {
     awaitVersion(updateWithMaster(0, KEY, /* masterSite= */ 0));
     awaitVersion(moveKey(KEY, 1));
     awaitVersion(moveKey(KEY, 2));
@@ -143,8 +169,6 @@ class SalvageScenarioTest extends ScriptedScenario {
     awaitVersion(moveKey(LOST_KEY, 0));
     awaitVersion(updateWithMaster(2, OTHER_KEY, /* masterSite= */ 2));
     awaitVersion(moveKey(OTHER_KEY, 1));
-    cluster.siteChanger.removeSite(2);
-    liveness.checkSitesServing();
   }
 
   private Client.Call updateWithMaster(int site, Key key, int masterSite) {

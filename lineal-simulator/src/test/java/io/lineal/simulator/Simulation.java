@@ -61,9 +61,7 @@ final class Simulation {
   /** Throws a {@link Violation}, or the core's exception, if a property is broken. */
   void run() {
     boolean takesSitesOver =
-        !LOSES_IMPORTS
-            && cluster.getSiteCount() > 1
-            && environment.drawBoolean(TAKEOVER_PROBABILITY);
+        cluster.getSiteCount() > 1 && environment.drawBoolean(TAKEOVER_PROBABILITY);
     boolean isLongRun = LOSES_IMPORTS || environment.drawBoolean(0.4);
     long durationNanos =
         environment.drawDuration(3 * SECOND, 8 * SECOND) * (isLongRun ? 8 : 1)

@@ -118,6 +118,15 @@ final class TakeoverChecker {
     // A takeover reissues with the base sequence, which is even, or with the next one.
     Fence fence = new Fence(id.origin(), id.sequence() & ~1L);
     return ranges.stream().noneMatch(range -> range.contains(id.origin(), id.sequence()))
-        && (id.author() == id.origin() || finalizers.getOrDefault(fence, -1) == id.author());
+        && (id.author() == id.origin()
+            || finalizers.getOrDefault(fence, -1) == id.author()
+            || ranges.stream().anyMatch(range -> isSalvagedBy(range, id)));
+  }
+
+  /** B11: a rebuild reissues a former site's records with the end of that site's range. */
+  private static boolean isSalvagedBy(LostRange range, Commit.MutationId id) {
+    return range.kind() == LostRange.Kind.REBUILD
+        && range.site() == id.origin()
+        && range.endSequence() == id.sequence();
   }
 }

@@ -129,8 +129,8 @@ final class Timeline {
   }
 
   /** Continues from what the rebuild has kept, and returns how many versions that gives up. */
-  int finishRebuild(LostRange range, List<LostRange> removedSiteRanges) {
-    List<LostRange> ranges = Stream.concat(Stream.of(range), removedSiteRanges.stream()).toList();
+  int finishRebuild(LostRange range, List<LostRange> endedSiteRanges) {
+    List<LostRange> ranges = Stream.concat(Stream.of(range), endedSiteRanges.stream()).toList();
     boolean isKept =
         reissued == Commit.NEVER_EXISTED
             ? ranges.stream().noneMatch(lost -> lost.contains(latest.origin, latest.sequence))

@@ -184,18 +184,26 @@ final class Timelines {
           range.kind() == LostRange.Kind.EMPTY_REJOIN
               ? new LostRange(site, 0, 0, 0, range.kind())
               : range,
-          listRemovedSiteRanges(entry.membership(), range));
+          listEndedSiteRanges(entry.membership(), range));
     }
   }
 
-  /** B11: a removed site's loss counts only with a {@code range} that reports no time. */
-  private static List<LostRange> listRemovedSiteRanges(Membership membership, LostRange range) {
+  /** B11: a former site's loss counts only with a {@code range} that reports no time. */
+  private static List<LostRange> listEndedSiteRanges(Membership membership, LostRange range) {
     return membership.lostRanges().stream()
-        .filter(other -> membership.isRemovedSite(other.site()) && range.lastCommitMillis() == 0)
-        .filter(
-            other ->
-                other.endSequence() == membership.getMember(other.site()).getNextBaseSequence())
+        .filter(other -> isSalvageSequence(membership, other.site(), other.endSequence()))
+        .filter(_ -> range.lastCommitMillis() == 0)
         .toList();
+  }
+
+  private static boolean isSalvageSequence(Membership membership, int origin, long sequence) {
+    return membership.getEndedSites().contains(origin)
+        && sequence >= membership.getMember(origin).getSalvageSequence();
+  }
+
+  private boolean isSalvaged(int site, Change copy) {
+    return getOwnMember(site).phase() == Member.Phase.REBUILDING
+        && isSalvageSequence(getMembership(site), copy.getOrigin(), copy.getSequence());
   }
 
   private void recordChange(int site, Member member, Change change) {
@@ -241,9 +249,8 @@ final class Timelines {
 
   private boolean isReissue(int site, Change change) {
     Member origin = getMembership(site).getMember(change.getOrigin());
-    if (getMembership(site).isRemovedSite(change.getOrigin()) && change.getOrigin() != site) {
-      return getOwnMember(site).phase() == Member.Phase.REBUILDING
-          && change.getSequence() == origin.getNextBaseSequence();
+    if (isSalvaged(site, change)) {
+      return true;
     }
     return change.getOrigin() == site
         ? change.getSequence() == origin.getBaseSequence()
@@ -279,7 +286,7 @@ final class Timelines {
               null));
       environment.count(Coverage.RAISE_ABOVE_LOST_IMPORTS, copy.getOrigin() == site ? 0 : 1);
     }
-    if ((copy.getOrigin() == site || getMembership(site).isRemovedSite(copy.getOrigin()))
+    if ((copy.getOrigin() == site || isSalvaged(site, copy))
         && !takeoverChecker.isTakenOver(site)) {
       timeline.recordReissue(number);
     }
@@ -288,7 +295,9 @@ final class Timelines {
   private long computeReissueIncrease(int site, Change copy, Version base) {
     Succession succession = getMembership(site).getSuccession();
     int master = succession.resolveMaster(base.masterSite());
-    if (master == site || (getMembership(site).isRemovedSite(master) && copy.getOrigin() == site)) {
+    if (master == site
+        || (getMembership(site).getEndedSites().contains(base.masterSite())
+            && copy.getOrigin() == site)) {
       return base.masterSite() == master
           ? getOwnMember(site).incarnation() * Membership.VERSION_STEP
           : succession.getVersionIncrease(base.masterSite());
@@ -357,12 +366,16 @@ final class Timelines {
         write);
   }
 
-  private void finishRebuild(LostRange range, List<LostRange> removedSiteRanges) {
+  private void finishRebuild(LostRange range, List<LostRange> endedSiteRanges) {
     boolean hadLog = salvagedSites.remove(range.site());
     environment.count(hadLog ? Coverage.REBUILD_WITH_LOG : Coverage.REBUILD);
-    environment.count(Coverage.LOSS_OF_REMOVED_SITE, removedSiteRanges.size());
+    environment.count(Coverage.LOSS_OF_ENDED_STREAM, endedSiteRanges.size());
     for (Timeline timeline : timelines.values()) {
-      int lostCount = timeline.finishRebuild(range, removedSiteRanges);
+      if (!endedSiteRanges.isEmpty()) {
+        // Like that of a removed site, the queue of a site that was taken over is gone.
+        getMembership(range.site()).getEndedSites().stream().forEach(timeline::forgetSite);
+      }
+      int lostCount = timeline.finishRebuild(range, endedSiteRanges);
       require(!hadLog || lostCount == 0, "logged write lost", "%s lost %d", range, lostCount);
       environment.count(Coverage.LOST_WRITE, lostCount);
       environment.count(

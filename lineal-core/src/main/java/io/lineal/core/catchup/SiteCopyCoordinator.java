@@ -102,11 +102,7 @@ public final class SiteCopyCoordinator {
 
   /** B11: returns true if {@link #startSalvage} may copy from {@code base} to {@code target}. */
   public boolean isSalvageAllowed(SequenceVector base, SequenceVector target) {
-    return avoidsLostWrites(base, target, getRemovedSites());
-  }
-
-  private SiteSet getRemovedSites() {
-    return SiteSet.select(membership.getPending()::isRemovedSite);
+    return avoidsLostWrites(base, target, membership.getPending().getEndedSites());
   }
 
   private boolean avoidsLostWrites(

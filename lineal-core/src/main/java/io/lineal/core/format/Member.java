@@ -167,9 +167,9 @@ public record Member(
     return (long) incarnation << INCARNATION_SHIFT;
   }
 
-  /** B11: returns a sequence above all of this incarnation's. */
-  public long getNextBaseSequence() {
-    return getBaseSequence(incarnation + 1);
+  /** B11: returns a sequence above all that a removed or taken-over site has used. */
+  public long getSalvageSequence() {
+    return isDeclaredLost() ? getFinalSequence() + 1 : getBaseSequence(incarnation + 1);
   }
 
   /** K5: returns the cursor with which the stream of a site that is declared lost ends. */

@@ -104,6 +104,12 @@ public record Membership(
     return site >= 0 && getMember(site).phase() == Member.Phase.REMOVED;
   }
 
+  /** B11: returns the removed and the taken-over sites, whose streams have ended. */
+  public SiteSet getEndedSites() {
+    return SiteSet.select(
+        site -> isRemovedSite(site) || getMember(site).phase() == Member.Phase.TAKEN_OVER);
+  }
+
   /** Returns the former sites. They remain the origins of their mutations. */
   public SiteSet getInactiveSites() {
     return SiteSet.select(site -> !getMember(site).isActive());

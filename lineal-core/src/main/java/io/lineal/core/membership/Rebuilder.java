@@ -6,7 +6,6 @@ import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.PartitionWalk;
@@ -50,8 +49,8 @@ final class Rebuilder {
   /** B11: true if no site is a complete source, so that the copies have no sweeps. */
   private boolean salvaging;
 
-  /** B11: the mutations of removed sites that no site has any more. */
-  private List<LostRange> removedSiteRanges = List.of();
+  /** B11: the mutations of removed or taken-over sites that no site has any more. */
+  private List<LostRange> endedSiteRanges = List.of();
 
   /**
    * The sequences that this attempt's copies cover. The replica's cursor cannot serve for that,
@@ -178,7 +177,7 @@ final class Rebuilder {
       startCopy(source.get());
     } else if (phase == Phase.COPYING && salvagePolicy.isSalvageDue()) {
       LOGGER.warn(
-          "Partition {} is rebuilt from incomplete sites: each has lost imports by reference",
+          "Partition {} is rebuilt from incomplete sites: no replica has all imports",
           runtime.settings().partition());
       salvaging = true;
       phase = Phase.MERGING;
@@ -192,8 +191,7 @@ final class Rebuilder {
     SequenceVector cursor = site.getStatus().cursor();
     return salvaging
         ? copier.isSalvageAllowed(merged, cursor)
-        : (phase == Phase.MERGING || hasRemovedOrigins(site))
-            && copier.isCopyAllowed(merged, cursor);
+        : (phase == Phase.MERGING || hasEndedStreams(site)) && copier.isCopyAllowed(merged, cursor);
   }
 
   private void startCopy(RemoteSite source) {
@@ -212,13 +210,13 @@ final class Rebuilder {
   }
 
   /**
-   * Returns true if {@code source} has every mutation of the removed sites that any log refers to.
+   * Returns true if {@code source} has every mutation of the ended streams that any log refers to.
    * An incomplete source may lack a move to this site, and a removed origin cannot supply it in the
    * merge (A5).
    */
-  private boolean hasRemovedOrigins(RemoteSite source) {
+  private boolean hasEndedStreams(RemoteSite source) {
     SequenceVector required = salvagePolicy.computeRequired();
-    return SiteSet.select(membership.getPending()::isRemovedSite).stream()
+    return membership.getPending().getEndedSites().stream()
         .allMatch(origin -> source.hasApplied(origin, required.get(origin)));
   }
 
@@ -238,7 +236,10 @@ final class Rebuilder {
   }
 
   private void startReissue() {
-    removedSiteRanges = salvagePolicy.createLostRanges(merged);
+    endedSiteRanges =
+        salvagePolicy.createLostRanges(merged).stream()
+            .filter(range -> salvaging || salvagePolicy.hasReissuedRecord(range))
+            .toList();
     phase = Phase.REISSUING;
   }
 
@@ -264,7 +265,7 @@ final class Rebuilder {
       long sequence = RecordFormat.getSequence(record, 0);
       boolean isReissued = origin == ownRange.site() && sequence == ownRange.endSequence();
       boolean isMastered = isMastered(record);
-      LostRange range = isMastered ? ownRange : findRemovedSiteRange(origin).orElse(ownRange);
+      LostRange range = isMastered ? ownRange : findEndedSiteRange(origin).orElse(ownRange);
       boolean needsReissue =
           (isMastered || range.contains(origin, sequence))
               && !membership.getPending().purge().isReleased(record);
@@ -279,19 +280,22 @@ final class Rebuilder {
 
   /**
    * A record that names a removed site has lost its last move. That move was to this site, because
-   * any other one would have it in full in its log (B3).
+   * any other one would have it in full in its log (B3). One that names a taken-over site may have
+   * lost versions too, and its successor cannot write it before it has passed every lost range
+   * (K6).
    */
   private boolean isMastered(byte[] record) {
-    int master =
-        membership
-            .getPending()
-            .getSuccession()
-            .resolveMaster(RecordFormat.getMasterSite(record, 0));
-    return master == runtime.getSite() || findRemovedSiteRange(master).isPresent();
+    Membership pending = membership.getPending();
+    int namedSite = RecordFormat.getMasterSite(record, 0);
+    int master = pending.getSuccession().resolveMaster(namedSite);
+    return master == runtime.getSite()
+        || findEndedSiteRange(master).isPresent()
+        || (master != namedSite
+            && endedSiteRanges.stream().anyMatch(range -> !pending.isRemovedSite(range.site())));
   }
 
-  private Optional<LostRange> findRemovedSiteRange(int site) {
-    return removedSiteRanges.stream().filter(range -> range.site() == site).findFirst();
+  private Optional<LostRange> findEndedSiteRange(int site) {
+    return endedSiteRanges.stream().filter(range -> range.site() == site).findFirst();
   }
 
   private byte[] reissueRecord(byte[] record, LostRange range, boolean raisesVersion) {
@@ -331,8 +335,8 @@ final class Rebuilder {
             runtime.getSite(),
             merged.get(runtime.getSite()),
             member.getBaseSequence(),
-            // The operator sees only this range, so its time must hold for the removed sites too.
-            removedSiteRanges.isEmpty() ? lastCommitMillis : 0,
+            // The operator sees only this range, so its time must hold for the ended streams too.
+            endedSiteRanges.isEmpty() ? lastCommitMillis : 0,
             LostRange.Kind.REBUILD)
         .includeUnreached(membership.getPending().lostRanges());
   }
@@ -346,14 +350,11 @@ final class Rebuilder {
     SequenceVector base = new SequenceVector();
     SequenceVector target = salvaging ? merged.copy() : base.copy();
     target.set(runtime.getSite(), range.endSequence());
-    removedSiteRanges.forEach(removed -> target.set(removed.site(), removed.endSequence()));
+    endedSiteRanges.forEach(ended -> target.set(ended.site(), ended.endSequence()));
     commitLog.addCopyEnd(base, target, /* predecessors= */ base);
     membership.setOwnMember(member.withPhase(Member.Phase.SERVING));
-    removedSiteRanges.forEach(this::addRemovedSiteRange);
-    if (followsTakeover(range)
-        && !hasReissuedRecords
-        && !salvaging
-        && removedSiteRanges.isEmpty()) {
+    endedSiteRanges.forEach(this::addEndedSiteRange);
+    if (followsTakeover(range) && !hasReissuedRecords && !salvaging && endedSiteRanges.isEmpty()) {
       membership.update(
           pending -> pending.withLostRange(range.withKind(LostRange.Kind.EMPTY_REJOIN)));
     } else {
@@ -366,14 +367,12 @@ final class Rebuilder {
     }
   }
 
-  private void addRemovedSiteRange(LostRange range) {
+  private void addEndedSiteRange(LostRange range) {
     LOGGER.warn(
-        "Partition {} has lost the imports of the removed site {} after sequence {}",
+        "Partition {} has lost the writes of the former site {} after sequence {}",
         runtime.settings().partition(),
         range.site(),
         range.lastSequence());
-    if (!membership.getPending().lostRanges().contains(range)) {
-      membership.update(pending -> pending.withLostRange(range));
-    }
+    membership.update(pending -> pending.withLostRange(range));
   }
 }

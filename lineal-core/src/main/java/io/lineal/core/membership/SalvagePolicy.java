@@ -3,7 +3,6 @@ package io.lineal.core.membership;
 import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
-import io.lineal.core.format.SiteSet;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import java.time.Duration;
@@ -11,7 +10,7 @@ import java.util.List;
 
 /**
  * B11: decides when a rebuild stops waiting for a complete source, and which mutations of removed
- * sites it then gives up. Only imports by reference can leave every site incomplete.
+ * or taken-over sites it then gives up.
  */
 final class SalvagePolicy {
   /** Lets a standby that has the missing imports become its site's leader first (B7). */
@@ -63,38 +62,43 @@ final class SalvagePolicy {
     return required;
   }
 
-  /** Returns a range for each removed site of which {@code merged} lacks a logged mutation. */
+  /** Returns a range for each ended stream of which {@code merged} lacks a logged mutation. */
   List<LostRange> createLostRanges(SequenceVector merged) {
     Membership pending = membership.getPending();
     SequenceVector required = computeRequired();
     required.raiseTo(pending.purge().completed().end());
-    return SiteSet.select(
-            origin ->
-                pending.isRemovedSite(origin)
-                    && (!merged.covers(origin, required.get(origin))
-                        || isUnfinished(origin, merged)))
-        .stream()
+    return pending.getEndedSites().stream()
         .mapToObj(
             origin ->
                 new LostRange(
-                        origin,
-                        merged.get(origin),
-                        pending.getMember(origin).getNextBaseSequence(),
-                        /* lastCommitMillis= */ 0,
-                        LostRange.Kind.REBUILD)
-                    .includeUnreached(pending.lostRanges()))
+                    origin,
+                    merged.get(origin),
+                    Math.max(
+                        pending.getMember(origin).getSalvageSequence(), findLastEnd(origin) + 1),
+                    /* lastCommitMillis= */ 0,
+                    LostRange.Kind.REBUILD))
+        .filter(
+            range ->
+                range.lastSequence()
+                        < Math.max(required.get(range.site()), findLastEnd(range.site()))
+                    || hasReissuedRecord(range))
+        .map(range -> range.includeUnreached(pending.lostRanges()))
         .toList();
   }
 
+  /** A new range contains this sequence, so that a feed that has reached it is refused (W5). */
+  private long findLastEnd(int origin) {
+    return membership.getPending().lostRanges().stream()
+        .filter(range -> range.site() == origin)
+        .mapToLong(LostRange::endSequence)
+        .max()
+        .orElse(0);
+  }
+
   /**
-   * Returns true if an earlier attempt has reissued a record of {@code origin}, or logged its
-   * range, and no other site has passed that range.
+   * Returns true if an earlier attempt has used the end of {@code range}, which must be reached.
    */
-  private boolean isUnfinished(int origin, SequenceVector merged) {
-    Membership pending = membership.getPending();
-    long endSequence = pending.getMember(origin).getNextBaseSequence();
-    return !merged.covers(origin, endSequence)
-        && (replica.state().getProgress().copied().get(origin) == endSequence
-            || pending.findLostRange(origin, pending.getMember(origin).incarnation() + 1) != null);
+  boolean hasReissuedRecord(LostRange range) {
+    return replica.state().getProgress().copied().get(range.site()) == range.endSequence();
   }
 }
