@@ -44,14 +44,33 @@ omitted it. A standby that then copied from its leader kept an older version of 
 | --- | --- | --- | --- |
 | 2,000 forced, large retention, after that fix | 142 | 139 | 0 |
 | 4,000 forced | 355 | 202 | 2, below |
-| 200 forced, three sites, with takeovers enabled by hand | 11 | 9 | 2, below |
+| 200 forced, three sites with takeovers | 11 | 9 | 2, below |
 
 None of those failures was of a safety check. Three planted bugs each fail `SalvageScenarioTest`: tombstones by reference, no handover to an incomplete standby, and copies that omit released tombstones.
 
+## Sites that were taken over
+
+Both failures with takeovers were rebuilds whose sources had all lost the imports of a site that was taken over. I first thought that this needs a new fence, because a feed at that site's final sequence
+would not be refused. It is enough to end the new range above that sequence. The rebuilt site then takes every record that names a lost site. The checker no longer counts the queue of such a site in a salvage, as for a removed one.
+
+## An older defect: a version used twice
+
+Forced seed 7288 had no salvage, and a script reproduced it **with imports by value**. Site 1 moves a record to site 0, and site 2 does not get that move. Site 0 is taken over, and site 1 inherits the record at
+version 1,000,000,003. Site 1 is then destroyed. At site 2 the record still names site 1, so the rebuild raises it by one step, to 1,000,000,001, and its second write reuses a version.
+
+| Option | Result |
+| --- | --- |
+| A rebuild raises a successor's records further | A takeover after that rebuild would then raise too little. Not built |
+| The successor writes inherited records only once another site has its moves | After a failover that needs another site, or a new logged state. Not built |
+| The finalizer selects a successor whose moves another survivor has | **Chosen** (K5, `LostSuccessorScenarioTest`). Usually that is the finalizer, as before. If every other survivor is drained or new, it does not wait, and the defect remains |
+
+With the salvage of taken-over sites, and before that last change, 2,000 forced seeds with three sites and takeovers had no safety failure, and two failed for the second limit below.
+
 ## Limits
 
-- **A site that was taken over and has not rejoined.** If every site has lost its imports, another site's rebuild still waits: both failures with takeovers. Treating it like a removed site would leave
-  a feed beyond its final sequence unrefused. That needs a new fence, which a rebuilding site cannot propose.
+- **A version can still be reused by reference** (forced seed 7288 with takeovers, before the last change). The survivor that had the successor's move can lose it with an old disk. Logging every move in full would close that; I did not measure its cost.
+  The checker reports it as a shipped write lost.
+- **A takeover's merge does not salvage.** In three of 2,500 forced seeds with takeovers, no site recovered; in the two that I read, both survivors were below a purge's end after old disks, and neither became complete.
 - **No rebuild.** In one forced seed the last remaining site lost both disks after a removal. It serves its own records, but stays incomplete.
 - **An old disk that skipped its trimmed log** may have purged records, so it does not salvage. Emptying it helps. No test covers that.
 - The other forced failure has no salvage. Two sites were being added when the only older one was destroyed. One of them knew no other site, and the rebuild waited for it.

@@ -45,6 +45,9 @@ final class StreamFinalizer {
   /** For each origin, the highest sequence that any surviving replica can hold. */
   private final SequenceVector held = new SequenceVector();
 
+  /** For each survivor, a sequence of its own that covers all its moves to the fenced sites. */
+  private final SequenceVector sealedSequences = new SequenceVector();
+
   private final SequenceVector lastCommitMillis = new SequenceVector();
   private Phase phase = Phase.SEALING;
   private boolean awaitingCommit;
@@ -142,6 +145,9 @@ final class StreamFinalizer {
     }
     addStatus(replication.createRecoveryStatus());
     sites.forEach(site -> addStatus(site.getStatus().recovery()));
+    sealedSequences.set(runtime.getSite(), getCursor().get(runtime.getSite()));
+    sites.forEach(
+        site -> sealedSequences.set(site.getSite(), site.getStatus().cursor().get(site.getSite())));
     fencedSites.stream()
         .forEach(site -> membership.update(pending -> pending.releaseForLostSite(site)));
     unmergedSites.addAll(sites);
@@ -162,7 +168,13 @@ final class StreamFinalizer {
   private void mergeNextSite() {
     List<RemoteSite> sources = unmergedSites.stream().filter(this::needsMerge).toList();
     if (sources.isEmpty()) {
-      startFinishing();
+      List<RemoteSite> otherCandidates =
+          replication.getSites().stream().filter(site -> canSucceed(site.getSite())).toList();
+      if (otherCandidates.isEmpty() || streamCandidates().anyMatch(this::areMovesReplicated)) {
+        startFinishing();
+      } else if (haveRetriesExpired()) {
+        sources = otherCandidates; // The streams have not delivered those moves, so copy them.
+      }
     }
     sources.stream()
         .filter(site -> site.isReachable() && isSealed(site))
@@ -277,11 +289,33 @@ final class StreamFinalizer {
   }
 
   private OptionalInt selectSuccessor() {
+    return IntStream.concat(streamCandidates().filter(this::areMovesReplicated), streamCandidates())
+        .findFirst();
+  }
+
+  private IntStream streamCandidates() {
     return IntStream.concat(
             IntStream.of(runtime.getSite()),
             replication.getSites().stream().mapToInt(RemoteSite::getSite))
-        .filter(site -> replication.acceptsRecords(site) && !initial.getMember(site).isNew())
-        .findFirst();
+        .filter(this::canSucceed);
+  }
+
+  private boolean canSucceed(int site) {
+    return replication.acceptsRecords(site) && !initial.getMember(site).isNew();
+  }
+
+  /**
+   * K5: returns true if another survivor has the moves of {@code site} to the fenced sites. If a
+   * successor were lost with such a move, the record would still name it, and its rebuild would not
+   * exceed the version to which it had raised the inherited record (K7).
+   */
+  private boolean areMovesReplicated(int site) {
+    long sequence = sealedSequences.get(site);
+    return site == runtime.getSite()
+        ? replication.getSites().stream()
+            .filter(other -> !initial.getMember(other.getSite()).isNew())
+            .anyMatch(other -> other.hasApplied(site, sequence))
+        : getCursor().covers(site, sequence);
   }
 
   /** One entry has the sequences, the ranges and the successor, so no replica sees only a part. */
