@@ -235,6 +235,7 @@ public final class PartitionReplica implements Replica {
             : eligibility.getProblem();
     return Stream.of(
             health.getImpairment().getDescription(),
+            health.getColdStart().describeProblem(),
             roleProblem.isEmpty() ? incarnationGuard.describeProblem() : roleProblem,
             partition.repairer().describeProblem())
         .filter(problem -> !problem.isEmpty())
@@ -321,11 +322,13 @@ public final class PartitionReplica implements Replica {
   }
 
   /**
-   * Counts a leader that is only slow as healthy. It still leads because it has no better standby,
-   * so its node must stay ready and go on taking requests.
+   * Counts a leader whose disk is only slow as healthy. It still leads because it has no better
+   * standby, so its node must stay ready and go on taking requests.
    */
   private boolean isHealthy() {
-    return !health.isImpaired() || (role instanceof Leader && health.getImpairment().isSlowness());
+    return health.isImpaired()
+        ? role instanceof Leader && health.getImpairment().isSlowness()
+        : !health.getColdStart().isSlow();
   }
 
   private boolean leavesReadsToLeader() {

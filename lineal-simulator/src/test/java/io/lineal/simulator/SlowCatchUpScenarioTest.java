@@ -17,6 +17,21 @@ class SlowCatchUpScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void slowLeaderIsUnhealthyOnlyJustAfterItsStart() {
+    liveness.checkConvergence();
+    Node leader = cluster.selectLeader(0);
+    writeWithSlowApplier(leader, "early");
+    assertThat(leader.getStatus().healthy()).isFalse();
+    assertThat(leader.getStatus().problem()).contains("has just started");
+
+    waitUntil(() -> leader.getStatus().healthy());
+    environment.loop.runFor(60 * SECOND);
+    writeWithSlowApplier(leader, "late");
+    assertThat(leader.getStatus().healthy()).isTrue();
+    assertThat(leader.getStatus().leader()).isTrue();
+  }
+
+  @Test
   void localWritesDoNotWaitForTheBacklog() {
     liveness.checkConvergence();
     cluster.prefixOperator.setHomeSite("remote", 2);
@@ -41,5 +56,15 @@ class SlowCatchUpScenarioTest extends ScriptedScenario {
           .isLessThan(startNanos + SECOND / 2)
           .isLessThan(deadlineNanos);
     }
+  }
+
+  /** Makes {@code leader} wait 450 ms for the record of an import. */
+  private void writeWithSlowApplier(Node leader, String keySuffix) {
+    cluster.prefixOperator.setHomeSite("remote", 2);
+    liveness.checkPrefixesAtHome();
+    leader.getStore().setLoadLatency(450 * MILLISECOND);
+    awaitVersion(update(2, Key.of("remote" + keySuffix), "name"));
+    environment.loop.runFor(SECOND);
+    leader.getStore().setLoadLatency(0);
   }
 }

@@ -24,6 +24,7 @@ public final class ReplicaHealth {
   private final StoreMonitor storeMonitor;
   private final RecordStore monitoredStore;
   private final SiteContacts siteContacts;
+  private final ColdStartMonitor coldStart;
   private final SustainedCondition leaderIsolation;
   private final SustainedCondition standbyIsolation;
   private final SustainedCondition reconnection;
@@ -38,6 +39,7 @@ public final class ReplicaHealth {
     this.storeMonitor = new StoreMonitor(store, clock, runtime.getSlots());
     this.monitoredStore = new MonitoredStore(store, storeMonitor);
     this.siteContacts = new SiteContacts(runtime, clock);
+    this.coldStart = new ColdStartMonitor(runtime);
     this.leaderIsolation = new SustainedCondition(clock, LEADER_ISOLATION_NANOS);
     this.standbyIsolation = new SustainedCondition(clock, STANDBY_ISOLATION_NANOS);
     this.reconnection = new SustainedCondition(clock, RECONNECTION_NANOS);
@@ -54,6 +56,10 @@ public final class ReplicaHealth {
 
   public SiteContacts getSiteContacts() {
     return siteContacts;
+  }
+
+  public ColdStartMonitor getColdStart() {
+    return coldStart;
   }
 
   /** Returns the result of the last tick. */

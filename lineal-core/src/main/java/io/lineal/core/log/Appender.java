@@ -55,7 +55,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   public interface Listener {
     void onAppended();
 
-    void onApplied();
+    /** {@code waitNanos} is the time since the entry's commit. */
+    void onApplied(long waitNanos);
 
     void onFailed(Exception cause);
 
@@ -362,8 +363,9 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     Batch batch = unapplied.removeFirst();
 
     pendingImportBytes -= batch.importBytes;
-    catchUpLimit.recordEntry(batch.importBytes, runtime.getNanos() - batch.committedNanos);
+    long waitNanos = runtime.getNanos() - batch.committedNanos;
+    catchUpLimit.recordEntry(batch.importBytes, waitNanos);
     batch.callbacks.forEach(Runnable::run);
-    listener.onApplied();
+    listener.onApplied(waitNanos);
   }
 }

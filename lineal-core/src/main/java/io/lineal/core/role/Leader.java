@@ -194,7 +194,8 @@ public final class Leader implements Role, Appender.Listener {
   }
 
   @Override
-  public void onApplied() {
+  public void onApplied(long waitNanos) {
+    context.health().getColdStart().recordApplyWait(waitNanos);
     replication.handleEntryApplied();
     router.handleEntryApplied();
     if (!context.eligibility().isReadable() && partition.state().isServingAllKeys()) {
