@@ -28,7 +28,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private final Lease lease;
   private final Listener listener;
   private final BatchPolicy policy;
-  private final CatchUpLimit catchUpLimit = new CatchUpLimit(MAX_PENDING_CATCH_UP_BYTES);
+  private final ImportLimit liveLimit = ImportLimit.forLiveImports(MAX_PENDING_IMPORT_BYTES);
+  private final ImportLimit catchUpLimit = ImportLimit.forCatchUp(MAX_PENDING_CATCH_UP_BYTES);
   private final SequenceVector appended;
   private final ByteSink allChanges = new ByteSink(1024);
   private final ByteSink loggedChanges = new ByteSink(1024);
@@ -39,12 +40,14 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
   private Membership membership;
   private int itemCount;
   private int importBytes;
+  private int writeBytes;
   private long nextPosition;
   private long loggedBytes;
   private long addedBytes;
   private long writeAllowanceBytes = Long.MAX_VALUE;
   private long importAllowanceBytes = Long.MAX_VALUE;
   private long pendingImportBytes;
+  private long pendingWriteBytes;
   private long uncommittedBytes;
   private long timerNanos;
   private boolean timerSet;
@@ -69,6 +72,7 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     private final LogEntry entry;
     private final byte[] loggedEntry;
     private final int importBytes;
+    private final int writeBytes;
     private final List<Runnable> callbacks;
     private long sentNanos;
     private long committedNanos;
@@ -78,11 +82,13 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
         LogEntry entry,
         byte[] loggedEntry,
         int importBytes,
+        int writeBytes,
         List<Runnable> callbacks) {
       this.position = position;
       this.entry = entry;
       this.loggedEntry = loggedEntry;
       this.importBytes = importBytes;
+      this.writeBytes = writeBytes;
       this.callbacks = callbacks;
     }
   }
@@ -124,7 +130,9 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
 
   @Override
   public boolean hasImportCapacity() {
-    return pendingImportBytes < MAX_PENDING_IMPORT_BYTES && importAllowanceBytes > 0;
+    // Where this site's writes are what delays the applier, imports keep an equal share.
+    long limitBytes = Math.clamp(pendingWriteBytes, liveLimit.getBytes(), MAX_PENDING_IMPORT_BYTES);
+    return pendingImportBytes < limitBytes && importAllowanceBytes > 0;
   }
 
   @Override
@@ -195,6 +203,8 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     policy.recordRequest();
     appended.set(mutation.getOrigin(), mutation.getSequence());
     writeAllowanceBytes -= mutation.getLength();
+    writeBytes += mutation.getLength();
+    pendingWriteBytes += mutation.getLength();
     callbacks.add(onApplied);
   }
 
@@ -312,13 +322,15 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
             ? entry
             : LogEntry.create(
                 writer.getEpoch(), loggedBytes, nowMillis, required, membership, loggedChanges);
-    sealed.add(new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, callbacks));
+    sealed.add(
+        new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, writeBytes, callbacks));
     policy.recordSeal(itemCount);
     callbacks = new ArrayList<>();
     allChanges.clear();
     loggedChanges.clear();
     itemCount = 0;
     importBytes = 0;
+    writeBytes = 0;
   }
 
   private boolean hasAppendCapacity() {
@@ -363,7 +375,9 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     Batch batch = unapplied.removeFirst();
 
     pendingImportBytes -= batch.importBytes;
+    pendingWriteBytes -= batch.writeBytes;
     long waitNanos = runtime.getNanos() - batch.committedNanos;
+    liveLimit.recordEntry(batch.importBytes, waitNanos);
     catchUpLimit.recordEntry(batch.importBytes, waitNanos);
     batch.callbacks.forEach(Runnable::run);
     listener.onApplied(waitNanos);
