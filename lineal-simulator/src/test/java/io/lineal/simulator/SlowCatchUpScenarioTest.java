@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.protocol.Key;
 import org.junit.jupiter.api.Test;
 
-/** X7: a leader that misses its cache for every import catches up after a cut. */
+/** X6, X7: a leader applies imports slowly, because each one misses its cache. */
 class SlowCatchUpScenarioTest extends ScriptedScenario {
   private static final int BACKLOG_COUNT = 10_000;
   private static final int KEY_COUNT = 200;
@@ -56,6 +56,24 @@ class SlowCatchUpScenarioTest extends ScriptedScenario {
           .isLessThan(startNanos + SECOND / 2)
           .isLessThan(deadlineNanos);
     }
+  }
+
+  @Test
+  void localWritesDoNotWaitForLiveImportsThatExceedTheApplier() {
+    liveness.checkConvergence();
+    cluster.prefixOperator.setHomeSite("remote", 2);
+    liveness.checkPrefixesAtHome();
+    awaitVersion(update(0, KEY, "name"));
+    cluster.selectLeader(0).getStore().setCapacity(32);
+    cluster.selectLeader(0).getStore().setLoadLatency(20 * MILLISECOND);
+    for (int index = 0; index < BACKLOG_COUNT; index++) {
+      submitUpdate(2, Key.of("remote" + index % KEY_COUNT), encodeLargeField(1000), _ -> {});
+      environment.loop.runFor(MILLISECOND / 2);
+    }
+
+    long startNanos = environment.loop.getNanos();
+    awaitVersion(update(0, KEY, "name"));
+    assertThat(environment.loop.getNanos() - startNanos).isLessThan(SECOND / 2);
   }
 
   /** Makes {@code leader} wait 450 ms for the record of an import. */
