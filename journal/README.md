@@ -22,6 +22,7 @@ and class names are those of its time. [The manual](../README.md#documentation) 
 - [Back pressure](back-pressure.md)
 - [Overload, and data larger than memory](overload.md)
 - [Overload between sites](forwarded-overload.md)
+- [Bursts, and sites that have just started](bursts-and-cold-sites.md)
 
 ## Catch-up
 
