@@ -101,6 +101,32 @@ class SalvageScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void rebuildWaitsForAStandbyThatIsStillCatchingUp() {
+    writeAtSiteTwo();
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    environment.loop.runFor(SECOND);
+    Node standby = cluster.getNodes(1).getLast();
+    standby.crash();
+    for (int index = 0; index < 400; index++) {
+      awaitVersion(updateWithMaster(1, Key.of("key" + index), /* masterSite= */ 1));
+    }
+
+    destroySiteZero();
+    restartWithEmptyDisks(List.of(cluster.getNodes(1).getFirst()));
+    cluster.operator.rebuild(0);
+    environment.loop.runFor(5 * SECOND);
+    standby.start();
+    standby.setApplyTime(SECOND / 16);
+    environment.loop.runFor(STALL_NANOS / 3);
+    standby.setApplyTime(0);
+
+    liveness.checkSitesServing();
+    liveness.checkConvergence();
+    assertThat(cluster.timelines.isAbsent(LOST_KEY)).isFalse();
+  }
+
+  @Test
   void rebuildFromDisksOlderThanAPurgeRestoresNoPurgedRecord() {
     awaitVersion(updateWithMaster(1, OTHER_KEY, /* masterSite= */ 1));
     insertKeyThrough(1);

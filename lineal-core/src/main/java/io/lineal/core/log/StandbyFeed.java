@@ -41,6 +41,9 @@ public final class StandbyFeed {
   private boolean confirming;
   private boolean caughtUp;
 
+  /** True if the standby was current at some time since its last start, silence or copy. */
+  private boolean wasCurrent;
+
   StandbyFeed(ReplicaView replica, Appender appender, PartitionLog.Writer log, int node) {
     this.runtime = replica.runtime();
     this.state = replica.state();
@@ -97,9 +100,12 @@ public final class StandbyFeed {
     return !runtime.hasReached(statusNanos + LIVENESS_TIMEOUT_NANOS);
   }
 
-  /** Returns true if the standby has sent a status to this leader, and is still live. */
+  /**
+   * B11: returns true if the standby is live, and has finished its replay or copy unless that
+   * cannot start. Before that, this leader cannot hand over to it, whatever imports it has (B7).
+   */
   public boolean isFollowing() {
-    return status != null && isLive();
+    return status != null && isLive() && (wasCurrent || isCopyBlocked(status));
   }
 
   /** Returns true if the standby could take over, however long that would take. */
@@ -199,11 +205,13 @@ public final class StandbyFeed {
         || latest.appliedPosition() >= state.getPosition()) {
       progressNanos = runtime.getNanos();
     }
+    wasCurrent &= !restarted && isLive() && !latest.copying();
     status = latest;
     caughtUp =
         latest.warm()
             && state.getPosition() - latest.appliedPosition() <= MAX_CAUGHT_UP_LAG_ENTRIES;
     statusNanos = runtime.getNanos();
+    wasCurrent |= isCurrent();
     updateThrottle(latest, window.acknowledge(latest.appliedPosition()));
     pushEntries();
   }

@@ -175,7 +175,7 @@ public sealed interface Message {
    *
    * @param heardSites K1: the sites that the sender has heard from too recently to fence them
    * @param retriesExpired K3: true if no write from before the latest fence can still be repeated
-   * @param standbysLive B11: true if every other replica of the sender's site follows the sender
+   * @param standbysLive B11: true if every other replica of the sender's site has caught up with it
    * @param required see {@link Progress#required}
    * @param copied see {@link Progress#copied}
    * @param lastCommitMillis for each origin, when it committed a mutation that the sender's cursor
