@@ -125,3 +125,28 @@ A reader who had written neither read e473ffcc and 3607a24f.
 The gap: the checker records an entry's mutations before its release. A write that was ordered after the release, but in the same entry, therefore passed.
 With the guard in `Sequencer` removed, 17 of 1,000 seeds failed, and seed 2100042 had such a write and passed. `PurgeChecker` now compares sequences there too,
 and 18 fail. Without that planted bug, none of 6,000 new seeds with purges forced on failed.
+
+# Review of the salvage, the feed's skip and the limits on load
+
+A reader who had written none of them read the changes from 20e0a050 to bd7a0ca9 for lost data, wrong answers and hangs. No cluster was run.
+
+**One fault, which lost data with imports by reference.** The [salvage](salvage.md) counted a standby as soon as it sent a status, but a leader hands over only to one that has finished its replay or copy.
+If that took over 10 s, the rebuild gave up a removed site's writes that the standby had. The checker accepts any loss inside a reported range, so no seed could show it.
+The 10 s now start once every standby has been current, or cannot copy (G6). `rebuildWaitsForAStandbyThatIsStillCatchingUp` failed before. With the fix, 900 forced seeds pass, 83 of them with a salvage.
+
+| Change | Verdict, by reading unless it says otherwise |
+| --- | --- |
+| A salvage by value | No setting prevents it; it needs 10 s without a source. I guessed that a takeover or a second rebuild causes that, and in two scripts neither did. It remains possible if only sites that are being added survive |
+| Handover to an incomplete standby, paused streams, released tombstones in copies | No harm by value: no import is missing, a rebuild needs no stream, and only tombstones are added |
+| The checker's ranges of removed sites | As strict elsewhere. A write that another active site has logged still may not be lost, which by value is every import |
+| A first snapshot after a skip | No write or delete is missed: the old base applies, and is compared with the horizon, until the scan has passed the interrupted slot. The position keeps version 2 and uses a bit that no slot has, so those of 0.1.0 read as before |
+| The prefix scenario waits for the calls of a change | As strict: the same calls must succeed, and the wait is bounded. No check limits a call's duration, so the HTTP calls of 5 to 7 s no longer fail it. Their cause is unknown |
+| Other changed tests | `LoadLimiterTest` expects the minimum only after a burst, as designed. `MessageCodecTest` has a new checksum. `Coverage` exempts three new paths, which have scripts. The rest only add checks or parameters |
+| `ForwardLimiter`, the `CALL` lane, `LoadLimiter` | A full window always starts a probe, which is repeated. A refusal after an unresolved attempt becomes `UNKNOWN` (T3). A session's order rests on T4, not on a connection |
+| `CatchUpLimit`, `PageMover`, reused node IDs | Each admits work whenever none is pending. An old node's messages are not attributed to the new one |
+| `InsertMover` | A prefix waits for as long as its site is a second behind. So under constant writes it never moves over a round trip of about a second; its inserts continue at the old site |
+
+## Limits
+
+- A standby that has the imports but is impaired, or whose copy cannot start, gets no handover, and a salvage does not wait for it.
+- Not read: the congestion window and the restart of streams, the minimum record cache, the benchmark's faults, the admin commands, and the new tests other than `SalvageScenarioTest`.
