@@ -72,6 +72,19 @@ class OverloadScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void burstsAfterAnOverloadDoNotProlongTheLimit() {
+    readFor(3 * CAPACITY_PER_SECOND, 3 * SECOND);
+    cluster.network.limitForwardRate(100 * CAPACITY_PER_SECOND);
+
+    for (int burst = 0; burst < 10; burst++) {
+      readFor(100 * CAPACITY_PER_SECOND, 10 * MILLISECOND);
+      environment.loop.runFor(400 * MILLISECOND);
+    }
+
+    assertThat(countsByStatus).containsOnlyKeys(Status.OK);
+  }
+
+  @Test
   void shortBurstIsNotRefused() {
     readFor(10 * CAPACITY_PER_SECOND, 30 * MILLISECOND);
     readFor(CAPACITY_PER_SECOND / 2, 3 * SECOND);

@@ -65,13 +65,13 @@ final class ForwardLimiter {
     wasLate = false;
   }
 
-  /** Returns false if a new request must be refused. Each refusal prolongs the limit. */
-  boolean tryAdmitRequest(long nowNanos) {
-    if (nowNanos - limitEndNanos >= 0 || sentCount - drainedCount < windowCount) {
-      return true;
-    }
-    limitEndNanos = nowNanos + LIMIT_NANOS;
-    return false;
+  /** Returns false if a new request must be refused. */
+  boolean hasCapacity(long nowNanos) {
+    return !isLimited(nowNanos) || sentCount - drainedCount < windowCount;
+  }
+
+  private boolean isLimited(long nowNanos) {
+    return nowNanos - limitEndNanos < 0;
   }
 
   /** Counts an attempt that is sent, and returns its number for {@link #isQueued}. */
@@ -116,9 +116,11 @@ final class ForwardLimiter {
 
     long maxDelayNanos = statusRoundTripNanos + MAX_QUEUE_NANOS;
     windowCount = Math.max((long) (requestsPerNano * maxDelayNanos), MIN_WINDOW_COUNT);
+    // The window keeps the delay below MAX_QUEUE_NANOS, so half of it prolongs the limit. Refusals
+    // must not: a client that sends in bursts would be held at the rate that the window allows.
+    long lateNanos = maxDelayNanos - (isLimited(nowNanos) ? MAX_QUEUE_NANOS / 2 : 0);
     boolean isLate =
-        !pendingProbes.isEmpty()
-            && statusNanos - pendingProbes.getFirst().sentNanos() > maxDelayNanos;
+        !pendingProbes.isEmpty() && statusNanos - pendingProbes.getFirst().sentNanos() > lateNanos;
     // After a pause, a status can precede the reply to a probe, but not by a whole tick.
     if (isLate && wasLate) {
       limitEndNanos = nowNanos + LIMIT_NANOS;

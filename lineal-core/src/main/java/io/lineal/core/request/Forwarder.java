@@ -161,7 +161,7 @@ final class Forwarder {
       calls.awaitReply(call);
       return;
     }
-    if (attempt.site == Call.NO_SITE && !limiter.tryAdmitRequest(nowNanos)) {
+    if (attempt.site == Call.NO_SITE && !limiter.hasCapacity(nowNanos)) {
       calls.fail(call, Status.OVERLOADED);
       return;
     }
