@@ -62,6 +62,13 @@ The host stole at most 0.4%. No answer was wrong.
 - On cold JVMs, 40,000/s is near the capacity. One of the four runs of the new build failed 3,248 requests in the 5 s before its burst, and none of the old build did.
 - `cut-from-sites` at three sites passed once, with a write gap of 969 ms. It was [1,019 to 1,088 ms](fault-check.md) before. Seeds 41,000,000 to 41,019,999 passed.
 
+## A limit that never ended
+
+In the build of those runs, each refusal prolonged the limit by 1 s. An import of 400,000 rows of 2 KB then fell to 900 rows/s with idle servers. The importer retries its refused rows
+in bursts, the window follows the admitted rate, and so every burst was refused again. The open-loop generator and the simulator's steady load had both hidden it.
+
+Now only a measured queue of 100 ms prolongs the limit. The import took 56 s in one run, with no failover, against [50 to 61 s](import-speed.md#a-window-that-follows-the-latency) before this work.
+
 ## What remains
 
 Of the calls that expired at a leader in two runs, about a third were writes that had expired before it read them from a client's connection, the largest group.
