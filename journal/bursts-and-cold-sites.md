@@ -54,7 +54,7 @@ meanwhile. The scenario had slept for one timeout to prevent that overlap. It no
 
 ## Results
 
-The faster machine loaded the records in under a third of the time, so its passes say less about saturation. The first five rows predate the limit on live imports.
+The faster machine restarted a site in about half the time, so its passes say less about saturation. The first five rows predate the limit on live imports.
 
 | Scenario | Seed | Cache | Machine | Result |
 | --- | --- | --- | --- | --- |
@@ -66,13 +66,19 @@ The faster machine loaded the records in under a third of the time, so its passe
 | `site-replace` | 21008 | 4 MiB | Slower | **Failed**: 1 of 132,449 calls, a pipelined write at the new site, timed out |
 | `cut-off-takeover` | 24002 | 24 MiB | Faster | Passed |
 | `prefix-inserts` | 21009 | 4 MiB | Faster | Passed |
+| `prefix-inserts` | 24009 | 8 MiB | Faster | Passed |
+| `site-replace` | 21008 | 24 MiB | Slower | **Failed**: 15 of 112,455 calls; those printed timed out at the new site, 1 s after `site add` had returned |
 
 ## Open
 
-- A site that starts on saturated CPUs still times out requests until it is ready, including those that other sites forward to it. `site add` does not wait for readiness.
+- A site that starts on saturated CPUs still times out requests until it is ready, including those that other sites forward to it.
+- **`site-replace` has no passing run here.** `site add` returns once the site is within 2 s of the others, which is a whole timeout. It does not wait for readiness,
+  and a new site's nodes skip the [warm-up](warm-up.md) because they lead. Neither was changed or tested as the cause.
+- Its load and the start of the new site took 106 to 131 s, against 41 s in the seventh check on another machine. The limiter of forwards refused much of that load; I did not isolate the cause.
 - The slow HTTP calls are not explained. Their replies show that most of the time passed before a node began them. I suspect the TLS handshakes of the checker's new connections.
 - The speed of a warm catch-up, a drain and the main job was not measured again.
 
 ## Aborted faults
 
 A cut, a slow link or a stopped node ended only if its step returned. Now it ends in every case, and `bench --fault` interrupts its fault when the process exits.
+After a SIGTERM during `cut-site` and during `freeze-storage`, the cluster was ready and had no cut.
