@@ -66,6 +66,8 @@ version 1,000,000,003. Site 1 is then destroyed. At site 2 the record still name
 
 With the salvage of taken-over sites, and before that last change, 2,000 forced seeds with three sites and takeovers had no safety failure, and two failed for the second limit below.
 
+At `2dca01b9`, the 12,500 default seeds from 1,800,000 pass. So did 30,000 others on four earlier builds of these changes, 4,000 with takeovers forced on, and 2,000 with purges, losses and changes of sites forced on.
+
 ## Limits
 
 - **A version can still be reused by reference** (forced seed 7288 with takeovers, before the last change). The survivor that had the successor's move can lose it with an old disk. Logging every move in full would close that; I did not measure its cost.
