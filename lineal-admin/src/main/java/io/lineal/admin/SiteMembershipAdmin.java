@@ -8,12 +8,14 @@ import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
+import io.lineal.core.ReplicaStatus;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
 import io.lineal.protocol.admin.ReplicaCommand.RemoveSite;
 import io.lineal.security.Identity;
 import io.lineal.security.SecurityDirectory;
+import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -38,7 +40,10 @@ public record SiteMembershipAdmin(
   private static final List<State> LOST_STATES =
       List.of(State.LOST, State.EXHAUSTED, State.RETIRED);
 
-  /** Adds a site whose nodes run on empty disks, and returns once it serves. */
+  /**
+   * Adds a site whose nodes run on empty disks, and returns once it serves and its leaders are
+   * healthy.
+   */
   public SiteReport addSite(String name) throws IOException {
     SiteConfig site = config.getSite(name);
     try (SiteConnections connections = new SiteConnections(connector)) {
@@ -70,9 +75,17 @@ public record SiteMembershipAdmin(
             if (report.hasPartitionIn(State.JOINING)) {
               new SiteNodes(others.getFirst().getAdmin()).sendCommand(new AddSite(site.id()));
             }
-            return report.isServing();
+            return report.isServing() && areLeadersHealthy(client);
           });
     }
+  }
+
+  private static boolean areLeadersHealthy(LinealClient client) throws IOException {
+    return new SiteNodes(client.getAdmin())
+        .fetchStatuses().stream()
+            .flatMap(NodeStatus::streamReplicas)
+            .filter(ReplicaStatus::leader)
+            .allMatch(ReplicaStatus::healthy);
   }
 
   /** Drains a site, and returns once it has left and every other site has forgotten its nodes. */

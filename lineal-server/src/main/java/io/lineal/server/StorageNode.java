@@ -132,7 +132,7 @@ public final class StorageNode implements AutoCloseable {
         new NodeRouter(config, self, threads, directory, stores, queue, warmUp::isIdle, security);
     NodeServices services = new NodeServices(router, queue, queueMonitor, tls);
     resources.add(router.startListening(services));
-    warmUp.start(router.getEnvironment().monitor());
+    warmUp.start(router.getEnvironment().monitor(), router.getReplicas());
     startFrontend(services, new LocalRequests(self.id(), router), threads.shards(), security);
     resources.add(() -> router.getReplicas().stop(STOP_TIMEOUT));
     Thread starter =

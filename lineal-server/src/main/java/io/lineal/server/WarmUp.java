@@ -3,11 +3,14 @@ package io.lineal.server;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.StorageNodeConfig;
+import io.lineal.core.SiteCondition.State;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.QueueMismatchException;
 import io.lineal.security.NodeSecurity;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.placement.SiteView;
+import io.lineal.server.replica.ReplicaManager;
+import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -21,14 +24,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * N4: runs a leader's code on a {@link ScratchCluster}, once, if this node starts at a site that
- * already serves. A standby never runs that code, and a leader that has to load and interpret it
- * falls so far behind that clients refuse requests (journal/warm-up.md).
+ * already serves, or at one that is being added. A standby never runs that code, nor does a leader
+ * without clients. A leader that has to load and interpret it falls so far behind that clients
+ * refuse requests (journal/warm-up.md).
  */
 final class WarmUp implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LOAD_DURATION = Duration.ofSeconds(4);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration QUEUE_ROUND_INTERVAL = Duration.ofMillis(50);
+
+  /** The sites of a new cluster copy for less than this, and their clients are waiting. */
+  private static final Duration MIN_COPY_DURATION = Duration.ofSeconds(1);
 
   private final ClusterConfig config;
   private final StorageNodeConfig self;
@@ -49,8 +56,9 @@ final class WarmUp implements AutoCloseable {
     this.security = security;
   }
 
-  void start(SiteMonitor monitor) {
-    thread = Thread.ofPlatform().daemon().name("warm-up").start(() -> runIfNeeded(monitor));
+  void start(SiteMonitor monitor, ReplicaManager replicas) {
+    thread =
+        Thread.ofPlatform().daemon().name("warm-up").start(() -> runIfNeeded(monitor, replicas));
   }
 
   /** Returns true unless the warm-up is running. May be called on any thread. */
@@ -67,14 +75,23 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void runIfNeeded(SiteMonitor monitor) {
+  private void runIfNeeded(SiteMonitor monitor, ReplicaManager replicas) {
+    // Once a leader has clients, their requests need the CPU, and compile the same code.
+    BooleanSupplier isNeeded =
+        () -> !closed && (!isLeader(monitor) || hasLeaderInState(replicas, State.COPYING));
     try {
-      while (isNeeded(monitor) && monitor.getView().leaders().contains(SiteView.NO_LEADER)) {
+      while (!closed
+          && (isLeader(monitor)
+              ? hasLeaderInState(replicas, State.JOINING)
+              : monitor.getView().leaders().contains(SiteView.NO_LEADER))) {
         Thread.sleep(POLL_INTERVAL);
       }
-      if (isNeeded(monitor)) {
+      if (isNeeded.getAsBoolean() && isLeader(monitor)) {
+        Thread.sleep(MIN_COPY_DURATION);
+      }
+      if (isNeeded.getAsBoolean()) {
         running = true;
-        runLoad(monitor);
+        runLoad(isNeeded);
       }
     } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
       LOG.warn("The warm-up failed, so this node will be slow when it first leads", e);
@@ -83,15 +100,17 @@ final class WarmUp implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns false once the node leads a partition. Real requests then need the CPU, and compile the
-   * same code.
-   */
-  private boolean isNeeded(SiteMonitor monitor) {
-    return !closed && !monitor.getView().leaders().contains(self.id());
+  private boolean isLeader(SiteMonitor monitor) {
+    return monitor.getView().leaders().contains(self.id());
   }
 
-  private void runLoad(SiteMonitor monitor)
+  private static boolean hasLeaderInState(ReplicaManager replicas, State state) {
+    return replicas.collectReports().join().stream()
+        .map(ReplicaReport::status)
+        .anyMatch(status -> status.leader() && status.siteCondition().state() == state);
+  }
+
+  private void runLoad(BooleanSupplier isNeeded)
       throws IOException, ExecutionException, InterruptedException {
     LOG.info("Warming up. The threads named warm-up log the events of a scratch cluster");
     long requestCount = 0;
@@ -100,7 +119,7 @@ final class WarmUp implements AutoCloseable {
       ScratchLoad load = new ScratchLoad(cluster.getClients());
       load.insertRecords();
       long endNanos = System.nanoTime() + LOAD_DURATION.toNanos();
-      BooleanSupplier isActive = () -> isNeeded(monitor) && System.nanoTime() - endNanos < 0;
+      BooleanSupplier isActive = () -> isNeeded.getAsBoolean() && System.nanoTime() - endNanos < 0;
       Future<Integer> roundCount = executor.submit(() -> warmUpQueue(isActive));
       while (isActive.getAsBoolean()) {
         requestCount += load.runBatch();

@@ -14,13 +14,18 @@ public final class ColdStartMonitor {
   private static final long HOLD_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final ReplicaRuntime runtime;
-  private final long periodEndNanos;
+  private long periodEndNanos;
   private long slowUntilNanos;
 
   ColdStartMonitor(ReplicaRuntime runtime) {
     this.runtime = runtime;
     this.periodEndNanos = runtime.getNanos() + START_PERIOD_NANOS;
     this.slowUntilNanos = runtime.getNanos();
+  }
+
+  /** Starts the period again, because the first requests of an added site are still to come. */
+  public void restartPeriod() {
+    periodEndNanos = runtime.getNanos() + START_PERIOD_NANOS;
   }
 
   /** Takes the time from an entry's commit until this replica, as its leader, had applied it. */

@@ -1,6 +1,7 @@
 package io.lineal.core.role;
 
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.health.ColdStartMonitor;
 import io.lineal.core.log.Appender;
 import io.lineal.core.log.LeaderPhase;
 import io.lineal.core.log.Lease;
@@ -195,7 +196,11 @@ public final class Leader implements Role, Appender.Listener {
 
   @Override
   public void onApplied(long waitNanos) {
-    context.health().getColdStart().recordApplyWait(waitNanos);
+    ColdStartMonitor coldStart = context.health().getColdStart();
+    if (!partition.state().isServing()) {
+      coldStart.restartPeriod();
+    }
+    coldStart.recordApplyWait(waitNanos);
     replication.handleEntryApplied();
     router.handleEntryApplied();
     if (!context.eligibility().isReadable() && partition.state().isServingAllKeys()) {
