@@ -68,8 +68,6 @@ In the build of those runs, each refusal prolonged the limit by 1 s. An import o
 in bursts, the window follows the admitted rate, and so every burst was refused again. The open-loop generator and the simulator's steady load had both hidden it.
 
 Now only a measured queue of 100 ms prolongs the limit. The import took 56 s in one run, with no failover, against [50 to 61 s](import-speed.md#a-window-that-follows-the-latency) before this work.
-One more run of `viral-posts.toml` as above answered 132,000 a second, with no failover and 151,000 unknown outcomes. A run straight after the import, with 10 s of warm-up, answered 101,000, also with no failover.
-20,000 further seeds from 41,020,000 passed.
 
 ## What remains
 

@@ -62,16 +62,24 @@ version 1,000,000,003. Site 1 is then destroyed. At site 2 the record still name
 | --- | --- |
 | A rebuild raises a successor's records further | A takeover after that rebuild would then raise too little. Not built |
 | The successor writes inherited records only once another site has its moves | After a failover that needs another site, or a new logged state. Not built |
-| The finalizer selects a successor whose moves another survivor has | **Chosen** (K5, `LostSuccessorScenarioTest`). Usually that is the finalizer, as before. If every other survivor is drained or new, it does not wait, and the defect remains |
+| The finalizer selects a successor whose moves another survivor has | **Chosen** (K5, `LostSuccessorScenarioTest`). Usually that is the finalizer, as before. |
 
 With the salvage of taken-over sites, and before that last change, 2,000 forced seeds with three sites and takeovers had no safety failure, and two failed for the second limit below.
 
 At `2dca01b9`, the 12,500 default seeds from 1,800,000 pass. So did 30,000 others on four earlier builds of these changes, 4,000 with takeovers forced on, and 2,000 with purges, losses and changes of sites forced on.
 
+That choice left two gaps, each reproduced by a script that fails without its fix:
+
+| Gap | Fix |
+| --- | --- |
+| If every other survivor was drained, the finalizer did not wait | It waits for a drained site's stream too. It does not wait for a site that is still being added: if the successor is then destroyed, no complete copy of the data is left |
+| By reference, the survivor that had the move could lose it with an old disk (forced seed 7288) | Every site logs a move in full. An insert's move stays a reference, because it is four of five rows of a bulk import, and a rebuild starts a missing key above all earlier versions |
+
+Moves are under 0.1% of the main job's writes, but a drain or a takeover now costs as much queue space as by value. In exchange, a removed site's records have all moved in full, so a salvage can lose only inserts that it ordered.
+Five scripted tests had relied on a lost move. Three now lose an update instead. Two expect the record to keep all its versions, and lose an insert under a prefix.
+
 ## Limits
 
-- **A version can still be reused by reference** (forced seed 7288 with takeovers, before the last change). The survivor that had the successor's move can lose it with an old disk. Logging every move in full would close that; I did not measure its cost.
-  The checker reports it as a shipped write lost.
 - **A takeover's merge does not salvage.** In three of 2,500 forced seeds with takeovers, no site recovered; in the two that I read, both survivors were below a purge's end after old disks, and neither became complete.
 - **No rebuild.** In one forced seed the last remaining site lost both disks after a removal. It serves its own records, but stays incomplete.
 - **An old disk that skipped its trimmed log** may have purged records, so it does not salvage. Emptying it helps. No test covers that.

@@ -110,9 +110,8 @@ a read p99 of 31 ms before the cut, 40% of the links, and a lag p99 of 1,368 ms.
 | Before the fixes | 1,573 | 70% | 13.0 | 17 | 31 |
 | The restart at the heal, and slow start; the first run logged its passes | 401; 279; 533 | 77%; 73%; 75% | 11.7; 12.3; 12.0 | 20; 25; 21 | 36; 42; 43 |
 | Also the window from served pages | 360; 340; 631 | 79%; 79%; 72% | 11.3; 11.4; 12.5 | 18; 29; 40 | 35; 46; 66 |
-| `bd7a0ca9`, with later changes, and 21% stolen | 449 | 79.6% | 11.2 | 23 | 40 |
 
-The run with 72% had 26% stolen, and also missed the limit for an arriving user, with 275 ms against 220. Two runs of 0.1.0 missed it too, with 331 and 288 ms.
+The last run had 26% stolen, and also missed the limit for an arriving user, with 275 ms against 220. Two runs of 0.1.0 missed it too, with 331 and 288 ms.
 
 ## Earlier runs on 32 vCPUs
 

@@ -398,7 +398,7 @@ class TakeoverScenarioTest extends ScriptedScenario {
         cluster.network.cutLinks(
             (source, target) -> source.site < 2 && target.site >= 2, /* buffersMessages= */ false);
     awaitVersion(update(0, NEW_KEY, "lost"));
-    awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("lost"), /* masterSite= */ 2));
+    awaitVersion(update(0, KEY, "lost"));
     environment.loop.runFor(SECOND / 2);
     cluster.getNodes(1).getLast().getProcess().pause();
     cutOff(0);

@@ -218,10 +218,19 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
         critical
             || runtime.settings().importsByValue()
             || mutation.isTombstone()
+            || isMoveOfExistingRecord(mutation)
             || !membership.getMember(mutation.getOrigin()).isActive());
     countItem(
         critical || !BatchPolicy.mayPostponeImports(importBytes) || listener.isImportAwaited());
     appended.set(mutation.getOrigin(), mutation.getSequence());
+  }
+
+  /**
+   * K5: a takeover relies on another site's log to keep a successor's moves. The move of an insert
+   * need not be kept, because a rebuild starts a missing key above every earlier version.
+   */
+  private static boolean isMoveOfExistingRecord(Change mutation) {
+    return mutation.getNextMasterSite() != mutation.getOrigin() && mutation.getVersion() > 1;
   }
 
   @Override

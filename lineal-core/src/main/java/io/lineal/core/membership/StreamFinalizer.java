@@ -102,8 +102,14 @@ final class StreamFinalizer {
 
   /** Returns the survivors without which the attempt does not advance. */
   List<Integer> listAwaitedSites() {
+    boolean lacksSuccessor =
+        phase != Phase.SEALING && haveRetriesExpired() && selectSuccessor().isEmpty();
     return replication.getSites().stream()
-        .filter(site -> !isSealed(site) || (unmergedSites.contains(site) && needsMerge(site)))
+        .filter(
+            site ->
+                lacksSuccessor
+                    || !isSealed(site)
+                    || (unmergedSites.contains(site) && needsMerge(site)))
         .map(RemoteSite::getSite)
         .toList();
   }
@@ -168,12 +174,12 @@ final class StreamFinalizer {
   private void mergeNextSite() {
     List<RemoteSite> sources = unmergedSites.stream().filter(this::needsMerge).toList();
     if (sources.isEmpty()) {
-      List<RemoteSite> otherCandidates =
-          replication.getSites().stream().filter(site -> canSucceed(site.getSite())).toList();
-      if (otherCandidates.isEmpty() || streamCandidates().anyMatch(this::areMovesReplicated)) {
+      if (selectSuccessor().isPresent()) {
         startFinishing();
       } else if (haveRetriesExpired()) {
-        sources = otherCandidates; // The streams have not delivered those moves, so copy them.
+        // The streams have not delivered the moves of any possible successor, so copy them.
+        sources =
+            replication.getSites().stream().filter(site -> canSucceed(site.getSite())).toList();
       }
     }
     sources.stream()
@@ -289,15 +295,11 @@ final class StreamFinalizer {
   }
 
   private OptionalInt selectSuccessor() {
-    return IntStream.concat(streamCandidates().filter(this::areMovesReplicated), streamCandidates())
-        .findFirst();
-  }
-
-  private IntStream streamCandidates() {
     return IntStream.concat(
             IntStream.of(runtime.getSite()),
             replication.getSites().stream().mapToInt(RemoteSite::getSite))
-        .filter(this::canSucceed);
+        .filter(site -> canSucceed(site) && areMovesReplicated(site))
+        .findFirst();
   }
 
   private boolean canSucceed(int site) {
@@ -307,15 +309,19 @@ final class StreamFinalizer {
   /**
    * K5: returns true if another survivor has the moves of {@code site} to the fenced sites. If a
    * successor were lost with such a move, the record would still name it, and its rebuild would not
-   * exceed the version to which it had raised the inherited record (K7).
+   * exceed the version to which it had raised the inherited record (K7). A site that is still being
+   * added does not count, since no rebuild can rely on it.
    */
   private boolean areMovesReplicated(int site) {
     long sequence = sealedSequences.get(site);
-    return site == runtime.getSite()
-        ? replication.getSites().stream()
+    if (site != runtime.getSite()) {
+      return getCursor().covers(site, sequence);
+    }
+    List<RemoteSite> others =
+        replication.getSites().stream()
             .filter(other -> !initial.getMember(other.getSite()).isNew())
-            .anyMatch(other -> other.hasApplied(site, sequence))
-        : getCursor().covers(site, sequence);
+            .toList();
+    return others.isEmpty() || others.stream().anyMatch(other -> other.hasApplied(site, sequence));
   }
 
   /** One entry has the sequences, the ranges and the successor, so no replica sees only a part. */
