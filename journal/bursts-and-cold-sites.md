@@ -69,12 +69,17 @@ The faster machine restarted a site in about half the time, so its passes say le
 | `prefix-inserts` | 24009 | 8 MiB | Faster | Passed |
 | `site-replace` | 21008 | 24 MiB | Slower | **Failed**: 15 of 112,455 calls; those printed timed out at the new site, 1 s after `site add` had returned |
 
+## An added site's first requests
+
+The last failure came just after `site add`. Its leaders had skipped the [warm-up](warm-up.md), because a leader was assumed to have clients. Their first minute had also ended during the copy, and the command ignored their health.
+Now they warm up while the site copies, their minute starts when it serves, and `site add` waits until they are healthy.
+
+With those three changes, the same seed and cache passed on the slower machine: 105,161 calls after the addition, and none failed. That is one run, and its build also had
+[the fix of the forwarding limit](forwarded-overload.md), so it does not show which change mattered.
+
 ## Open
 
 - A site that starts on saturated CPUs still times out requests until it is ready, including those that other sites forward to it.
-- **`site-replace` has no passing run here.** `site add` returns once the site is within 2 s of the others, which is a whole timeout. It does not wait for readiness,
-  and a new site's nodes skip the [warm-up](warm-up.md) because they lead. Neither was changed or tested as the cause.
-- Its load and the start of the new site took 106 to 131 s, against 41 s in the seventh check on another machine. The limiter of forwards refused much of that load; I did not isolate the cause.
 - The slow HTTP calls are not explained. Their replies show that most of the time passed before a node began them. I suspect the TLS handshakes of the checker's new connections.
 - The speed of a warm catch-up, a drain and the main job was not measured again.
 
