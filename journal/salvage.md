@@ -75,6 +75,9 @@ That choice left two gaps, each reproduced by a script that fails without its fi
 | If every other survivor was drained, the finalizer did not wait | It waits for a drained site's stream too. It does not wait for a site that is still being added: if the successor is then destroyed, no complete copy of the data is left |
 | By reference, the survivor that had the move could lose it with an old disk (forced seed 7288) | Every site logs a move in full. An insert's move stays a reference, because it is four of five rows of a bulk import, and a rebuild starts a missing key above all earlier versions |
 
+The wait has a price. A drained site that is behind the retention can take no copy during a takeover, so 2 of 20,000 seeds (8007993, 8016875) then waited for ever. Undraining it makes it a possible successor.
+The manual now says so, and the simulated operator does it after 30 s. I preferred that wait to a timeout, which would have reopened the gap.
+
 Moves are under 0.1% of the main job's writes, but a drain or a takeover now costs as much queue space as by value. In exchange, a removed site's records have all moved in full, so a salvage can lose only inserts that it ordered.
 Five scripted tests had relied on a lost move. Three now lose an update instead. Two expect the record to keep all its versions, and lose an insert under a prefix.
 

@@ -107,7 +107,7 @@ final class StreamFinalizer {
     return replication.getSites().stream()
         .filter(
             site ->
-                lacksSuccessor
+                (lacksSuccessor && !initial.getMember(site.getSite()).isNew())
                     || !isSealed(site)
                     || (unmergedSites.contains(site) && needsMerge(site)))
         .map(RemoteSite::getSite)
