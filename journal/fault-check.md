@@ -623,3 +623,124 @@ These had default settings and no TLS, and ran two at a time on 32 cores. They a
 | The same, alone, with more time | 5 | 9002 | 1,300,946 | Passed |
 
 Of the simulator's seeds 1,100,000 to 1,199,999, one fails. In 1114282, with imports by reference, a rebuild waits for ever, which is [a known limit](../docs/sites.md).
+
+## Eighth check
+
+It follows the fixes for the seventh check's failures, the limit on forwarded requests, and the [salvage](salvage.md). Its author wrote none of Lineal and changed no check.
+**At `13524c26` the check is clean: all 49 scenario runs passed, and so did both checkers on separate machines.** No run was repeated, and every run is listed.
+
+### Scenarios at `13524c26`
+
+Each had an 8-core virtual machine, with up to 13% of its CPU time stolen, and `--sites 3 --secure --rate 300 --duration 20`. `random` ran for 90 s, and those with write probes (P22) had `--duration 1`.
+The `purge-*` scenarios send their own traffic, through the Java client only; the others use all three interfaces.
+
+Together they had 7,153,343 calls, 2,851,749 acknowledged writes (without the `purge-*` scenarios), 27,773 unknown outcomes, 217 faults and 115 failovers.
+A write gap includes the time for which a scenario keeps a site down or cut off.
+
+| Scenario | Seed | Cache, MiB | Calls | Worst write gap, ms |
+| --- | --- | --- | --- | --- |
+| `storage-node-death` | 24001 | 8 | 54,954 | 748 |
+| `crash-before-publication` | 24002 | 8 | 48,430 | 18,131 |
+| `site-cut-off` | 24003 | 8 | 95,746 | 161 |
+| `short-cut` | 24004 | 8 | 54,718 | 161 |
+| `frozen-leader` | 24005 | 8 | 38,024 | 1,886 |
+| `cluster-kill` | 24006 | 8 | 44,872 | 28,422 |
+| `empty-disk` | 24007 | 8 | 124,019 | 1,233 |
+| `old-disk` | 24008 | 8 | 197,321 | 1,242 |
+| `link-down` | 24009 | 8 | 35,839 | 682 |
+| `interrupted-copy` | 24010 | 8 | 311,188 | 806 |
+| `rolling-restart` | 24011 | 8 | 465,023 | 577 |
+| `altered-record` | 24012 | 64 | 658,367 | 97 |
+| `expiry` | 24013 | 8 | 161,513 | 37,081 |
+| `purge-recreate` | 24014 | 256 | 50,380 | Not measured |
+| `purge-cut-off` | 24015 | 256 | 68,774 | Not measured |
+| `purge-clock-steps` | 24016 | 256 | 68,147 | Not measured |
+| `resize` | 24017 | 8 | 120,217 | 1,804 |
+| `interrupted-resize` | 24018 | 8 | 141,129 | 443 |
+| `site-destroyed` | 24019 | 8 | 44,027 | 12,258 |
+| `site-drain` | 24020 | 8 | 84,864 | 34,118 |
+| `site-rebuild` | 24021 | 8 | 84,526 | 43,155 |
+| `storage-rebuild` | 24022 | 8 | 132,800 | 41,505 |
+| `site-takeover` | 24023 | 24 | 146,950 | 22,413 |
+| `cut-off-takeover` | 24024 | 24 | 185,968 | 35,585 |
+| `interrupted-takeover` | 24025 | 24 | 189,314 | 113,400 |
+| `draining-takeover` | 24026 | 24 | 131,291 | 20,371 |
+| `lagging-takeover` | 24027 | 24 | 132,283 | 20,354 |
+| `prefix-inserts` | 24028 | 8 | 148,799 | 23,712 |
+| `site-add-remove` | 24029 | 24 | 183,367 | 171 |
+| `site-replace` | 24030 | 24 | 171,219 | 344 |
+| `failover-scaling` | 24031 | 256 | 526,593 | 707 |
+| `feed-resume` | 24032 | 8 | 214,121 | 1,360 |
+| `feed-rebuild` | 24033 | 8 | 100,349 | 29,510 |
+| `feed-takeover` | 24034 | 8 | 101,126 | 26,523 |
+| `backup-restore` | 24035 | 8 | 151,413 | 1,049 |
+| `full-disk` | 24036 | 8 | 115,244 | 335 |
+| `slow-disk` | 24037 | 8 | 117,876 | 772 |
+| `hung-disk` | 24038 | 8 | 107,337 | 1,717 |
+| `cut-from-queue` | 24039 | 8 | 122,194 | 950 |
+| `cut-from-sites` | 24040 | 8 | 91,288 | 1,127 |
+| `cut-from-standby` | 24041 | 8 | 91,554 | 184 |
+| `slow-queue-node` | 24042 | 8 | 108,554 | 823 |
+| `reused-address` | 24043 | 8 | 51,748 | 19,201 |
+| `new-address` | 24044 | 8 | 328,703 | 1,084 |
+| `suspended-leader` | 24045 | 8 | 46,045 | 1,975 |
+| `suspended-client` | 24046 | 8 | 67,208 | 736 |
+| `random` | 24047 | 8 | 153,532 | 1,309 |
+| `random` | 24048 | 8 | 119,849 | 30,856 |
+| `random`, by reference | 24049 | 8 | 164,540 | 19,700 |
+
+The five scenarios that failed in the seventh check passed, but **not under the same conditions**: they had 24 MiB (`prefix-inserts` 8) instead of 4, and the machines' speeds differ by up to a factor of two.
+`site-replace` with seed 21008 and 24 MiB had still timed out on a slower machine before the last change to `site add`, so [that limit](bursts-and-cold-sites.md#open) stays open.
+`hung-disk` had the least margin: 1,717 ms of 2,000.
+
+### One machine per node at `13524c26`
+
+The 15 machines, round trips and two secured clusters were those of the seventh check, with 8 MiB caches. Both checkers ran for 480 s with seed 24401. From 238 s on, `O_DIRECT` was removed from the store and the queue.
+An unsynced control file was empty after each of the 46 restarts, and no server exited by itself.
+
+| Fault | Times |
+| --- | --- |
+| Power loss of a storage node; of a queue node | 3; 3. One of each returned with an empty disk, and one queue node had a full disk |
+| Power loss of a site; of all machines | 2, one during a cut of the site and one at 20 IOPS; 2 |
+| A full disk; 20 IOPS | 2; 2 |
+| A cut inside a site; of a site; of a storage node from the other sites | 3, one of them in one direction; 1; 1 |
+
+| Checker | Calls | Acknowledged writes | Unknown outcomes | Result |
+| --- | --- | --- | --- | --- |
+| `lineal check --config --rate 1000` | 1,036,669 | 587,518 | 4,740 | Passed; 46 failovers, worst write gap 36 s (the site's cut lasted 33 s) |
+| Second checker | 641,682 | 177,757 | 2,061 | Passed; 26,375 deletes, 32,800 writes with an expiry time, 2,334 inserts after an observed purge |
+
+### Earlier runs
+
+These twelve ran while the code still changed, on one 8-core machine with `--sites 3 --secure`. All passed, and none was repeated. The ten that are not `purge-*` had `--rate 300`,
+2,753,002 calls, 1,155,848 acknowledged writes, 59 faults and 18 failovers.
+
+| Commit | Scenarios and seeds |
+| --- | --- |
+| `20e0a050` | `rolling-restart` (23001), `backup-restore` (23002), `resize` (23003), `interrupted-copy` (23004), `altered-record` (23009), `failover-scaling` (23010) |
+| `3cbf5026` | `short-cut` (23104), `link-down` (23109), `purge-recreate` (23114), `purge-clock-steps` (23116), `site-destroyed` (23119), `new-address` (23144) |
+
+### What it does not show
+
+- No run had five sites, or purges during changes of sites. The data files were not searched for erased records.
+- Only one `random` run had imports by reference. The salvage, and a takeover that waits for a drained site, are tested only in the simulator.
+- The caches were chosen from [the documented sizes](../docs/storage.md#memory) to hold the index but not the records, except in the `purge-*` scenarios. Cache misses were not measured.
+
+### Second reading of `bbc29980` to `13524c26`
+
+I found no change that can give a wrong answer or lose data. These findings are from reading:
+
+| Change | Finding |
+| --- | --- |
+| `StreamFinalizer` | Right: it no longer falls back to a successor whose moves only it has. A takeover can now wait until an operator undrains a site. Its comment says that no rebuild relies on a new site, but A3 merges from one. That exemption needs a single older survivor, which K1 allows only for a repeated fence; no script has that case |
+| `Appender.isMoveOfExistingRecord` | Safe. It recognizes an insert by version 1, but new keys start higher after a purge, a takeover or a rebuild. From then on a bulk import by reference logs its moves in full. The comment of `CommitLog.addImport` omits moves and tombstones |
+| `WarmUp` | It changes no answer. A leader skips it if the site's view names that leader before its own status does |
+| `site add` | A leader without clients can be healthy while its code is cold, and the command does not wait for the warm-up. If a leader stays impaired, the progress does not name that as the cause of the wait |
+
+No checker's rule changed, but **three tests cover less**:
+
+| Test | What became weaker |
+| --- | --- |
+| `SalvageScenarioTest` | No script reaches a record that names a removed site any more. Deleting that condition from `Rebuilder.isMastered` failed the old test with the old `Appender`, and passes all seven now. The condition for taken-over sites was not covered before either. The two changed versions are exact, and the new `Appender` is needed for them and for the new test |
+| `TakeoverScenarioTest` | Three tests lose an update instead of a move, with the same assertions. None now has a lost site's move that only one survivor logged. With the old input all three fail, on an expected path or a call and not in a safety check; the first converges before that |
+| The simulated `Operator` | It undrains a site after any wait of 30 s by a takeover, also for a seal or a merge, and counts nothing. A takeover that wrongly waits for a drained site would therefore pass the random seeds. No script tests the undrain |
