@@ -76,10 +76,13 @@ That choice left two gaps, each reproduced by a script that fails without its fi
 | By reference, the survivor that had the move could lose it with an old disk (forced seed 7288) | Every site logs a move in full. An insert's move stays a reference, because it is four of five rows of a bulk import, and a rebuild starts a missing key above all earlier versions |
 
 The wait has a price. A drained site that is behind the retention can take no copy during a takeover, so 2 of 20,000 seeds (8007993, 8016875) then waited for ever. Undraining it makes it a possible successor.
-The manual now says so, and the simulated operator does it after 30 s. I preferred that wait to a timeout, which would have reopened the gap.
+The manual now says so, and the simulated operator does it after 30 s, but only for a site that lacks writes of the one undrained survivor. I preferred that wait to a timeout, which would have reopened the gap.
 
 Moves are under 0.1% of the main job's writes, but a drain or a takeover now costs as much queue space as by value. In exchange, a removed site's records have all moved in full, so a salvage can lose only inserts that it ordered.
-Five scripted tests had relied on a lost move. Three now lose an update instead. Two expect the record to keep all its versions, and lose an insert under a prefix.
+After a purge, a takeover or a rebuild, new keys start above version 1, so their moves are logged in full too.
+
+Seven scripted tests relied on a lost move. I first gave five of them other set-ups, missed two, and a second reader showed that a deleted line of `Rebuilder` then went unnoticed.
+Logs of 0.1.0 still have such moves, so all seven now keep their set-up and assertions, on a simulated log that omits those payloads.
 
 ## Limits
 
@@ -87,4 +90,6 @@ Five scripted tests had relied on a lost move. Three now lose an update instead.
 - **No rebuild.** In one forced seed the last remaining site lost both disks after a removal. It serves its own records, but stays incomplete.
 - **An old disk that skipped its trimmed log** may have purged records, so it does not salvage. Emptying it helps. No test covers that.
 - The other forced failure has no salvage. Two sites were being added when the only older one was destroyed. One of them knew no other site, and the rebuild waited for it.
+- Logs of 0.1.0 have moves by reference, so the gap above stays open until they are trimmed.
+- Forced seed 8201985, with seven sites, exceeds the simulator's 5 million events. The end of its trace has only periodic messages; I did not look further.
 - Logs of 0.1.0 have tombstones by reference. A salvage from a disk older than the upgrade could bring such a record back, if the log were still untrimmed a tombstone retention later.

@@ -20,7 +20,7 @@ class LostSuccessorScenarioTest extends ScriptedScenario {
   @Test
   void successorIsNotTheOnlySiteWithItsMoves() {
     insertKey();
-    Runnable withdraw = takeOverAfterStalledMove();
+    Runnable withdraw = takeOverAfterStalledMove(STALL_NANOS);
     withdraw.run();
 
     assertThat(resolveSuccessor()).isEqualTo(2);
@@ -33,7 +33,7 @@ class LostSuccessorScenarioTest extends ScriptedScenario {
     insertKey();
     Runnable undrain = cluster.operator.drain(2);
     waitUntil(() -> cluster.operator.isDrained(2));
-    Runnable withdraw = takeOverAfterStalledMove();
+    Runnable withdraw = takeOverAfterStalledMove(STALL_NANOS);
 
     assertThat(cluster.timelines.takeoverChecker.isTakenOver(0)).isFalse();
     environment.loop.runFor(STALL_NANOS);
@@ -45,6 +45,25 @@ class LostSuccessorScenarioTest extends ScriptedScenario {
     liveness.checkKeysWritable();
   }
 
+  @Test
+  void undrainEndsTheWaitForADrainedSite() {
+    insertKey();
+    Runnable undrain = cluster.operator.drain(2);
+    waitUntil(() -> cluster.operator.isDrained(2));
+    Runnable withdraw = takeOverAfterStalledMove(2 * STALL_NANOS);
+
+    assertThat(cluster.selectLeader(1).getStatus().siteCondition().awaitedSites())
+        .containsExactly(2);
+    undrain.run();
+    waitUntil(() -> cluster.timelines.takeoverChecker.isTakenOver(0));
+    withdraw.run();
+
+    assertThat(resolveSuccessor()).isEqualTo(2);
+    environment.loop.runFor(2 * STALL_NANOS);
+    liveness.checkConvergence();
+    liveness.checkKeysWritable();
+  }
+
   private void insertKey() {
     liveness.checkSitesServing();
     awaitVersion(write(1, KEY, Operation.UPDATE, encodeField("name"), /* masterSite= */ 1));
@@ -52,10 +71,10 @@ class LostSuccessorScenarioTest extends ScriptedScenario {
   }
 
   /** Returns while the move is still stalled. The returned action withdraws the order. */
-  private Runnable takeOverAfterStalledMove() {
+  private Runnable takeOverAfterStalledMove(long stallNanos) {
     for (Node source : cluster.getNodes(1)) {
       for (Node target : cluster.getNodes(2)) {
-        cluster.network.stallLane(source, target, Lane.STREAM, STALL_NANOS);
+        cluster.network.stallLane(source, target, Lane.STREAM, stallNanos);
       }
     }
     awaitVersion(write(1, KEY, Operation.MOVE, Bytes.EMPTY, /* masterSite= */ 0));

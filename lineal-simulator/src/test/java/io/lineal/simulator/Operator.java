@@ -5,7 +5,6 @@ import static io.lineal.simulator.Violation.require;
 
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
-import io.lineal.core.SiteCondition;
 import io.lineal.core.SiteCondition.State;
 import io.lineal.core.TakeoverCondition;
 import io.lineal.core.format.Member;
@@ -97,25 +96,41 @@ final class Operator {
     }
   }
 
-  /** K5: docs/sites.md says to undrain a site for which a takeover keeps waiting. */
+  /**
+   * K5: docs/sites.md says to undrain a site for which a takeover keeps waiting. Only a site that
+   * lacks writes of the one undrained survivor counts, so that any other wait fails the seed.
+   */
   private void measureTakeoverWaits() {
-    List<SiteCondition> conditions =
+    List<Node> leaders =
         cluster.nodes.stream()
             .filter(node -> cluster.getActiveSites().contains(node.site) && isCurrentLeader(node))
-            .map(node -> node.getStatus().siteCondition())
-            .filter(
-                condition ->
-                    condition.takeover().lostSites().stream()
-                        .anyMatch(lost -> lost.step() == TakeoverCondition.Step.FENCED))
             .toList();
-    if (conditions.isEmpty()) {
+    if (leaders.stream().noneMatch(Operator::hasFencedSite)) {
       Arrays.fill(takeoverWaitNanos, 0);
+      return;
     }
-    conditions.stream()
-        .filter(condition -> condition.state() == State.SERVING)
-        .flatMap(condition -> condition.awaitedSites().stream())
-        .distinct()
-        .forEach(site -> takeoverWaitNanos[site] += INTERVAL);
+    List<Node> undrained =
+        leaders.stream()
+            .filter(node -> getState(node) == State.SERVING && hasFencedSite(node))
+            .toList();
+    if (undrained.size() == 1) {
+      Node successor = undrained.getFirst();
+      leaders.stream()
+          .filter(node -> successor.getStatus().siteCondition().awaitedSites().contains(node.site))
+          .filter(
+              node -> getSequence(node, successor.site) < getSequence(successor, successor.site))
+          .forEach(node -> takeoverWaitNanos[node.site] += INTERVAL);
+    }
+  }
+
+  private static boolean hasFencedSite(Node node) {
+    return node.getStatus().siteCondition().takeover().lostSites().stream()
+        .anyMatch(lost -> lost.step() == TakeoverCondition.Step.FENCED);
+  }
+
+  private static long getSequence(Node node, int origin) {
+    List<Long> cursor = node.getStatus().cursor();
+    return origin < cursor.size() ? cursor.get(origin) : 0;
   }
 
   private boolean hasRecovered(int site) {

@@ -63,6 +63,7 @@ class RebuildScenarioTest extends ScriptedScenario {
 
   @Test
   void writesThatOnlyStandbyHasStayLost() {
+    logMovesByReference();
     Runnable heal = cluster.network.isolateSite(2);
     awaitVersion(update(0, NEW_KEY, "lost"));
     awaitVersion(moveKey(KEY, 2));
@@ -73,6 +74,16 @@ class RebuildScenarioTest extends ScriptedScenario {
     assertThat(environment.getCoverage()).containsKey(Coverage.HIDDEN_INSERT);
     assertThat(awaitVersion(update(1, NEW_KEY, "name"))).isEqualTo(VERSION_STEP + 1);
     liveness.checkConvergence();
+  }
+
+  @Test
+  void moveThatAThirdSiteHasLoggedSurvivesItsEmptyDisk() {
+    Runnable heal = cluster.network.isolateSite(2);
+    long movedVersion = awaitVersion(moveKey(KEY, 2));
+
+    rebuildWithoutStandbyOfSiteOne(heal);
+
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(movedVersion);
   }
 
   /** The standby keeps the last imports, leads once the merge has missed them, and is asked. */
@@ -103,6 +114,7 @@ class RebuildScenarioTest extends ScriptedScenario {
   /** S6: site 2 still forwards to site 1, whose redirect has a copy of a lost move to site 2. */
   @Test
   void recordCopyOfLostMoveIsIgnored() {
+    logMovesByReference();
     awaitVersion(moveKey(KEY, 1));
     liveness.checkConvergence();
     Runnable healLink =

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** B10, B11: site 0 is destroyed while the other sites have lost their imports by reference. */
 class SalvageScenarioTest extends ScriptedScenario {
-  private static final Key LOST_KEY = Key.of("a-lost");
+  private static final Key LOST_KEY = Key.of("lost");
   private static final long STALL_NANOS = 60 * SECOND;
 
   SalvageScenarioTest() {
@@ -48,7 +48,7 @@ class SalvageScenarioTest extends ScriptedScenario {
     rebuildSiteZero();
 
     liveness.checkConvergence();
-    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 5);
+    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 3);
     assertThat(cluster.timelines.getMasterSite(KEY)).isZero();
     assertThat(cluster.timelines.getMasterSite(OTHER_KEY)).isEqualTo(1);
     assertThat(awaitVersion(readAny(1, LOST_KEY))).isZero();
@@ -71,7 +71,7 @@ class SalvageScenarioTest extends ScriptedScenario {
     rebuildSiteZero();
 
     liveness.checkConvergence();
-    assertThat(cluster.timelines.getLatest(KEY).number()).isEqualTo(VERSION_STEP + 5);
+    assertThat(cluster.timelines.getLatest(KEY).number()).isGreaterThan(2 * VERSION_STEP);
     assertThat(cluster.timelines.getMasterSite(OTHER_KEY)).isEqualTo(1);
     assertThat(awaitVersion(readAny(1, LOST_KEY))).isZero();
     liveness.checkKeysWritable();
@@ -210,18 +210,18 @@ class SalvageScenarioTest extends ScriptedScenario {
   }
 
   /**
-   * Site 1 has the moves of {@link #KEY} in its log. Site 2 orders the insert of {@link #LOST_KEY},
-   * of which site 1 has only a reference.
+   * Site 1 has version 3 of {@link #KEY} in its log, which names site 2. Of version 4, the move to
+   * site 0 and {@link #LOST_KEY}, it has only references.
    */
   private void writeAtSiteTwo() {
+    logMovesByReference();
     awaitVersion(updateWithMaster(0, KEY, /* masterSite= */ 0));
     awaitVersion(moveKey(KEY, 1));
     awaitVersion(moveKey(KEY, 2));
     awaitVersion(updateWithMaster(2, KEY, /* masterSite= */ 2));
     awaitVersion(moveKey(KEY, 0));
-    cluster.prefixOperator.setHomeSite("a", 2);
-    liveness.checkPrefixesAtHome();
-    awaitVersion(updateWithMaster(2, LOST_KEY, /* masterSite= */ 0));
+    awaitVersion(updateWithMaster(2, LOST_KEY, /* masterSite= */ 2));
+    awaitVersion(moveKey(LOST_KEY, 0));
     awaitVersion(updateWithMaster(2, OTHER_KEY, /* masterSite= */ 2));
     awaitVersion(moveKey(OTHER_KEY, 1));
   }

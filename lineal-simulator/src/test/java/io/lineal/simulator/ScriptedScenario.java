@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.Change;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
@@ -119,6 +120,24 @@ abstract class ScriptedScenario {
 
   Client.Call moveKey(Key key, int site) {
     return write(0, key, Operation.MOVE, Bytes.EMPTY, site);
+  }
+
+  /** From now on, logs have moves between two other sites only by reference, as in 0.1.0. */
+  void logMovesByReference() {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      int ownSite = site;
+      cluster.getLog(site).omitChanges(change -> isMoveBetweenOtherSites(change, ownSite));
+    }
+  }
+
+  private boolean isMoveBetweenOtherSites(Change change, int site) {
+    return change.isMutation()
+        && change.getOrigin() != site
+        && change.getNextMasterSite() != site
+        && change.getNextMasterSite() != change.getOrigin()
+        && !change.isMultiSite()
+        && !change.isTombstone()
+        && cluster.timelines.getMembership(site).getMember(change.getOrigin()).isActive();
   }
 
   void destroySiteZero() {

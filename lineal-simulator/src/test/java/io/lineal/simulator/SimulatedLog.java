@@ -4,6 +4,10 @@ import static io.lineal.simulator.EventLoop.MICROSECOND;
 import static io.lineal.simulator.EventLoop.MILLISECOND;
 import static io.lineal.simulator.EventLoop.SECOND;
 
+import io.lineal.core.format.ByteSink;
+import io.lineal.core.format.Change;
+import io.lineal.core.format.ChangeReader;
+import io.lineal.core.format.LogEntry;
 import io.lineal.core.spi.LogTrimmedException;
 import io.lineal.core.spi.PartitionLog;
 import java.io.IOException;
@@ -32,6 +36,7 @@ final class SimulatedLog {
   private final List<Predicate<SimulatedProcess>> outages = new ArrayList<>();
   private final List<Silence> silences = new ArrayList<>();
   private @Nullable SimulatedWriter currentWriter;
+  private @Nullable Predicate<Change> omittedChanges;
   private long epoch;
   private long firstPosition = 1;
   private long trimPosition = 1;
@@ -52,6 +57,23 @@ final class SimulatedLog {
     this.environment = environment;
     this.rates = rates;
     this.onCommit = onCommit;
+  }
+
+  /** Stores later entries without the changes that {@code isOmitted} accepts. */
+  void omitChanges(Predicate<Change> isOmitted) {
+    omittedChanges = isOmitted;
+  }
+
+  private static byte[] removeChanges(byte[] bytes, Predicate<Change> isOmitted) {
+    LogEntry entry = LogEntry.parse(bytes);
+    ByteSink output = new ByteSink(bytes.length).put(bytes, 0, entry.changesOffset());
+    for (ChangeReader changes = entry.readChanges(); changes.hasNext(); ) {
+      Change change = changes.next();
+      if (!isOmitted.test(change)) {
+        change.write(output);
+      }
+    }
+    return output.finish();
   }
 
   PartitionLog connect(SimulatedProcess process) {
@@ -252,7 +274,7 @@ final class SimulatedLog {
               && entry.length <= PartitionLog.MAX_ENTRY_BYTES,
           CONTRACT,
           "append exceeds the limit on uncommitted entries or on entry bytes");
-      uncommitted.add(entry);
+      uncommitted.add(omittedChanges == null ? entry : removeChanges(entry, omittedChanges));
       long nanos = environment.loop.getNanos();
       lastCommitNanos = Math.max(lastCommitNanos, nanos + drawLatency());
       environment.loop.schedule(lastCommitNanos - nanos, this::completeAppend);

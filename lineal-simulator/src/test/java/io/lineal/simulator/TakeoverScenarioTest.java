@@ -394,11 +394,12 @@ class TakeoverScenarioTest extends ScriptedScenario {
 
   /** Leaves that standby paused, and its leader without the imports that the log refers to. */
   private void loseWritesExceptAtStandbyOfSiteOne() {
+    logMovesByReference();
     Runnable heal =
         cluster.network.cutLinks(
             (source, target) -> source.site < 2 && target.site >= 2, /* buffersMessages= */ false);
     awaitVersion(update(0, NEW_KEY, "lost"));
-    awaitVersion(update(0, KEY, "lost"));
+    awaitVersion(write(0, KEY, Operation.UPDATE, encodeField("lost"), /* masterSite= */ 2));
     environment.loop.runFor(SECOND / 2);
     cluster.getNodes(1).getLast().getProcess().pause();
     cutOff(0);

@@ -29,8 +29,8 @@ public interface CommitLog {
 
   /**
    * Adds another origin's mutation. With imports by reference (B1), its payload is logged only if
-   * this site may have to recover it alone: for a move here (B3), a multi-site write (T5), or a
-   * former origin (A5).
+   * this site may have to recover it alone: for a move (B3), a delete (B10), a multi-site write
+   * (T5), or a former origin (A5).
    */
   void addImport(Change mutation);
 

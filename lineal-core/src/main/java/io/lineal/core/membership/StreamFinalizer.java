@@ -310,7 +310,7 @@ final class StreamFinalizer {
    * K5: returns true if another survivor has the moves of {@code site} to the fenced sites. If a
    * successor were lost with such a move, the record would still name it, and its rebuild would not
    * exceed the version to which it had raised the inherited record (K7). A site that is still being
-   * added does not count, since no rebuild can rely on it.
+   * added does not count, since it can leave at once (A3).
    */
   private boolean areMovesReplicated(int site) {
     long sequence = sealedSequences.get(site);
