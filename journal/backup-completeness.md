@@ -53,3 +53,9 @@ the increment that it needs, and ignores damage before a full one.
 A marker record would have reached `verify`, but clients would still have read absent keys, and an update of one would have made the
 restore skip it. The phase is in the membership instead, so it is logged, replicated and checked with one flag per request.
 Readiness was left alone: `cluster start` waits for it, and could then not start a cluster whose restore is to be resumed.
+
+## A drained site during a takeover
+
+Seed 9042839, one of 100,000, found an end that was too early. Site 2 had fenced site 1 and was then cut off. The drained site 0 was undrained, got a record from site 1, which did not know of its fence, and wrote it.
+Site 2 left site 0 out, because "every other site has answered" did not include the fenced one. A backup could thus have missed an acknowledged write.
+Now no site is left out while one is fenced. After the takeover the rule holds again, because the finalizer has heard from every survivor since its seal.

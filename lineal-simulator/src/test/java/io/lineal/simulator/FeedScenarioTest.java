@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.format.SiteSet;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.PullRequest;
@@ -172,6 +173,20 @@ class FeedScenarioTest extends ScriptedScenario {
     environment.loop.runFor(2 * SECOND);
     undrain.run(); // Site 1 does not hear of it.
     environment.loop.runFor(SECOND);
+
+    assertThat(parsePosition(fetchEnd(1)).cursor().get(0)).isEqualTo(PullRequest.UNKNOWN_SEQUENCE);
+  }
+
+  /** The fenced site 2 can still move a record to site 0, without site 1 hearing of either. */
+  @Test
+  void drainedSiteIsNotLeftOutWhileAnotherIsFenced() {
+    cluster.operator.drain(0);
+    waitUntil(() -> cluster.operator.isDrained(0));
+    cluster.network.isolateSite(2);
+    cluster.takeoverOperator.orderTakeover(1, SiteSet.EMPTY.with(2));
+    waitUntil(() -> cluster.timelines.getMembership(1).getMember(2).isDeclaredLost());
+    cluster.network.isolateSite(0);
+    environment.loop.runFor(2 * SECOND);
 
     assertThat(parsePosition(fetchEnd(1)).cursor().get(0)).isEqualTo(PullRequest.UNKNOWN_SEQUENCE);
   }

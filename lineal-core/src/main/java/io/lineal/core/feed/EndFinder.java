@@ -144,10 +144,16 @@ final class EndFinder {
       earliestMillis = Math.min(earliestMillis, reply.wallMillis());
     }
     // A drained site writes again only after a site that knows of its undrain has moved a record
-    // to it. So it may be left out if all the others have replied, and none knows of that.
+    // to it. So it may be left out if all the others have replied, and none knows of that. A
+    // fenced site is not asked, but may know, until the takeover has sealed every survivor (K3).
     List<Integer> silentSites =
         sites.stream().filter(site -> !replies.containsKey(site)).boxed().toList();
-    boolean isKnown = silentSites.stream().allMatch(site -> isDrainedInAll(replies.values(), site));
+    boolean hasFencedSite =
+        replies.values().stream()
+            .anyMatch(reply -> !reply.membership().getSuccession().getFencedSites().isEmpty());
+    boolean isKnown =
+        silentSites.stream()
+            .allMatch(site -> !hasFencedSite && isDrainedInAll(replies.values(), site));
     if (!isKnown) {
       silentSites.forEach(site -> end.set(site, PullRequest.UNKNOWN_SEQUENCE));
     }
