@@ -744,3 +744,32 @@ No checker's rule changed, but **three tests cover less**:
 | `SalvageScenarioTest` | No script reaches a record that names a removed site any more. Deleting that condition from `Rebuilder.isMastered` failed the old test with the old `Appender`, and passes all seven now. The condition for taken-over sites was not covered before either. The two changed versions are exact, and the new `Appender` is needed for them and for the new test |
 | `TakeoverScenarioTest` | Three tests lose an update instead of a move, with the same assertions. None now has a lost site's move that only one survivor logged. With the old input all three fail, on an expected path or a call and not in a safety check; the first converges before that |
 | The simulated `Operator` | It undrains a site after any wait of 30 s by a takeover, also for a seal or a merge, and counts nothing. A takeover that wrongly waits for a drained site would therefore pass the random seeds. No script tests the undrain |
+
+## Ninth check
+
+It repeats the eighth check with new seeds, after [the fix in `EndFinder`](backup-completeness.md#a-drained-site-during-a-takeover). Its author wrote none of Lineal and changed no check.
+**At `d24696b5` the check is clean: all 49 scenario runs passed, and so did both checkers on separate machines.** No run failed or was repeated.
+
+The scenarios, options, machine sizes and faults were those of the eighth check, and each seed was 1,000 higher.
+
+| Part | Seeds | Calls | Acknowledged writes | Unknown outcomes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 49 scenario runs | 25001 to 25049 | 7,259,329 | 2,858,844, without `purge-*` | 33,387 | Passed; 207 faults, 106 failovers |
+| `lineal check --config`, one machine per node | 25401 | 1,044,279 | 590,511 | 4,302 | Passed; 49 failovers, worst write gap 40 s (the site's cut lasted 33 s) |
+| Second checker, on the same machines | 25401 | 638,996 | 177,522 | 2,301 | Passed; 26,151 deletes, 33,110 writes with an expiry time, 3,243 inserts after an observed purge |
+
+Among the scenarios with write probes (P22), `slow-disk` had the least margin: 1,674 ms of 2,000. The worst write gap of `frozen-leader` was 1,923 ms.
+No server exited by itself. The unsynced control file was empty after each of the 46 restarts; at one of them the file with its expected value was empty too.
+
+The eighth check's [limits](#what-it-does-not-show) still apply. The fixed case, a feed's end with one site drained and another fenced, is tested only in the simulator.
+
+### Second reading of `4fc6e2d9` and `d24696b5`
+
+I found no defect. These findings are from reading; I ran no test and planted no bug.
+
+| Change | Finding |
+| --- | --- |
+| `EndFinder` | Right, and it only makes more ends unknown. A site that has not logged the fence still counts the lost site. One that knows of the takeover's end also knows of an undrain before the seal, because a status carries every member's entry. The new script's end would be known without the fix. No script checks that a drained site is left out again after the takeover |
+| `logMovesByReference` | The salvage, takeover and rebuild scripts have the inputs and assertions of `626b6942` again. The filter omits exactly the moves that `Appender` omitted then, so they are as strict. They now test older logs, which no random seed has |
+| The simulated `Operator` | Stricter than at `13524c26`, but not as strict as at `626b6942`, where it never ended a takeover's wait. It now undrains only a site that lacks writes of the one undrained survivor. It compares current cursors and not the sealed sequence, so under load another wait of 30 s for that site can still count. A wait that continues after the site has caught up fails the seed |
+| `undrainEndsTheWaitForADrainedSite` | It covers the undrain: the expected successor is the undrained site, which the end of the stall alone would not give |
