@@ -186,3 +186,8 @@ find both bugs that were missed.
 At `56f7da7`, `SeedRunner 500000 100000` ran 100,000 seeds that had not been used before, in 44 CPU minutes.
 None failed.
 Another 100,000 passed at each of `deeee30` and `dd1199a` ([the fourth check](fault-check.md#fourth-check)).
+
+## A feed check that started too early
+
+Seed 9107904, one of 100,000, reported an incomplete feed. The check needs converged replicas, but a wait for their health came between, and a client wrote during it.
+That write's commit time, on a clock that was 60 s ahead, was 26 s above the feed's watermark, so the feed had promised nothing about it. The run now waits for convergence again, and the check is unchanged.

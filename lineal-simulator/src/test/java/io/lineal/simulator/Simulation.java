@@ -130,6 +130,7 @@ final class Simulation {
     checkKeysWritable();
     liveness.checkConvergence();
     liveness.checkReplicasHealthy();
+    liveness.checkConvergence(); // A client can still write during that wait.
     feedConsumer.checkContents();
     if (environment.drawBoolean(0.1)) {
       liveness.checkPreferredLeaders();
