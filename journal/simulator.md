@@ -191,3 +191,4 @@ Another 100,000 passed at each of `deeee30` and `dd1199a` ([the fourth check](fa
 
 Seed 9107904, one of 100,000, reported an incomplete feed. The check needs converged replicas, but a wait for their health came between, and a client wrote during it.
 That write's commit time, on a clock that was 60 s ahead, was 26 s above the feed's watermark, so the feed had promised nothing about it. The run now waits for convergence again, and the check is unchanged.
+A second reader agreed. That reader also noted that the watermark was already 34 s beyond the check's own time, so that its wait for the watermark had no effect in this seed.
