@@ -180,3 +180,9 @@ The cost on a cluster that is not overloaded is within the noise. Two sites with
 
 The five-site rate is 6,600 to 8,000 rows/s on these 8 cores, which were 90% busy: the servers took 0.83 to 0.99 ms per row, compilation included.
 In the profiled run, compilers had 2.7 cores and shards 1.5. **80,000 rows/s at five sites remains unshown**, and would need ten times this rate from four times the cores.
+
+## Five sites on 32 vCPUs: the disk
+
+One run of `20e0a050` loaded 2 million rows by reference in 64 s, start-up included. From its eighth second it ran at about 55,000 rows/s, while the one disk took 800 to 960 MiB/s, or 17 KB for each row's ten replicas and queue.
+The disk then stalled: 34 to 53% of the CPU time was I/O wait, and the last 200,000 rows ran at about 15,000/s. A third of the CPUs were idle throughout; the busiest shard used 80% of one, and the importer's main thread 34%.
+So 80,000 rows/s needs about 1.4 GB/s, and this machine's disk, not the importer, is the limit. Earlier runs of 1.5 million rows gave 27,100 and 31,600.

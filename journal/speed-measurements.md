@@ -200,3 +200,37 @@ and is now 1.01 to 1.19 by pairs, so these runs neither show nor exclude a cost 
 | Write p99, ms | **25; 34; 27** | 11; 11; 11 |
 | Disk bytes per write | 12,400 to 13,500 | 3,700 to 3,900 |
 | Runs within every limit | **0** | 3 |
+
+## After the fixes for overload and takeovers
+
+The manual's comparison with 0.1.0 is of `13524c26`, and its 10-minute runs are of `d24696b5`, which adds one condition to a feed's end. The comparison that they replace was of `7ea9093a`, with runs of 60 s:
+
+| Three alternating runs at 1,000,000 operations/s | The first baseline | 0.1.0 | This version |
+| --- | --- | --- | --- |
+| Operations/s per server core | 61,600; 60,100; 61,500 | 68,700; 63,900; 64,200 | **69,200; 75,800; 69,700** |
+| CPU time stolen, from the load to the audit | 8.1%; 1.7%; 0.9% | 0.5%; 1.5%; 0.3% | 14%; 0.1%; 2.4% |
+| Failed requests | **0.8%**; 0; **0.06%** | 0; **0.012%**; 0 | **0.25%**; 0; 0 |
+| Local read p99, ms | **1,516; 199; 782** | **5.9; 121; 112** | **336**; 4.4; **7.7** |
+| Write p99, ms | **807; 228; 782** | **116; 215; 264** | **434; 37; 20.1** |
+| 10 s windows within every limit, of 6 | **0; 0; 0** | **1; 0; 2** | **0; 4; 0** |
+| Disk per write, at all sites together, KB | 5.5 to 5.7 | 5.1 to 5.4 | 3.1 to 3.4 |
+| Disk per stored record, KB | 0.8 to 0.9 | 0.9 | 1.2 |
+
+That gave 1.08 times 0.1.0 and 1.13 times the baseline. The new runs are the first with a quiet host throughout, and give 1.07. Two of three still missed the write limit, as one of 0.1.0 did.
+They start 50 s after a load of 18 GB, so I suspect the shared disk, but did not measure its latency.
+
+**1.5 million/s for 10 minutes has no undisturbed run.** The host stole 7.6%, 51% and 41%. In the first run only 2 of the 93 error-free 5 s intervals had a read p99 within 5 ms.
+Two short runs of `20e0a050`, with 1.9% and 7.2% stolen, answered every request, at 100,200 and 95,600 per core, with a read p99 of 17 and 55 ms; the second had a profiler attached.
+A quiet host has a read p99 of 4.2 to 4.8 ms at two thirds of this rate, so I do not expect one to pass. A burst at three times this rate was stopped in its warm-up, when the host stole 60%.
+
+The other two comparisons of `d24696b5` ran on 8 vCPUs, alternately. No run met the limits, and none had a wrong answer.
+
+| Workload | Build | Operations/s per server core | Refused | Stolen, % |
+| --- | --- | --- | --- | --- |
+| `dense-site.toml`, 2 million records, 80,000/s | 0.1.0 | 12,300; 12,000; 12,200 | 4.6%; 4.4%; 1.2% | 4.8; 1.9; 0.8 |
+| | `d24696b5` | 22,400; 22,100; 22,700 | 0 | 10.9; 2.0; 1.1 |
+| `peak.toml`, 100,000 records, 300,000/s, by reference | Baseline | 52,700; 55,000; 56,300 | 0 | 0.3; 3.1; 4.1 |
+| | `d24696b5` | 56,300; 55,000; 58,300 | 0.35%; 0.08%; 0 | 1.7; 2.9; 3.7 |
+
+From disk that is 1.8 times 0.1.0, which is saturated there and so at its most efficient. In memory it is 1.02 times the baseline, with both saturated.
+Unfinished series of `13524c26` on other machines gave 17,500 and 17,800 against 10,200 to 11,700 from disk, and 59,900 against 58,800 and 58,900 in memory.
