@@ -212,11 +212,8 @@ class PurgeScenarioTest extends ScriptedScenario {
   void firstSnapshotContinuesAfterASkipAndGetsTheDeleteThatItMissed() {
     purgeKey();
     List<Key> keys = createSortedKeys();
-    SnapshotReader reader = new SnapshotReader();
-    reader.readUntil(() -> reader.keys.contains(keys.get(keys.size() / 2)));
+    SnapshotReader reader = startSnapshotThatMissesADelete(keys);
 
-    deleteKey(keys.getFirst());
-    trimLogs();
     reader.readUntil(() -> reader.current);
 
     assertThat(reader.skipCount).isOne();
@@ -228,10 +225,7 @@ class PurgeScenarioTest extends ScriptedScenario {
   void firstSnapshotIsRefusedAfterASkipOnceTheDeleteThatItMissedIsPurged() {
     purgeKey();
     List<Key> keys = createSortedKeys();
-    SnapshotReader reader = new SnapshotReader();
-    reader.readUntil(() -> reader.keys.contains(keys.get(keys.size() / 2)));
-    deleteKey(keys.getFirst());
-    trimLogs();
+    SnapshotReader reader = startSnapshotThatMissesADelete(keys);
     reader.readUntil(() -> reader.skipCount == 1);
 
     liveness.checkTombstonesRemoved();
@@ -292,6 +286,15 @@ class PurgeScenarioTest extends ScriptedScenario {
 
     assertThat(getPurge(1).completed().versionFloor()).isEqualTo(DELETE_VERSION - 1);
     assertThat(awaitVersion(update(1, KEY, "name"))).isEqualTo(DELETE_VERSION + 1);
+  }
+
+  /** Reads half of {@code keys}. The first is then deleted, and the logs are trimmed past that. */
+  private SnapshotReader startSnapshotThatMissesADelete(List<Key> keys) {
+    SnapshotReader reader = new SnapshotReader();
+    reader.readUntil(() -> reader.keys.contains(keys.get(keys.size() / 2)));
+    deleteKey(keys.getFirst());
+    trimLogs();
+    return reader;
   }
 
   private List<Key> createSortedKeys() {
