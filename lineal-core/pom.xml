@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lineal</groupId>
     <artifactId>lineal-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.2.1</version>
   </parent>
   <artifactId>lineal-core</artifactId>
 
