@@ -41,7 +41,7 @@ final class Cluster {
     this.environment = environment;
     this.configuration = configuration;
     this.timelines = new Timelines(environment, configuration.getSiteCount());
-    this.replyChecker = new ReplyChecker(environment, timelines);
+    this.replyChecker = new ReplyChecker(environment, timelines, configuration.importsByValue());
     this.messageObserver = new MessageObserver(this);
     this.network = new SimulatedNetwork(environment, configuration, nodesById);
     this.sites = SiteSet.ofFirst(configuration.getSiteCount());

@@ -32,6 +32,7 @@ final class ReplyChecker {
 
   private final Environment environment;
   private final Timelines timelines;
+  private final boolean importsByValue;
   private final Map<Scope, Long> nodeFloors = new HashMap<>();
   private final Map<Scope, Long> siteFloors = new HashMap<>();
   private final Set<Attempt> unanswered = new LinkedHashSet<>();
@@ -52,7 +53,8 @@ final class ReplyChecker {
       long siteFloor,
       long latestFloor) {}
 
-  ReplyChecker(Environment environment, Timelines timelines) {
+  ReplyChecker(Environment environment, Timelines timelines, boolean importsByValue) {
+    this.importsByValue = importsByValue;
     this.environment = environment;
     this.timelines = timelines;
   }
@@ -414,6 +416,17 @@ final class ReplyChecker {
         "%s committed version %d, and then got %s",
         write,
         write.version,
+        reply);
+    require(
+        request.siteCount() == 1
+            || version.number() == 0
+            || !importsByValue
+            || isTakenOver(attempt.node)
+            || timelines.getTimeline(attempt.key).countSitesThatLogged(version.number())
+                >= request.siteCount(),
+        "too few sites",
+        "%s got %s",
+        write,
         reply);
     environment.count(Coverage.CONDITION_FAILED, isConditionMet ? 0 : 1);
     environment.count(Coverage.NOT_AN_INTEGER, reply.status() == Status.NOT_AN_INTEGER ? 1 : 0);

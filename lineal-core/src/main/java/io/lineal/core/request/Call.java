@@ -3,6 +3,7 @@ package io.lineal.core.request;
 import io.lineal.core.message.Message.ForwardReply;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.Responder;
 import io.lineal.core.spi.SlowRequest;
@@ -125,7 +126,7 @@ final class Call extends IntrusiveList.Node<Call> {
 
   /** Returns true if the write is known to have committed, here or at another master. */
   boolean isCommitted() {
-    return !(progress instanceof Confirmation);
+    return progress instanceof RemoteCommit || progress instanceof LocalCommit;
   }
 
   void confirmByBarrier() {
@@ -156,6 +157,10 @@ final class Call extends IntrusiveList.Node<Call> {
     if (!(progress instanceof LocalCommit)) {
       progress = commit;
     }
+  }
+
+  void setLocalRejection(LocalRejection rejection) {
+    progress = rejection;
   }
 
   void setLocalCommit(LocalCommit commit) {

@@ -6,6 +6,7 @@ import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.Arrays;
 
@@ -24,6 +25,12 @@ sealed interface CallProgress {
     /** R4: a remote master has confirmed that this site's copy is the latest version. */
     BY_REMOTE_MASTER
   }
+
+  /**
+   * T5: the answer to a write that takes no version, which is held until enough other sites have
+   * the version in {@code header}.
+   */
+  record LocalRejection(Status status, byte[] header) implements CallProgress {}
 
   /** R2: a remote master's acknowledgement, which is held until this site has applied the write. */
   record RemoteCommit(byte[] record, int affectedCount) implements CallProgress {}

@@ -3,7 +3,6 @@ package io.lineal.core.request;
 import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.partition.ReplicaView;
-import io.lineal.core.request.CallProgress.LocalCommit;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
@@ -275,7 +274,7 @@ final class PendingCalls {
       releaseCall(call);
     }
     schedule.remove(call);
-    if (call.getProgress() instanceof LocalCommit) {
+    if (call.request instanceof WriteRequest write && write.siteCount() > 1) {
       siteWatchers.remove(call);
     }
     if (call.forwarding != null) {

@@ -14,6 +14,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.request.CallProgress.RemoteCommit;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.core.spi.Responder;
@@ -402,6 +403,8 @@ public final class Router {
     }
     if (call.getProgress() instanceof LocalCommit commit) {
       sequencer.acknowledgeIfReplicated(call, write, commit);
+    } else if (call.getProgress() instanceof LocalRejection rejection) {
+      sequencer.rejectIfReplicated(call, write, rejection);
     } else if (!(call.getProgress() instanceof RemoteCommit acknowledgement)) {
       if (routeToMaster(call, handle)) {
         sequencer.handleWrite(call, write, handle);

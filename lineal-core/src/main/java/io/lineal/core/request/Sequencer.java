@@ -14,6 +14,7 @@ import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import io.lineal.core.request.CallProgress.Confirmation;
 import io.lineal.core.request.CallProgress.LocalCommit;
+import io.lineal.core.request.CallProgress.LocalRejection;
 import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -21,6 +22,7 @@ import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -238,11 +240,34 @@ final class Sequencer {
       byte[] committed = copyCommitted(write, handle);
       Status status = WriteEffect.evaluate(write, committed, runtime.expiryClock()).status();
       if (status != Status.OK) {
-        calls.replyWithHeader(call, status, committed);
+        rejectIfReplicated(
+            call,
+            write,
+            new LocalRejection(status, Arrays.copyOf(committed, RecordFormat.HEADER_BYTES)));
         return;
       }
     }
     calls.awaitBarrier(call);
+  }
+
+  /**
+   * T5: answers a write that takes no version once enough sites have the version that it reports.
+   * That may be an earlier attempt's, which the client takes for safe after this answer.
+   */
+  void rejectIfReplicated(Call call, WriteRequest write, LocalRejection rejection) {
+    if (isInsert(rejection.header()) || isReplicated(write, rejection.header())) {
+      calls.replyWithHeader(call, rejection.status(), rejection.header());
+    } else if (lacksConfirmingSites(write)) {
+      calls.failUnreachable(call, selectSites(/* canConfirm= */ false));
+    } else {
+      call.setLocalRejection(rejection);
+      calls.watchSites(call);
+    }
+  }
+
+  private boolean lacksConfirmingSites(WriteRequest write) {
+    return write.siteCount() > 1
+        && selectSites(/* canConfirm= */ true).size() < write.siteCount() - 1;
   }
 
   private void admitWrite(
@@ -260,8 +285,7 @@ final class Sequencer {
       calls.fail(call, Status.OVERLOADED);
     } else if (replication.getLogBytes() >= runtime.settings().maxLogBytes()) {
       calls.fail(call, Status.QUEUE_FULL);
-    } else if (write.siteCount() > 1
-        && selectSites(/* canConfirm= */ true).size() < write.siteCount() - 1) {
+    } else if (lacksConfirmingSites(write)) {
       calls.failUnreachable(call, selectSites(/* canConfirm= */ false));
     } else if (movesExplicitly && !canMoveTo(write.masterSite())) {
       calls.failUnreachable(call, SiteSet.EMPTY.with(write.masterSite()));
@@ -422,17 +446,22 @@ final class Sequencer {
 
   /** T5: acknowledges a committed write once enough sites have committed it. */
   void acknowledgeIfReplicated(Call call, WriteRequest write, LocalCommit committed) {
-    int origin = RecordFormat.getOrigin(committed.record(), 0);
-    long sequence = RecordFormat.getSequence(committed.record(), 0);
+    if (isReplicated(write, committed.record())) {
+      calls.acknowledge(call, committed.affectedCount(), committed.record());
+    } else {
+      calls.watchSites(call);
+    }
+  }
+
+  /** Returns true if the site count of {@code write} has the last mutation of {@code header}. */
+  private boolean isReplicated(WriteRequest write, byte[] header) {
+    int origin = RecordFormat.getOrigin(header, 0);
+    long sequence = RecordFormat.getSequence(header, 0);
     long siteCount =
         1
             + replication.getSites().stream()
                 .filter(site -> site.confirmsWrites() && site.hasApplied(origin, sequence))
                 .count();
-    if (siteCount >= write.siteCount()) {
-      calls.acknowledge(call, committed.affectedCount(), committed.record());
-    } else {
-      calls.watchSites(call);
-    }
+    return siteCount >= write.siteCount();
   }
 }
