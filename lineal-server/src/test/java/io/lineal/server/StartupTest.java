@@ -1,5 +1,6 @@
 package io.lineal.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.config.Address;
@@ -53,6 +54,19 @@ class StartupTest {
     assertThatThrownBy(
             () -> StorageNode.start(TestConfigs.create(directory, 1, 2, 2), "site0-storage1"))
         .hasMessageContaining("created with node = site0-storage0");
+  }
+
+  /** Releases 0.1.0 and 0.2.0 open a directory only if its format is 1. */
+  @Test
+  void directoryOfAnEarlierReleaseIsMarkedSoThatTheReleaseRefusesIt() throws IOException {
+    ClusterConfig config = TestConfigs.create(directory, 1, 1, 2);
+    Path file = directory.resolve(NODE).resolve("identity.properties");
+    StorageNode.start(config, NODE).close();
+    Files.writeString(file, Files.readString(file).replaceFirst("format=\\d+", "format=1"));
+
+    StorageNode.start(config, NODE).close();
+
+    assertThat(Files.readAllLines(file)).contains("format=2");
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.lineal.store;
 import io.lineal.files.DurableFiles;
 import io.lineal.store.upgrade.RocksDbConversion;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -19,13 +20,24 @@ record PartitionPaths(Path store) {
   void prepareStore() throws IOException {
     deleteTrash();
     Path moving = getSibling(".moving");
-    if (RocksDbConversion.isRocksDbStore(store)) {
+    if (RocksDbConversion.isRocksDbStore(store) && !hasConversionStarted()) {
       DurableFiles.move(store, moving);
     }
     DurableFiles.createDirectories(store);
     if (Files.exists(moving)) {
       DurableFiles.move(moving, getUnconverted());
       DurableFiles.sync(store.resolve(".."));
+    }
+  }
+
+  /**
+   * Returns true if the directory has files of version 2. Files of version 1 beside them are an
+   * empty store that release 0.1.0 created when it was started on the converted directory.
+   */
+  private boolean hasConversionStarted() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(store, "{*.segment,manifest.*,version-1}")) {
+      return files.iterator().hasNext();
     }
   }
 

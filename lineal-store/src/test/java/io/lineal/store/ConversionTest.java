@@ -4,6 +4,7 @@ import static io.lineal.store.TestRecords.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.format.SlotRange;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ScanPage;
@@ -90,6 +91,18 @@ final class ConversionTest {
           .allMatch(name -> name.startsWith("manifest.") || name.endsWith(".segment"));
     }
     assertThat(directory.getParent()).isDirectoryNotContaining("glob:**.so");
+  }
+
+  /** Release 0.1.0 creates an empty store in a directory that 0.2.0 has converted. */
+  @Test
+  void emptyVersion1StoreBesideTheSegmentsReplacesNothing() throws IOException, RocksDBException {
+    fixture.engine.openOffline(0, new SlotRange(0, Slots.COUNT)).close();
+    try (Options options = new Options().setCreateIfMissing(true);
+        RocksDB database = RocksDB.open(options, directory.toString())) {
+      writeState(database.getLatestSequenceNumber());
+    }
+
+    assertThat(fixture.open().scanAll(1 << 20, (_, _) -> true)).hasSameSizeAs(KEYS);
   }
 
   @Test

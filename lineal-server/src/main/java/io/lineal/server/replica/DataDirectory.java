@@ -30,7 +30,12 @@ import org.jspecify.annotations.Nullable;
  * never served as that of another cluster, site or node, or against another queue (F8).
  */
 public final class DataDirectory implements AutoCloseable {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+
+  /** Version 1 has the same layout, but builds that cannot read today's files would open it. */
+  private static final String UPGRADABLE_FORMAT = "1";
+
+  private static final String FORMAT = "format";
   private static final String SITE = "site";
 
   /** The names by site ID when the directory was created. */
@@ -64,7 +69,7 @@ public final class DataDirectory implements AutoCloseable {
       directory.acquireLock();
       directory.verifyIdentity(describeNode(config, node));
       directory.verifySiteIds(config);
-      Files.createDirectories(directory.getMarkerDirectory());
+      DurableFiles.createDirectories(directory.getMarkerDirectory());
       return directory;
     } catch (IOException | RuntimeException e) {
       directory.close();
@@ -105,6 +110,7 @@ public final class DataDirectory implements AutoCloseable {
 
   void addPartition(int partition) throws IOException {
     Files.write(getMarkerDirectory().resolve(Integer.toString(partition)), Bytes.EMPTY);
+    DurableFiles.sync(getMarkerDirectory());
   }
 
   void removePartition(int partition) throws IOException {
@@ -119,7 +125,7 @@ public final class DataDirectory implements AutoCloseable {
 
   private static Map<String, String> describeNode(ClusterConfig config, StorageNodeConfig node) {
     Map<String, String> values = new LinkedHashMap<>();
-    values.put("format", Integer.toString(FORMAT_VERSION));
+    values.put(FORMAT, Integer.toString(FORMAT_VERSION));
     values.put("cluster", config.name());
     values.put(SITES, String.join(",", config.getSiteNames()));
     values.put("partitions", Integer.toString(config.partitionCount()));
@@ -152,6 +158,7 @@ public final class DataDirectory implements AutoCloseable {
       return;
     }
     loadIdentity();
+    boolean isUpgrade = identity.replace(FORMAT, UPGRADABLE_FORMAT, expected.get(FORMAT));
     for (Map.Entry<String, String> entry : expected.entrySet()) {
       String actual = identity.getProperty(entry.getKey());
       if (!entry.getValue().equals(actual) && !entry.getKey().equals(SITES)) {
@@ -159,6 +166,9 @@ public final class DataDirectory implements AutoCloseable {
             "data directory %s was created with %s = %s, but this node has %s = %s"
                 .formatted(root, entry.getKey(), actual, entry.getKey(), entry.getValue()));
       }
+    }
+    if (isUpgrade) {
+      saveIdentity();
     }
   }
 
@@ -171,7 +181,7 @@ public final class DataDirectory implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw createDamageError(String.valueOf(e.getMessage()));
     }
-    for (String key : List.of("format", "cluster", SITE, "node")) {
+    for (String key : List.of(FORMAT, "cluster", SITE, "node")) {
       if (!identity.containsKey(key)) {
         throw createDamageError("it lacks the key '" + key + "'");
       }
