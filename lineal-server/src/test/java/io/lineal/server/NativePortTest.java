@@ -252,6 +252,33 @@ class NativePortTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void incrementIsAcknowledgedBehindRefusedReads(int shard) throws IOException {
+    Key key = Key.of("counter");
+    int readCount = 4000;
+    cluster.getClient(0).write(key, Write.replace(Map.of("value", "x".repeat(16_000))));
+    try (WireClient client = WireClient.connect(node, shard)) {
+      long deadline = client.getDeadlineNanos();
+      Stream<Frame> reads =
+          IntStream.range(0, readCount)
+              .mapToObj(
+                  id ->
+                      new ReadFrame(new ReadRequest(id, key, deadline, ReadLevel.LATEST, 0), null));
+      Frame increment =
+          new WriteFrame(Write.increment("count", 1).toRequest(readCount, key, deadline, shard));
+      client.send(Stream.concat(reads, Stream.of(increment)).toArray(Frame[]::new));
+      // The replies that one commit releases exceed the connection's limit before any is sent.
+
+      Status[] statuses = new Status[readCount + 1];
+      for (int index = 0; index <= readCount; index++) {
+        ReplyFrame reply = client.receive(ReplyFrame.class);
+        statuses[(int) reply.requestId()] = reply.status();
+      }
+      assertThat(statuses[readCount]).isEqualTo(Status.OK);
+    }
+  }
+
   @Test
   void statusDescribesTheProcessAndEachReplica() throws IOException {
     JsonNode status = cluster.getStatus(0);

@@ -1,7 +1,9 @@
 package io.lineal.server.client;
 
 import io.lineal.core.spi.Responder;
+import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Request;
 import io.lineal.protocol.Status;
@@ -42,6 +44,9 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private final PageRequests pageRequests;
   private final ControlRequests controlRequests;
   private final RequestLookahead lookahead = new RequestLookahead(this::prefetchRecords);
+
+  /** A write may have committed, so unlike a read's its reply is never replaced by a refusal. */
+  private final Responder writeResponder = this::sendReply;
 
   private long bytesToSkip;
   private long handOffBytes;
@@ -130,7 +135,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     }
     switch (frame) {
       case WriteFrame write ->
-          recordRequests.handleWrite(write.request(), shard.getInputNanos(), this);
+          recordRequests.handleWrite(write.request(), shard.getInputNanos(), writeResponder);
       case ScanFrame scan -> pageRequests.handleScan(scan);
       case PullFrame pull -> pageRequests.handlePull(pull);
       case PingFrame ping -> sendPong(ping.token());
@@ -147,12 +152,12 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private void submitRequest(Request request, Responder responder) {
     ReplicaRunner replica = service.findReplica(request.key().getSlot());
     if (replica == null) {
-      refuseRequest(request.requestId(), Status.NOT_LEADER);
+      refuseRequest(request, Status.NOT_LEADER, responder);
     } else if (replica.getShard() == shard) {
       replica.handleRequest(request, responder);
     } else if (handOffBytes > MAX_HAND_OFF_BYTES
         || !connections.tryReserveRelayedBytes(PendingRequests.estimateBytes(request))) {
-      refuseRequest(request.requestId(), Status.OVERLOADED);
+      refuseRequest(request, Status.OVERLOADED, responder);
     } else {
       handOffRequest(replica, request, responder);
     }
@@ -163,9 +168,11 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     handOffBytes += requestBytes;
     Responder relay =
         (requestId, status, affectedCount, record, recordLength) -> {
-          // Only reads return fields, and those can be refused at any point.
+          // A read can be refused at any point.
           int fieldBytes =
-              status == Status.OK ? Math.max(recordLength - RecordFormat.HEADER_BYTES, 0) : 0;
+              status == Status.OK && request instanceof ReadRequest
+                  ? Math.max(recordLength - RecordFormat.HEADER_BYTES, 0)
+                  : 0;
           boolean admitted = fieldBytes == 0 || connections.tryReserveRelayedBytes(fieldBytes);
           byte[] copy = Arrays.copyOf(record, admitted ? recordLength : 0);
           shard.execute(
@@ -175,7 +182,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
                   connections.releaseRelayedBytes(fieldBytes);
                   responder.respond(requestId, status, affectedCount, copy, recordLength);
                 } else {
-                  refuseRequest(requestId, Status.OVERLOADED);
+                  refuseRequest(request, Status.OVERLOADED, responder);
                 }
               });
         };
@@ -194,17 +201,24 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     }
   }
 
+  /** Sends the reply to a read. */
   @Override
   public void respond(
       long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
-    if (isClosed()) {
-      return;
-    }
-    // Pausing the input does not stop the reads that were waiting. Only reads return fields.
-    if (recordLength > RecordFormat.HEADER_BYTES
+    // Pausing the input does not stop the reads that were waiting.
+    if (!isClosed()
+        && recordLength > RecordFormat.HEADER_BYTES
         && status == Status.OK
         && !hasReplyCapacity(recordLength)) {
       refuseRequest(requestId, Status.OVERLOADED);
+    } else {
+      sendReply(requestId, status, affectedCount, record, recordLength);
+    }
+  }
+
+  private void sendReply(
+      long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+    if (isClosed()) {
       return;
     }
     ReplyFrame.write(
@@ -230,6 +244,10 @@ final class ClientConnection extends AcceptedConnection implements Responder {
     } else {
       sendFrame(answer);
     }
+  }
+
+  private static void refuseRequest(Request request, Status status, Responder responder) {
+    responder.respond(request.requestId(), status, 0, Bytes.EMPTY, 0);
   }
 
   private void refuseRequest(long requestId, Status status) {

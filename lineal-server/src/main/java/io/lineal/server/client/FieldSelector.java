@@ -7,13 +7,43 @@ import io.lineal.protocol.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the fields that a read did not name from its reply. */
 final class FieldSelector implements Responder {
+  private static final int NAME_OVERHEAD_BYTES = 32;
+
+  /** Up to this size, the overhead that each waiting request is charged covers its names. */
+  private static final int MAX_UNCHARGED_BYTES = 256;
+
+  private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** The names of all unanswered reads of the process, which share one heap. */
+  private static final AtomicLong WAITING_BYTES = new AtomicLong();
+
   private final List<byte[]> sortedNames;
   private final Responder target;
+  private final int chargedBytes;
 
-  FieldSelector(List<byte[]> names, Responder target) {
+  /** Returns null if the names of the unanswered reads take too much memory. */
+  static @Nullable FieldSelector tryCreate(List<byte[]> names, Responder target) {
+    int byteCount = 0;
+    for (byte[] name : names) {
+      byteCount += NAME_OVERHEAD_BYTES + name.length;
+    }
+    if (byteCount <= MAX_UNCHARGED_BYTES) {
+      return new FieldSelector(names, target, /* chargedBytes= */ 0);
+    }
+    if (WAITING_BYTES.get() > MAX_WAITING_BYTES) {
+      return null;
+    }
+    WAITING_BYTES.addAndGet(byteCount);
+    return new FieldSelector(names, target, byteCount);
+  }
+
+  private FieldSelector(List<byte[]> names, Responder target, int chargedBytes) {
+    this.chargedBytes = chargedBytes;
     this.sortedNames = new ArrayList<>(names);
     this.sortedNames.sort(Arrays::compareUnsigned);
     this.target = target;
@@ -22,6 +52,9 @@ final class FieldSelector implements Responder {
   @Override
   public void respond(
       long requestId, Status status, int affectedCount, byte[] record, int recordLength) {
+    if (chargedBytes > 0) {
+      WAITING_BYTES.addAndGet(-chargedBytes);
+    }
     if (recordLength <= RecordFormat.HEADER_BYTES) {
       target.respond(requestId, status, affectedCount, record, recordLength);
     } else {

@@ -57,8 +57,13 @@ final class RecordRequests {
               rules.selectReadLevel(read.mode() == ReadFrame.Mode.NAMED ? request.level() : null));
     }
     List<byte[]> fieldNames = read.fieldNames();
-    submitter.accept(
-        request, fieldNames == null ? responder : new FieldSelector(fieldNames, responder));
+    Responder selector =
+        fieldNames == null ? responder : FieldSelector.tryCreate(fieldNames, responder);
+    if (selector == null) {
+      sendRefusal(ReplyFrame.createRefusal(request.requestId(), Status.OVERLOADED), target);
+    } else {
+      submitter.accept(request, selector);
+    }
   }
 
   void handleWrite(WriteRequest write, long nowNanos, Responder target) {
