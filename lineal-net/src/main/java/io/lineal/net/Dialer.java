@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -61,13 +62,15 @@ public final class Dialer {
 
   /**
    * Like {@link Bootstrap#connect()}, but never blocks. A failure closes the channel, and closing
-   * the channel fails the attempt.
+   * the channel fails the attempt. Listeners run on an event loop of {@code bootstrap}.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in the returned future.
   public ChannelFuture connect(Bootstrap bootstrap) {
     ChannelFuture registered = bootstrap.register();
     if (registered.cause() != null) {
-      return registered;
+      // If no socket could be created, the listeners of registered run on a global thread.
+      return new DefaultChannelPromise(registered.channel(), bootstrap.config().group().next())
+          .setFailure(registered.cause());
     }
     Channel channel = registered.channel();
     ChannelPromise connected = channel.newPromise();
