@@ -56,8 +56,7 @@ final class IdentityCommand {
 
     @Option(
         names = "--exclude-fields",
-        paramLabel = "FIELD",
-        split = ",",
+        paramLabel = "FIELD[,FIELD...]",
         description = "The fields that the identity can neither read nor change.")
     private List<String> excludedFields = new ArrayList<>();
 
@@ -88,13 +87,17 @@ final class IdentityCommand {
         description = "When the token expires, such as 720h. Default: never.")
     private @Nullable Duration validity;
 
+    /** Picocli would split "," into no element, which restricts nothing. */
+    private static List<String> splitLists(List<String> lists) {
+      return lists.stream().flatMap(list -> Arrays.stream(list.split(",", -1))).toList();
+    }
+
     Identity createIdentity(String name, String token) {
       return new Identity(
           name,
           rights.stream().map(Right::parse).collect(Collectors.toSet()),
-          // Picocli would split "," into no prefix, which allows all keys.
-          keyPrefixes.stream().flatMap(list -> Arrays.stream(list.split(",", -1))).toList(),
-          excludedFields,
+          splitLists(keyPrefixes),
+          splitLists(excludedFields),
           readsLatest,
           new ConsistencyRules(
               defaultReadLevel,

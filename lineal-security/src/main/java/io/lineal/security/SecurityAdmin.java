@@ -6,6 +6,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.ConsistencyRules;
 import io.lineal.config.NodeConfig;
+import io.lineal.files.DurableFiles;
 import io.lineal.files.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -177,5 +178,7 @@ public final class SecurityAdmin implements Closeable {
     auditLog.write(
         UTF_8.encode(
             "%s user=%s %s\n".formatted(Instant.now(), System.getProperty("user.name"), action)));
+    auditLog.force(/* metaData= */ true);
+    DurableFiles.sync(directory.root());
   }
 }

@@ -1,11 +1,10 @@
 package io.lineal.security;
 
 import io.lineal.config.ClusterConfig;
+import io.lineal.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
@@ -58,14 +57,14 @@ public record SecurityDirectory(Path root) {
   }
 
   private static void writeFile(Path file, String content, String permissions) throws IOException {
-    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path directory = file.toAbsolutePath().resolveSibling("");
+    DurableFiles.createDirectories(directory);
     Path temporaryFile =
         Files.createTempFile(
             directory,
             ".",
             ".tmp",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.move(Files.writeString(temporaryFile, content), file);
   }
 }

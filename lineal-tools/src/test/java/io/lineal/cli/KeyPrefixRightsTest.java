@@ -193,6 +193,14 @@ final class KeyPrefixRightsTest {
   }
 
   @Test
+  void refusesAListOfNoExcludedFields() {
+    CommandResult result = secured.runCommand("identity", "add", "other", "--exclude-fields", ",");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.toString()).contains("excluded field '' is empty");
+  }
+
+  @Test
   void refusesPrefixesThatWouldNotMeanWhatWasTyped() {
     for (String prefixes : List.of("", ",", "a, b", "user:*")) {
       CommandResult result =
