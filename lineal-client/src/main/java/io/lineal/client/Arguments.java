@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.Utf8;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,5 +19,9 @@ final class Arguments {
     for (byte[] name : names) {
       Limits.checkRange("field name length", name.length, 0, Limits.MAX_FIELD_NAME_BYTES);
     }
+  }
+
+  static byte[] encodeFieldName(String name) {
+    return Utf8.encodeText(name, "a field name");
   }
 }

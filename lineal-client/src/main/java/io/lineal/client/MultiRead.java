@@ -36,6 +36,10 @@ final class MultiRead extends GuardedFuture<List<ReadResult>> {
     return multiRead;
   }
 
+  int getKeyCount() {
+    return results.length;
+  }
+
   /** Makes the outcome of {@code read} the next result. */
   @SuppressWarnings("FutureReturnValueIgnored") // Each outcome goes to setResult.
   void addRead(Key key, CompletableFuture<VersionedRecord> read) {

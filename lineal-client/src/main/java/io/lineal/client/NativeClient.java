@@ -44,6 +44,10 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<VersionedRecord> getAsync(
       Key key, ReadOptions options, @Nullable Session session) {
+    RuntimeException refusal = session == null ? null : session.findRefusal();
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     long timeoutNanos = getTimeoutNanos(options.timeout());
     return transport.dispatcher.submit(
         new ReadCall(
@@ -53,6 +57,10 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<List<ReadResult>> getAllAsync(
       List<Key> keys, ReadOptions options, @Nullable Session session) {
+    RuntimeException refusal = session == null ? null : session.findRefusal();
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     long timeoutNanos = getTimeoutNanos(options.timeout());
     MultiRead multiRead = new MultiRead(keys.size(), options);
     List<ReadCall> calls = new ArrayList<>(keys.size());
@@ -70,6 +78,10 @@ final class NativeClient implements LinealClient, Admin {
   @Override
   public CompletableFuture<WriteResult> writeAsync(
       Key key, Write write, @Nullable Session session) {
+    RuntimeException refusal = session == null ? null : session.findRefusal();
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
     long timeoutNanos = getTimeoutNanos(write.getTimeout());
     return transport.dispatcher.submit(
         new WriteCall(getPartition(key), timeoutNanos, key, write, session));

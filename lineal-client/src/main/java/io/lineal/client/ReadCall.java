@@ -45,7 +45,7 @@ final class ReadCall extends ClientCall<VersionedRecord> {
         node,
         multiRead == null ? System.nanoTime() : multiRead.startNanos,
         timeoutNanos,
-        key.getBytes().length);
+        key.getBytes().length + countNameBytes(options, multiRead));
     this.multiRead = multiRead;
     this.key = key;
     this.session = options.level() == ReadLevel.ANY ? null : session;
@@ -53,6 +53,18 @@ final class ReadCall extends ClientCall<VersionedRecord> {
     this.options = initialToken == null ? options : initialToken.constrainRead(key, options);
     hasTwoSteps =
         options.level() == ReadLevel.MONOTONIC && this.options.level() == ReadLevel.LATEST;
+  }
+
+  /** The parts of a multi-read share their frames, and so the field names. */
+  private static int countNameBytes(ReadOptions options, @Nullable MultiRead multiRead) {
+    if (options.fieldNames() == null) {
+      return 0;
+    }
+    int byteCount = 0;
+    for (byte[] name : options.fieldNames()) {
+      byteCount += Short.BYTES + name.length;
+    }
+    return multiRead == null ? byteCount : byteCount / multiRead.getKeyCount();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.lineal.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import java.time.Duration;
@@ -59,7 +57,7 @@ public record ReadOptions(
   }
 
   public ReadOptions withFields(String... names) {
-    return withFields(Arrays.stream(names).map(name -> name.getBytes(UTF_8)).toList());
+    return withFields(Arrays.stream(names).map(Arguments::encodeFieldName).toList());
   }
 
   public ReadOptions withFields(List<byte[]> names) {

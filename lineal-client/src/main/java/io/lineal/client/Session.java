@@ -1,6 +1,7 @@
 package io.lineal.client;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,19 +25,34 @@ public final class Session implements RecordOperations {
   private volatile SessionToken token;
 
   Session(LinealClient client, SessionToken token) {
-    long clusterId = client.getClusterId();
-    if (token.getClusterId() != clusterId && token.getClusterId() != 0 && clusterId != 0) {
-      throw new InvalidTokenException("it was issued by another cluster");
-    }
     this.client = client;
     this.parent = null;
     this.token = token;
+    if (findRefusal() instanceof InvalidTokenException refusal) {
+      throw refusal;
+    }
   }
 
   private Session(Session parent) {
     this.client = parent.client;
     this.parent = parent;
     this.token = parent.token;
+  }
+
+  /**
+   * Returns why no operation may use the token, or null. A session can start before its client
+   * knows the cluster's ID, so each operation asks again.
+   */
+  @Nullable RuntimeException findRefusal() {
+    long issuerId = token.getClusterId();
+    long clusterId = client.getClusterId();
+    if (issuerId == 0 || issuerId == clusterId) {
+      return null;
+    }
+    return clusterId == 0
+        ? new RefusedException(
+            Status.UNREACHABLE, "the session token cannot be checked until a replica has started")
+        : new InvalidTokenException("it was issued by another cluster");
   }
 
   /** Returns a token that covers every operation that has completed. */
@@ -84,9 +100,11 @@ public final class Session implements RecordOperations {
     }
     SessionToken current = token;
     // A concurrent operation may have listed a higher version, which was then evicted. Leaving the
-    // key unlisted is safe, because an overflowed token reads it at LATEST.
-    if (!current.hasEvictedSince(initialToken) || current.getVersion(key) != 0) {
-      token = current.withVersion(key, version);
-    }
+    // key unlisted is safe, because an overflowed token reads it at LATEST. That counts as an
+    // eviction too, or an operation that is still running could list a lower version.
+    token =
+        current.hasEvictedSince(initialToken) && current.getVersion(key) == 0
+            ? current.withEviction()
+            : current.withVersion(key, version);
   }
 }

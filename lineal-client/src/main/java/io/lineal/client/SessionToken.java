@@ -7,6 +7,7 @@ import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 
 /**
  * The highest versions that one user has written or read, for up to {@link #MAX_KEY_COUNT} keys.
@@ -54,11 +55,21 @@ public final class SessionToken {
   }
 
   /**
-   * Parses the result of {@link #encode}.
+   * Parses the result of {@link #encode}, or several that are separated by commas. The token then
+   * covers them all, as a user's overlapping requests need.
    *
    * @throws InvalidTokenException if {@code text} is corrupt or has an unsupported format
    */
   public static SessionToken parse(String text) {
+    return text.indexOf(',') < 0
+        ? parseSingle(text)
+        : Arrays.stream(text.split(",", -1))
+            .map(part -> parseSingle(part.strip()))
+            .reduce(SessionToken::merge)
+            .orElseThrow();
+  }
+
+  private static SessionToken parseSingle(String text) {
     byte[] bytes = decodeBase64(text);
     requireValid(bytes.length >= FIXED_BYTES, "it is truncated");
     requireValid(bytes[0] == FORMAT_VERSION, "its format version is unsupported");
@@ -100,8 +111,7 @@ public final class SessionToken {
 
   /** Returns the version listed for {@code key}, or 0. */
   public long getVersion(Key key) {
-    int index = pairs.length == 0 ? -1 : findPair(hashKey(key));
-    return index < 0 ? 0 : pairs[index + 1];
+    return pairs.length == 0 ? 0 : findVersion(hashKey(key));
   }
 
   /**
@@ -121,7 +131,43 @@ public final class SessionToken {
 
   /** Returns a token that lists {@code key} at {@code version} or higher. */
   public SessionToken withVersion(Key key, long version) {
-    long hash = hashKey(key);
+    return withPair(hashKey(key), version);
+  }
+
+  /** Returns a token that has left a key unlisted. */
+  SessionToken withEviction() {
+    return new SessionToken(clusterId, pairs, evictionCount + 1);
+  }
+
+  /** A key stays listed unless one of the tokens may have evicted a higher version of it. */
+  private SessionToken merge(SessionToken other) {
+    requireValid(
+        clusterId == other.clusterId || clusterId == 0 || other.clusterId == 0,
+        "it lists tokens of several clusters");
+    SessionToken merged =
+        new SessionToken(
+            clusterId | other.clusterId, NO_PAIRS, isOverflowed() || other.isOverflowed() ? 1 : 0);
+    for (long[] source : List.of(pairs, other.pairs)) {
+      for (int index = 0; index < source.length; index += 2) {
+        long hash = source[index];
+        if (knowsVersion(hash) && other.knowsVersion(hash)) {
+          merged = merged.withPair(hash, Math.max(findVersion(hash), other.findVersion(hash)));
+        }
+      }
+    }
+    return merged;
+  }
+
+  private boolean knowsVersion(long hash) {
+    return !isOverflowed() || findPair(hash) >= 0;
+  }
+
+  private long findVersion(long hash) {
+    int index = findPair(hash);
+    return index < 0 ? 0 : pairs[index + 1];
+  }
+
+  private SessionToken withPair(long hash, long version) {
     int index = findPair(hash);
     if (version <= (index < 0 ? 0 : pairs[index + 1])) {
       return this;

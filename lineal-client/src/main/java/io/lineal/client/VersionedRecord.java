@@ -92,7 +92,7 @@ public final class VersionedRecord {
   }
 
   public byte @Nullable [] getBytes(String name) {
-    return getBytes(name.getBytes(UTF_8));
+    return getBytes(Arguments.encodeFieldName(name));
   }
 
   /** Returns the value of the field {@code name} as UTF-8, or null if there is no such field. */

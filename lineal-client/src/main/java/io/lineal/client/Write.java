@@ -1,7 +1,5 @@
 package io.lineal.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Counters;
 import io.lineal.protocol.ExpiryChange;
@@ -10,6 +8,7 @@ import io.lineal.protocol.FieldsFormat;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.Utf8;
 import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +95,7 @@ public final class Write {
    * refused with {@code NOT_AN_INTEGER} or {@code OVERFLOW} if there is none.
    */
   public static Write increment(String name, long amount) {
-    return increment(name.getBytes(UTF_8), amount);
+    return increment(Arguments.encodeFieldName(name), amount);
   }
 
   public static Write increment(byte[] name, long amount) {
@@ -105,7 +104,7 @@ public final class Write {
 
   /** Sets the field {@code name} unless the record has it, as {@link WriteResult#changed} says. */
   public static Write setIfAbsent(String name, String value) {
-    return setIfAbsent(name.getBytes(UTF_8), value.getBytes(UTF_8));
+    return setIfAbsent(Arguments.encodeFieldName(name), Utf8.encodeText(value, "a field value"));
   }
 
   public static Write setIfAbsent(byte[] name, byte[] value) {
@@ -237,14 +236,22 @@ public final class Write {
     return fields.length;
   }
 
+  /** Dropping a condition would let the write commit where the caller expects it to fail. */
   private Write withCondition(long newCondition) {
+    boolean replacesVersion = condition >= 0 && newCondition >= 0;
+    if (condition != WriteRequest.UNCONDITIONAL && condition != newCondition && !replacesVersion) {
+      throw new IllegalArgumentException(
+          "a write takes one condition of ifVersion, ifAbsent and ifPresent, and already has one");
+    }
     return new Write(operation, fields, newCondition, siteCount, masterSite, expiry, timeout);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {
     FieldsBuilder builder = new FieldsBuilder();
-    fields.forEach((name, value) -> builder.set(name.getBytes(UTF_8), value.getBytes(UTF_8)));
-    removedNames.forEach(name -> builder.remove(name.getBytes(UTF_8)));
+    fields.forEach(
+        (name, value) ->
+            builder.set(Arguments.encodeFieldName(name), Utf8.encodeText(value, "a field value")));
+    removedNames.forEach(name -> builder.remove(Arguments.encodeFieldName(name)));
     return builder.build();
   }
 }

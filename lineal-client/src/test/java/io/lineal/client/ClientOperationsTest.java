@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 final class ClientOperationsTest extends ScriptedSite {
@@ -210,6 +212,70 @@ final class ClientOperationsTest extends ScriptedSite {
       assertThat(early.awaitClusterId()).isEqualTo(ScriptedNode.CLUSTER_ID);
       assertThat(session.getToken().getClusterId()).isEqualTo(ScriptedNode.CLUSTER_ID);
       assertThat(session.getToken().getVersion(KEY)).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void tokenThatPrecedesTheClusterIdIsUsedOnlyOnceItIsChecked() {
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 8));
+    leader.publishTopology(createTopology(/* clusterId= */ 0, 0, 1));
+    standby.publishTopology(createTopology(/* clusterId= */ 0, 0, 1));
+    try (LinealClient early = createBuilder().connect()) {
+      Session foreign = early.restoreSession(SessionToken.createEmpty(1).withVersion(KEY, 1));
+      Session own = early.restoreSession(SessionToken.createEmpty(ScriptedNode.CLUSTER_ID));
+      var earlyRead = foreign.getAsync(KEY, ReadOptions.DEFAULT);
+
+      leader.publishTopology(createTopology(0, 1));
+      early.awaitClusterId();
+
+      assertRefused(earlyRead, Status.UNREACHABLE);
+      awaitFailure(foreign.getAsync(KEY, ReadOptions.DEFAULT), InvalidTokenException.class);
+      awaitFailure(
+          foreign.getAllAsync(List.of(KEY), ReadOptions.DEFAULT), InvalidTokenException.class);
+      awaitFailure(foreign.writeAsync(KEY, UPDATE), InvalidTokenException.class);
+      assertThat(own.write(KEY, UPDATE).version()).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void secondConditionIsRefusedUnlessItIsAnotherVersion() {
+    assertThatThrownBy(() -> UPDATE.ifVersion(7).ifPresent()).hasMessageContaining("one condition");
+    assertThatThrownBy(() -> UPDATE.ifAbsent().ifVersion(7)).hasMessageContaining("one condition");
+    assertThatThrownBy(() -> UPDATE.ifAbsent().ifPresent()).hasMessageContaining("one condition");
+    assertThat(UPDATE.ifVersion(7).ifVersion(8).toRequest(0, KEY, 0, 0).condition()).isEqualTo(8);
+  }
+
+  @Test
+  void textWithAnUnpairedSurrogateIsRefused() {
+    String text = "ada\uD83D";
+    List<ThrowingCallable> calls =
+        List.of(
+            () -> Key.of(text),
+            () -> Write.update(Map.of(text, "value")),
+            () -> Write.replace(Map.of("name", text)),
+            () -> Write.update(Map.of(), List.of(text)),
+            () -> Write.increment(text, 1),
+            () -> Write.setIfAbsent(text, "value"),
+            () -> Write.setIfAbsent("name", text),
+            () -> ReadOptions.ANY.withFields(text),
+            () -> new VersionedRecord(KEY, encodeRecord(1, "Ada")).getString(text));
+
+    calls.forEach(call -> assertThatThrownBy(call).hasMessageContaining("unpaired surrogate"));
+    assertThat(Key.of(text + "\uDE00").getBytes()).hasSize(7);
+  }
+
+  @Test
+  void fieldNamesCountTowardsTheBytesInFlight() {
+    ReadOptions options = ReadOptions.ANY.withFields(Collections.nCopies(1000, new byte[200]));
+    leader.setHandler(attempt -> attempt.reply(Status.OK, 1));
+    try (LinealClient limited = createBuilder().maxInFlightBytes(2 << 20).connect()) {
+      // On the I/O thread, no read ends before the last one has started.
+      var reads =
+          CompletableFuture.supplyAsync(
+              () -> Stream.generate(() -> limited.getAsync(KEY, options)).limit(20).toList(),
+              limited.getIoExecutor());
+
+      assertRefused(reads.join().get(19), Status.OVERLOADED);
     }
   }
 

@@ -90,4 +90,18 @@ final class SessionReadLevelTest extends ScriptedSite {
     assertThat(reads.getLast().request().level()).isEqualTo(level);
     assertThat(reads.getLast().request().minVersion()).isEqualTo(minVersion);
   }
+
+  @Test
+  void slowWriteDoesNotListAVersionBelowOneThatWasLeftUnlisted() {
+    Session session = client.createSession();
+    SessionToken beforeOverflow = session.getToken();
+    session.getAll(FRIENDS, ReadOptions.MONOTONIC);
+    SessionToken afterOverflow = session.getToken();
+
+    session.observeVersion(KEY, VERSION, beforeOverflow);
+    session.observeVersion(KEY, VERSION - 1, afterOverflow);
+
+    session.get(KEY, ReadOptions.DEFAULT);
+    assertLastRead(ReadLevel.LATEST, 0);
+  }
 }

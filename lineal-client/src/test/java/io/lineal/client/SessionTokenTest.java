@@ -98,4 +98,42 @@ final class SessionTokenTest {
   private static void assertInvalid(String text) {
     assertThatThrownBy(() -> SessionToken.parse(text)).isInstanceOf(InvalidTokenException.class);
   }
+
+  @Example
+  void listOfTokensHasTheHighestVersionOfEachKey() {
+    Key account = Key.of("account");
+    Key friend = Key.of("friend");
+    SessionToken start = SessionToken.createEmpty(7).withVersion(account, 1);
+    String changed = start.withVersion(account, 2).encode();
+    String slow = start.withVersion(friend, 5).encode();
+
+    for (String list : List.of(changed + "," + slow, slow + ", " + changed)) {
+      SessionToken merged = SessionToken.parse(list);
+      assertThat(merged.getVersion(account)).isEqualTo(2);
+      assertThat(merged.getVersion(friend)).isEqualTo(5);
+      assertThat(merged.isOverflowed()).isFalse();
+    }
+  }
+
+  @Example
+  void listOfTokensOmitsAKeyThatOneOfThemMayHaveEvicted() {
+    Key account = Key.of("account");
+    SessionToken old = SessionToken.createEmpty(7).withVersion(account, 1);
+    SessionToken overflowed = old.withVersion(account, 2);
+    for (int index = 0; index < SessionToken.MAX_KEY_COUNT; index++) {
+      overflowed = overflowed.withVersion(Key.of("friend:" + index), 1);
+    }
+
+    for (List<SessionToken> list : List.of(List.of(old, overflowed), List.of(overflowed, old))) {
+      SessionToken merged = SessionToken.parse(list.get(0).encode() + "," + list.get(1).encode());
+      assertThat(merged.constrainRead(account, ReadOptions.DEFAULT)).isEqualTo(ReadOptions.LATEST);
+    }
+  }
+
+  @Example
+  void listOfTokensOfTwoClustersIsRefused() {
+    String list = SessionToken.createEmpty(7).encode() + "," + SessionToken.createEmpty(8).encode();
+
+    assertThatThrownBy(() -> SessionToken.parse(list)).hasMessageContaining("several clusters");
+  }
 }

@@ -29,7 +29,7 @@ public final class Key implements Comparable<Key> {
   }
 
   public static Key of(String text) {
-    return new Key(text.getBytes(UTF_8));
+    return new Key(Utf8.encodeText(text, "the key"));
   }
 
   /** Returns a key backed by {@code bytes}, which the caller must not modify afterwards. */

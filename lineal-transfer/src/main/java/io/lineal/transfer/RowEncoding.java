@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.FieldCursor;
+import io.lineal.protocol.Utf8;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
@@ -69,10 +70,7 @@ public enum RowEncoding {
   public byte[] decode(String cell, String subject) {
     String text = this != TEXT && cell.startsWith(ESCAPE_PREFIX) ? cell.substring(1) : cell;
     if (isText()) {
-      if (hasUnpairedSurrogate(text)) {
-        throw new IllegalArgumentException(subject + " has an unpaired surrogate");
-      }
-      return text.getBytes(UTF_8);
+      return Utf8.encodeText(text, subject);
     }
     try {
       return Base64.getDecoder().decode(text.equals(EMPTY_BASE64) ? "" : text);
@@ -83,15 +81,6 @@ public enum RowEncoding {
 
   private boolean isText() {
     return this == TEXT || this == ESCAPED;
-  }
-
-  private static boolean hasUnpairedSurrogate(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        return !UTF_8.newEncoder().canEncode(text);
-      }
-    }
-    return false;
   }
 
   static boolean isUtf8(byte[] bytes) {

@@ -6,7 +6,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.lineal.client.ConditionFailedException;
-import io.lineal.client.InvalidTokenException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
@@ -16,13 +15,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executors;
 
-/** One site's instance of the service. Its only state between requests is the user's cookie. */
+/** One site's instance of the service. Its only state between requests is the user's cookies. */
 public final class LoginService implements HttpHandler {
-  private static final String COOKIE_PREFIX = "lineal_session=";
   private static final int THREAD_COUNT = 16;
 
   private record Response(int status, String text) {}
@@ -52,28 +49,14 @@ public final class LoginService implements HttpHandler {
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Session session = openSession(exchange);
+      SessionCookies cookies = new SessionCookies(exchange.getRequestHeaders());
+      Session session = cookies.openSession(client);
       Response response = computeResponse(exchange, new Accounts(session));
-      String cookie = COOKIE_PREFIX + session.getToken().encode();
-      exchange.getResponseHeaders().set("Set-Cookie", cookie + "; Path=/; HttpOnly");
+      cookies.saveToken(session, exchange.getResponseHeaders());
       exchange.getResponseHeaders().set("Content-Type", "text/plain; charset=utf-8");
       byte[] body = (response.text() + "\n").getBytes(UTF_8);
       exchange.sendResponseHeaders(response.status(), body.length);
       exchange.getResponseBody().write(body);
-    }
-  }
-
-  /** A token only keeps reads fresh and grants nothing, so an invalid one is replaced. */
-  private Session openSession(HttpExchange exchange) {
-    try {
-      return exchange.getRequestHeaders().getOrDefault("Cookie", List.of()).stream()
-          .flatMap(header -> Arrays.stream(header.split("; *")))
-          .filter(cookie -> cookie.startsWith(COOKIE_PREFIX))
-          .map(cookie -> client.restoreSession(cookie.substring(COOKIE_PREFIX.length())))
-          .findFirst()
-          .orElseGet(client::createSession);
-    } catch (InvalidTokenException e) {
-      return client.createSession();
     }
   }
 
