@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * What src/test/fixtures/create.py did with release 0.1.0.
+ * What src/test/fixtures/create.py did with a release.
  *
  * @param history every acknowledged write, in the order of each key's versions
  * @param savedCount the writes of {@code history} that the backup and the feed position cover
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 record ReleaseFixture(
     List<RecordState> history, int savedCount, String sessionToken, String sessionKey) {
-  static final Path DIRECTORY = Path.of("src/test/fixtures/0.1.0");
+  static final Path DIRECTORY = Path.of("src/test/fixtures");
 
   /** A tombstone has no fields. */
   record RecordState(String key, long version, int master, Map<String, String> fields) {
@@ -44,8 +44,9 @@ record ReleaseFixture(
   }
 
   /** Unpacks the cluster, the backup, the feed position and the export into {@code target}. */
-  static ReleaseFixture extractInto(Path target) throws IOException, InterruptedException {
-    String archive = DIRECTORY.resolve("state.tar.gz").toString();
+  static ReleaseFixture extractInto(Path target, String release)
+      throws IOException, InterruptedException {
+    String archive = DIRECTORY.resolve(release).resolve("state.tar.gz").toString();
     runProcess(List.of("tar", "--no-same-owner", "-xzpf", archive, "-C", target.toString()));
     try (Stream<Path> nodes = Files.list(target.resolve("cluster/data"))) {
       for (Path node : nodes.toList()) {

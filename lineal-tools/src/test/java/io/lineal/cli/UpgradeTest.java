@@ -67,10 +67,14 @@ class UpgradeTest {
   private LocalCluster cluster;
   private List<LinealClient> clients = List.of();
 
+  String getRelease() {
+    return "0.1.0";
+  }
+
   @BeforeAll
   void upgradeCluster(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
     directory = temporaryDirectory;
-    fixture = ReleaseFixture.extractInto(directory);
+    fixture = ReleaseFixture.extractInto(directory, getRelease());
     // Another checkout on this machine may be running this test.
     portReservation =
         await()
@@ -229,7 +233,8 @@ class UpgradeTest {
   @Order(9)
   void releasedJavaClientWorks() throws IOException, InterruptedException {
     Stream<String> releasedJars =
-        Stream.of("lineal-client-0.1.0.jar", "lineal-protocol-0.1.0.jar")
+        Stream.of("client", "protocol", "net")
+            .map(module -> "%2$s/lineal-%1$s-%2$s.jar".formatted(module, getRelease()))
             .map(name -> ReleaseFixture.DIRECTORY.resolve(name).toString());
     Stream<String> libraries =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
