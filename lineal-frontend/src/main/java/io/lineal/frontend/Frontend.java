@@ -13,22 +13,28 @@ import io.lineal.frontend.monitor.PeerClient;
 import io.lineal.frontend.net.ConnectionLimits;
 import io.lineal.frontend.net.Listener;
 import io.lineal.frontend.redis.RedisProtocol;
+import io.lineal.frontend.redis.ScanCoverage;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
 /** The HTTP and Redis ports of one storage node. */
 public final class Frontend implements AutoCloseable {
+  /** Leaves time for the commands that have started by then, and for the client to close. */
+  private static final Duration DRAIN_GRACE_PERIOD = Duration.ofSeconds(4);
+
   private final Listener http;
   private final Listener redis;
   private final HttpProtocol httpProtocol;
-  private final Future<?> sampler;
+  private final List<Future<?>> samplers;
 
-  private Frontend(Listener http, Listener redis, HttpProtocol httpProtocol, Future<?> sampler) {
-    this.sampler = sampler;
+  private Frontend(
+      Listener http, Listener redis, HttpProtocol httpProtocol, List<Future<?>> samplers) {
+    this.samplers = samplers;
     this.http = http;
     this.redis = redis;
     this.httpProtocol = httpProtocol;
@@ -59,8 +65,18 @@ public final class Frontend implements AutoCloseable {
             history,
             loops.shards());
     RecordService redisRecords = new RecordService(node, metrics.createRequestTimers("redis"));
+    ScanCoverage coverage = new ScanCoverage(node);
+    Future<?> leaderSampler =
+        loops
+            .http()
+            .scheduleWithFixedDelay(
+                coverage::sampleLeaders, 0, ScanCoverage.SAMPLE_INTERVAL.toMillis(), MILLISECONDS);
     Frontend frontend =
-        new Frontend(http, redis, httpProtocol, startSampler(node.view(), history, loops));
+        new Frontend(
+            http,
+            redis,
+            httpProtocol,
+            List.of(startSampler(node.view(), history, loops), leaderSampler));
     try {
       http.bind(
           self.getListenAddress(self.getHttpAddress()).resolveListenAddress(),
@@ -73,7 +89,12 @@ public final class Frontend implements AutoCloseable {
             loops.redis().get(index),
             loops.serverChannelClass(),
             new RedisProtocol(
-                node, index, /* standalone= */ false, redisRecords, redis::getConnectionCount));
+                node,
+                index,
+                /* standalone= */ false,
+                redisRecords,
+                coverage,
+                redis::getConnectionCount));
       }
       Optional<Address> standaloneAddress = self.findStandaloneRespAddress();
       if (standaloneAddress.isPresent()) {
@@ -82,7 +103,12 @@ public final class Frontend implements AutoCloseable {
             loops.shards(),
             loops.serverChannelClass(),
             new RedisProtocol(
-                node, 0, /* standalone= */ true, redisRecords, redis::getConnectionCount));
+                node,
+                0,
+                /* standalone= */ true,
+                redisRecords,
+                coverage,
+                redis::getConnectionCount));
       }
     } catch (IOException exception) {
       frontend.close();
@@ -108,14 +134,13 @@ public final class Frontend implements AutoCloseable {
   public void drain(Duration delay) throws InterruptedException {
     httpProtocol.startDraining();
     Thread.sleep(delay);
-    http.closeIdleConnections(Limits.MAX_TIMEOUT);
-    redis.closeIdleConnections(Limits.MAX_TIMEOUT);
+    Listener.drainConnections(List.of(http, redis), DRAIN_GRACE_PERIOD, Limits.MAX_TIMEOUT);
   }
 
   /** Closes all ports and their connections. Must not be called on an event loop. */
   @Override
   public void close() {
-    sampler.cancel(false);
+    samplers.forEach(sampler -> sampler.cancel(false));
     http.close();
     redis.close();
   }

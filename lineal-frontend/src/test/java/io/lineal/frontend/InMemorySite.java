@@ -19,10 +19,12 @@ import io.lineal.protocol.Counters;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -33,12 +35,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A working site in one map, whose writes a test can delay or fail. */
 public final class InMemorySite implements LinealClient {
   private final NavigableMap<Key, byte[]> records = new ConcurrentSkipListMap<>();
   private final Queue<CompletableFuture<Boolean>> writeGates = new ConcurrentLinkedQueue<>();
+  private volatile boolean stallsReads;
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
   /** Makes the next write wait for the returned future, and fail if that fails. */
@@ -50,6 +54,11 @@ public final class InMemorySite implements LinealClient {
 
   public void failNextWrite(LinealException failure) {
     holdNextWrite().completeExceptionally(failure);
+  }
+
+  /** Makes every later read of the client fail at its timeout, as without a queue quorum. */
+  public void stallReads() {
+    stallsReads = true;
   }
 
   public ReadOptions getLastReadOptions() {
@@ -65,6 +74,14 @@ public final class InMemorySite implements LinealClient {
   @Override
   public CompletableFuture<VersionedRecord> getAsync(
       Key key, ReadOptions options, @Nullable Session session) {
+    if (stallsReads) {
+      Duration timeout = Objects.requireNonNullElse(options.timeout(), Limits.DEFAULT_TIMEOUT);
+      return CompletableFuture.supplyAsync(
+          () -> {
+            throw new RefusedException(Status.DEADLINE_EXCEEDED);
+          },
+          CompletableFuture.delayedExecutor(timeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
     ReadOptions constrained =
         session == null ? options : session.getToken().constrainRead(key, options);
     VersionedRecord record = new VersionedRecord(key, readEncoding(key, constrained));

@@ -30,15 +30,18 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -136,8 +139,34 @@ public final class TestNode implements NodeView, AutoCloseable {
     return shard;
   }
 
+  /** Blocks all event loops for {@code duration}, as a pause of the process does. */
+  public void pauseEventLoops(Duration duration, Callable<?> actionDuringPause) throws Exception {
+    CompletableFuture<?> resumption = new CompletableFuture<>();
+    try {
+      for (EventLoopGroup loops : List.of(group, shard)) {
+        for (EventExecutor loop : loops) {
+          CompletableFuture<?> pause = new CompletableFuture<>();
+          loop.execute(
+              () -> {
+                pause.complete(null);
+                resumption.join();
+              });
+          pause.join();
+        }
+      }
+      actionDuringPause.call();
+      Thread.sleep(duration);
+    } finally {
+      resumption.complete(null);
+    }
+  }
+
   public InMemorySite getSite() {
     return site;
+  }
+
+  public ClusterConfig getClusterConfig() {
+    return config;
   }
 
   public StorageNodeConfig getConfig(int nodeId) {

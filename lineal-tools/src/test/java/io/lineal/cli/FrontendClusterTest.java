@@ -149,7 +149,7 @@ final class FrontendClusterTest {
         StatefulRedisClusterConnection<String, String> connection = client.connect()) {
       List<String> keys = IntStream.range(0, 20).mapToObj(index -> "scan:" + index).toList();
       keys.forEach(key -> connection.sync().hset(key, "a", "1"));
-      // A scan reads at level ANY, and leadership may still be returning to a restarted node.
+      // A scan reads at level ANY. It repeats keys after the failovers of the other tests.
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
@@ -158,7 +158,7 @@ final class FrontendClusterTest {
                           ScanIterator.scan(
                               connection.sync(), ScanArgs.Builder.matches("scan:*").limit(3))
                               .stream())
-                      .containsExactlyInAnyOrderElementsOf(keys));
+                      .hasSameElementsAs(keys));
     }
   }
 

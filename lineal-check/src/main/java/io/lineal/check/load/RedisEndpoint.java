@@ -153,7 +153,7 @@ final class RedisEndpoint implements BatchEndpoint, AutoCloseable {
     return switch (words[0]) {
       case "MISMATCH" ->
           Response.createForWrite(Outcome.CONDITION_FAILED, Long.parseLong(words[1]), -1);
-      case "MOVED", "TRYAGAIN" -> Response.createFailure(Outcome.REFUSED, words[0]);
+      case "MOVED", "TRYAGAIN", "REFUSED" -> Response.createFailure(Outcome.REFUSED, words[0]);
       case "NOPERM" -> throw new AccessDeniedException(String.join(" ", words));
       case "UNKNOWN" -> Response.createFailure(Outcome.UNKNOWN, "");
       default ->

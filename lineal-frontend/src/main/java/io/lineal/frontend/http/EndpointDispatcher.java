@@ -9,7 +9,6 @@ import io.lineal.client.InvalidTokenException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.Session;
 import io.lineal.frontend.NodeContext;
-import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.service.Caller;
 import io.lineal.security.AccessPolicy;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Checks a request, restores its session and passes it to its endpoint. */
 final class EndpointDispatcher {
@@ -65,8 +65,14 @@ final class EndpointDispatcher {
   }
 
   CompletableFuture<Response> dispatch(
-      ReceivedRequest message, HttpConnection connection, ResultBudget results) {
+      ReceivedRequest message,
+      HttpConnection connection,
+      Function<AccessPolicy, Caller> callerFactory) {
     String token = message.head().headers().get(SESSION_HEADER, "");
+    if (message.failure() != null && token.isEmpty()) {
+      // The token may be in the part that was not read, and an empty one would replace it.
+      return completedFuture(message.failure().toResponse());
+    }
     Session session;
     try {
       session = token.isEmpty() ? client.createSession() : client.restoreSession(token);
@@ -75,7 +81,7 @@ final class EndpointDispatcher {
       return completedFuture(Problem.from(exception).toResponse());
     }
     return completedFuture(message)
-        .thenCompose(_ -> callEndpoint(message, session, connection, results))
+        .thenCompose(_ -> callEndpoint(message, session, connection, callerFactory))
         .exceptionally(
             failure ->
                 HttpConnection.addChallenge(
@@ -84,7 +90,10 @@ final class EndpointDispatcher {
   }
 
   private CompletableFuture<Response> callEndpoint(
-      ReceivedRequest message, Session session, HttpConnection connection, ResultBudget results) {
+      ReceivedRequest message,
+      Session session,
+      HttpConnection connection,
+      Function<AccessPolicy, Caller> callerFactory) {
     if (message.failure() != null) {
       throw message.failure();
     }
@@ -126,7 +135,7 @@ final class EndpointDispatcher {
             path.substring(keyIndex),
             parameters,
             session,
-            new Caller(policy, results),
+            callerFactory.apply(policy),
             connection.worker());
     return keyIndex != 0 && message.body().length <= MAX_INLINE_BYTES
         ? route.endpoint().handle(request)

@@ -1,13 +1,16 @@
 package io.lineal.frontend.http;
 
+import io.lineal.frontend.net.Arrival;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
+import io.lineal.frontend.service.Caller;
 import io.lineal.protocol.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -47,14 +50,15 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
 
   @Override
   protected CompletableFuture<Response> execute(
-      ReceivedRequest message, long sequence, ResultBudget results) {
+      ReceivedRequest message, long sequence, Arrival arrival, ResultBudget results) {
     countRecordRequests(message);
     boolean isServed =
         guard.tryAdmitRequest() || PROBE_TARGET.matcher(message.head().uri()).matches();
+    long readStartNanos = getReadStartNanos(arrival);
     return dispatcher.dispatch(
         isServed ? message : createOverloadRequest(guard.describeConnectionLimit()),
         connection,
-        results);
+        policy -> new Caller(policy, results, arrival.earliestNanos(), readStartNanos));
   }
 
   private void countRecordRequests(ReceivedRequest message) {
@@ -74,6 +78,9 @@ final class HttpHandler extends PipeliningHandler<ReceivedRequest, Response> {
 
   @Override
   protected ByteBuf encode(ReceivedRequest message, Response response) {
+    if (response.status().codeClass() == HttpStatusClass.SERVER_ERROR) {
+      recordRefusal();
+    }
     boolean keepsAlive = !isLast(message) && !draining.getAsBoolean();
     if (!keepsAlive) {
       dropWaitingRequests(); // RFC 9112, 9.6: the client may send them again elsewhere.

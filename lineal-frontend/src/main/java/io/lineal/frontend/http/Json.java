@@ -12,9 +12,12 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Locale;
 
 /** Streams JSON objects to and from byte arrays. */
@@ -23,6 +26,8 @@ final class Json {
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
           JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
+
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   /** Writes the members of an object. */
   @FunctionalInterface
@@ -56,7 +61,15 @@ final class Json {
     if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(body), UTF_8)) {
       throw createProblem("the body is not valid UTF-8");
     }
-    try (JsonParser parser = MAPPER.createParser(body)) {
+    int offset =
+        Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
+            ? BYTE_ORDER_MARK.length
+            : 0;
+    // Given bytes, Jackson would detect UTF-16, and replace its unpaired surrogates.
+    try (JsonParser parser =
+        MAPPER.createParser(
+            new InputStreamReader(
+                new ByteArrayInputStream(body, offset, body.length - offset), UTF_8))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw createProblem("expected a JSON object as the body");
       }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,10 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** A user event: the connection is refused after the replies that it is already owed. */
   record Overload(String cause) {}
 
+  /** A user event: the connection starts no further request, and ends after those that run. */
+  record Drain() {}
+
+  private final ArrivalTracker arrivals;
   private final ConnectionLimits limits;
   private final AtomicLong sharedUsage;
   private final BooleanSupplier portFull;
@@ -37,11 +42,13 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
 
   /** {@code overflowAdmission} is null for a connection within the port's limit. */
   ConnectionGuard(
+      ArrivalTracker arrivals,
       ConnectionLimits limits,
       AtomicLong sharedUsage,
       BooleanSupplier portFull,
       @Nullable BooleanSupplier overflowAdmission) {
     this.overflowAdmission = overflowAdmission;
+    this.arrivals = arrivals;
     this.portFull = portFull;
     this.limits = limits;
     this.sharedUsage = sharedUsage;
@@ -67,6 +74,7 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
     if (isIdle()) {
       recordProgress();
     }
+    arrivals.recordRequestBytes();
     if (chargeInput(input.readableBytes())) {
       context.fireChannelRead(input);
     } else {
@@ -140,6 +148,15 @@ public final class ConnectionGuard extends ChannelInboundHandlerAdapter {
   /** Returns true if no request is being received or run, and no reply is being sent. */
   boolean isIdle() {
     return heldBytes.get() == 0;
+  }
+
+  ArrivalTracker getArrivals() {
+    return arrivals;
+  }
+
+  /** Returns true if the connection is idle, and has made no progress for {@code duration}. */
+  boolean isIdleFor(Duration duration) {
+    return isIdle() && System.nanoTime() - progressNanos > duration.toNanos();
   }
 
   void recordProgress() {

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public final class Listener implements AutoCloseable {
   private static final int REFUSAL_MARGIN = 64;
 
   private static final long IDLE_POLL_MILLIS = 20;
+
+  /** A close resets the connection if a request is on its way, which can discard the last reply. */
+  private static final Duration CLOSE_DELAY = Duration.ofMillis(500);
 
   private final ConnectionLimits limits;
   private final @Nullable NodeTls tls;
@@ -61,6 +65,7 @@ public final class Listener implements AutoCloseable {
         new ServerBootstrap()
             .group(group)
             .channel(channelClass)
+            .handler(ArrivalTracker.createForServer())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -88,11 +93,14 @@ public final class Listener implements AutoCloseable {
       var _ = channel.close();
       return;
     }
+    ArrivalTracker arrivals = ArrivalTracker.createForConnection(channel);
+    channel.pipeline().addLast(arrivals);
     if (tls != null) {
       channel.pipeline().addLast(tls.createServerHandler());
     }
     ConnectionGuard guard =
         new ConnectionGuard(
+            arrivals,
             limits,
             sharedUsage,
             () -> connections.size() >= limits.maxConnections(),
@@ -106,20 +114,34 @@ public final class Listener implements AutoCloseable {
     }
   }
 
-  /** Stops accepting, and closes each connection once it has no request in progress. */
-  public void closeIdleConnections(Duration timeout) {
-    serverChannels.close().awaitUninterruptibly();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    do {
-      connections.forEach(channel -> channel.eventLoop().execute(() -> closeIfIdle(channel)));
-    } while (!connections.newCloseFuture().awaitUninterruptibly(IDLE_POLL_MILLIS)
-        && System.nanoTime() - deadlineNanos < 0);
+  /**
+   * Stops accepting, and ends each connection of {@code listeners} once it has no request in
+   * progress. A multiplexed connection may never be idle, so after {@code gracePeriod} none starts
+   * a further request. A request without a reply has then not been applied.
+   */
+  public static void drainConnections(
+      List<Listener> listeners, Duration gracePeriod, Duration timeout)
+      throws InterruptedException {
+    listeners.forEach(listener -> listener.serverChannels.close().awaitUninterruptibly());
+    long startNanos = System.nanoTime();
+    while (listeners.stream().anyMatch(listener -> listener.getConnectionCount() > 0)
+        && System.nanoTime() - startNanos < timeout.toNanos()) {
+      boolean includesBusy = System.nanoTime() - startNanos > gracePeriod.toNanos();
+      for (Listener listener : listeners) {
+        for (Channel channel : listener.connections) {
+          channel.eventLoop().execute(() -> drainConnection(channel, includesBusy));
+        }
+      }
+      Thread.sleep(IDLE_POLL_MILLIS);
+    }
   }
 
-  private static void closeIfIdle(Channel channel) {
+  private static void drainConnection(Channel channel, boolean includesBusy) {
     ConnectionGuard guard = channel.pipeline().get(ConnectionGuard.class);
-    if (guard == null || guard.isIdle()) {
+    if (guard == null || guard.isIdleFor(CLOSE_DELAY)) {
       var _ = channel.close();
+    } else if (includesBusy || guard.isIdle()) {
+      channel.pipeline().fireUserEventTriggered(new ConnectionGuard.Drain());
     }
   }
 

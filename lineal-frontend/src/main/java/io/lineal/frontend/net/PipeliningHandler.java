@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import io.lineal.protocol.DeadlineClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -13,6 +14,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
@@ -22,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a bounded number of a connection's requests concurrently and replies in request order. It
- * stops reading while requests are waiting or the client does not read its replies.
+ * starts none while the client does not read its replies. Unless the protocol {@linkplain
+ * #readsAhead reads ahead}, it stops reading while requests are waiting.
  *
  * @param <Q> a decoded request, which holds no reference-counted buffer
  * @param <R> a reply, before encoding
@@ -32,22 +35,31 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   private final class Exchange {
     final Q request;
-    final long sequence = ++receivedCount;
+    final Arrival arrival;
     final ResultBudget results = new ResultBudget(guard);
-    long chargedBytes = guard.claimInput();
+    long chargedBytes;
+    long sequence;
+
+    /** The number of directly following requests that {@link #shedRequest} made identical. */
+    long repeatCount;
+
     @Nullable ByteBuf reply;
 
-    Exchange(Q request) {
+    Exchange(Q request, Arrival arrival, long chargedBytes) {
       this.request = request;
+      this.arrival = arrival;
+      this.chargedBytes = chargedBytes;
     }
   }
 
   private final ConnectionGuard guard;
   private final int windowSize;
-  private final Queue<Exchange> waiting = new ArrayDeque<>();
+  private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Queue<Exchange> running = new ArrayDeque<>();
-  private long receivedCount;
+  private long startedCount;
+  private volatile long lastRefusalNanos = DeadlineClock.SYSTEM.getNanos();
   private boolean finishing;
+  private boolean closed;
   private boolean advanceScheduled;
   private @Nullable EventLoop nextEventLoop;
   private boolean moving;
@@ -58,7 +70,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   }
 
   /** Starts a request; {@code sequence} counts from 1. Failures must be turned into replies. */
-  protected abstract CompletableFuture<R> execute(Q request, long sequence, ResultBudget results);
+  protected abstract CompletableFuture<R> execute(
+      Q request, long sequence, Arrival arrival, ResultBudget results);
 
   /** Returns the size of a request's objects, which for a short one far exceeds its encoding. */
   protected abstract int estimateObjectBytes(Q request);
@@ -72,14 +85,57 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   protected abstract Q createOverloadRequest(String cause);
 
   /** Runs when the reply to request {@code sequence} is handed to the socket. */
-  protected void handleReplySent(long sequence, long lastReceivedSequence) {}
+  protected void handleReplySent(long sequence, Arrival arrival) {}
+
+  /** Returns false if the next request must wait for a reply, although the window has room. */
+  protected boolean mayStartRequest() {
+    return true;
+  }
+
+  /**
+   * Returns true if clients write a whole pipeline before they read a reply. Both sides would block
+   * in a write if the node stopped reading from such a client.
+   */
+  protected boolean readsAhead() {
+    return false;
+  }
+
+  /**
+   * Returns what to keep of {@code request} if it was read ahead while memory is scarce: one shared
+   * instance that is answered with a refusal, or else {@code request}.
+   */
+  protected Q shedRequest(Q request) {
+    return request;
+  }
+
+  /** Notes that a request was refused or has timed out. Thread-safe. */
+  protected final void recordRefusal() {
+    lastRefusalNanos = DeadlineClock.SYSTEM.getNanos();
+  }
+
+  /**
+   * Returns the start of the timeout for a read that starts now. A late read harms nothing, so it
+   * is not charged for its wait behind requests that succeed. Those that were waiting during a
+   * refusal are, or they would time out one after another.
+   */
+  protected final long getReadStartNanos(Arrival arrival) {
+    return arrival.receivedNanos() - lastRefusalNanos < 0
+        ? arrival.earliestNanos()
+        : DeadlineClock.SYSTEM.getNanos();
+  }
 
   /** Ends the connection after the requests that have started. No later one takes effect. */
   protected final void dropWaitingRequests() {
     finishing = true;
     guard.discardInput();
+    guard.releaseInput();
     waiting.forEach(exchange -> guard.release(exchange.chargedBytes));
     waiting.clear();
+  }
+
+  /** Returns true if the connection has ended, so that no reply can reach the client. */
+  protected final boolean isClosed() {
+    return closed;
   }
 
   /** Moves the connection to {@code eventLoop} once it has no request in progress. */
@@ -89,19 +145,27 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   @Override
   protected final void channelRead0(ChannelHandlerContext context, Q received) {
-    if (!finishing) {
-      Q request =
-          guard.chargeInput(estimateObjectBytes(received))
-              ? received
-              : createOverloadRequest(guard.describeBudget());
-      waiting.add(new Exchange(request));
-      if (isLast(request)) {
-        finishing = true;
-        guard.discardInput();
-      }
-      if (waiting.size() == windowSize + 1) {
-        context.channel().config().setAutoRead(false);
-      }
+    if (finishing) {
+      return;
+    }
+    boolean sheds = !waiting.isEmpty() && guard.isBudgetLow() && !context.channel().isWritable();
+    Q request = sheds ? shedRequest(received) : received;
+    Arrival arrival = guard.getArrivals().completeRequest();
+    if (sheds && request.equals(waiting.getLast().request)) {
+      waiting.getLast().repeatCount++;
+      guard.releaseInput();
+      return;
+    }
+    if (!guard.chargeInput(estimateObjectBytes(request))) {
+      request = createOverloadRequest(guard.describeBudget());
+    }
+    waiting.add(new Exchange(request, arrival, guard.claimInput()));
+    if (isLast(request)) {
+      finishing = true;
+      guard.discardInput();
+    }
+    if (waiting.size() > windowSize && !mayReadAhead(context)) {
+      setReading(context, false);
     }
   }
 
@@ -123,6 +187,10 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     } else if (event instanceof ChannelInputShutdownEvent) {
       finishing = true;
       scheduleAdvance(context);
+    } else if (event instanceof ConnectionGuard.Drain) {
+      dropWaitingRequests();
+      recordRefusal();
+      scheduleAdvance(context);
     }
   }
 
@@ -136,6 +204,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     waiting.clear();
     running.clear();
+    closed = true;
   }
 
   @Override
@@ -173,7 +242,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
     // Netty's epoll transport fails a channel that resumes reading after the end of its input.
     if (!((DuplexChannel) context.channel()).isInputShutdown()) {
-      context.channel().config().setAutoRead(waiting.isEmpty());
+      setReading(context, waiting.isEmpty() || mayReadAhead(context));
     }
     if (finishing && waiting.isEmpty() && running.isEmpty()) {
       finishConnection(context);
@@ -182,10 +251,21 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     }
   }
 
+  /** A client that reads its replies can be slowed down. One that does not read yet cannot. */
+  private boolean mayReadAhead(ChannelHandlerContext context) {
+    return readsAhead() && !(guard.isBudgetLow() && context.channel().isWritable());
+  }
+
+  private void setReading(ChannelHandlerContext context, boolean reading) {
+    guard.getArrivals().setSuspended(!reading);
+    context.channel().config().setAutoRead(reading);
+  }
+
   /** Requests that arrive meanwhile wait, so no callback is bound to the previous thread. */
   private void moveConnection(ChannelHandlerContext context, EventLoop eventLoop) {
     nextEventLoop = null;
     moving = true;
+    guard.getArrivals().setSuspended(true);
     Channel channel = context.channel();
     EventLoop previous = channel.eventLoop();
     ChannelFutureListener resume =
@@ -204,14 +284,24 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   private boolean startRequests(ChannelHandlerContext context) {
     boolean started = false;
     while (!waiting.isEmpty() && hasWindowRoom() && context.channel().isWritable()) {
-      Exchange exchange = waiting.remove();
+      Exchange exchange = removeWaitingExchange();
+      exchange.sequence = ++startedCount;
       running.add(exchange);
       started = true;
       var _ =
-          execute(exchange.request, exchange.sequence, exchange.results)
+          execute(exchange.request, exchange.sequence, exchange.arrival, exchange.results)
               .whenComplete((reply, failure) -> handleOutcome(context, exchange, reply, failure));
     }
     return started;
+  }
+
+  private Exchange removeWaitingExchange() {
+    Exchange head = waiting.element();
+    if (head.repeatCount == 0) {
+      return waiting.remove();
+    }
+    head.repeatCount--;
+    return new Exchange(head.request, head.arrival, 0);
   }
 
   /** Replies are in order, so a request that can get none must close its connection. */
@@ -232,7 +322,8 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
 
   /** While memory is scarce, a connection runs one request at a time. */
   private boolean hasWindowRoom() {
-    return running.isEmpty() || (running.size() < windowSize && !guard.isBudgetLow());
+    return running.isEmpty()
+        || (running.size() < windowSize && !guard.isBudgetLow() && mayStartRequest());
   }
 
   private void deliverReply(ChannelHandlerContext context, Exchange exchange, R reply) {
@@ -262,7 +353,7 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
         long chargedBytes = batchBytes;
         context.write(head.reply).addListener(_ -> guard.release(chargedBytes));
       }
-      handleReplySent(head.sequence, receivedCount);
+      handleReplySent(head.sequence, head.arrival);
     }
     return sent;
   }

@@ -32,6 +32,13 @@ public final class ResultBudget {
     reservedBytes += bytes;
   }
 
+  /** Stops accounting for a result that the request no longer retains. */
+  public synchronized void releaseBytes(long bytes) {
+    long releasedBytes = Math.min(bytes, reservedBytes);
+    guard.release(releasedBytes);
+    reservedBytes -= releasedBytes;
+  }
+
   synchronized void releaseAll() {
     released = true;
     guard.release(reservedBytes);

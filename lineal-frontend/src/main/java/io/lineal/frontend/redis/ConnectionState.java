@@ -68,6 +68,10 @@ final class ConnectionState {
     readOnly = enabled;
   }
 
+  Principal getPrincipal() {
+    return principal;
+  }
+
   /** Throws {@link AuthenticationException} unless the connection has a valid identity. */
   AccessPolicy getPolicy() {
     return principal.getPolicy();
@@ -92,9 +96,9 @@ final class ConnectionState {
     }
   }
 
-  /** Returns the options of the commands that name no level. */
-  ReadOptions getReadOptions(AccessPolicy policy) {
-    if (isLatestRequired(policy) || name.endsWith(LATEST_NAME_SUFFIX)) {
+  /** Returns the options that the client has chosen for the commands that name no level. */
+  ReadOptions getReadOptions() {
+    if (name.endsWith(LATEST_NAME_SUFFIX)) {
       return ReadOptions.LATEST;
     }
     return readOnly ? ReadOptions.ANY : ReadOptions.DEFAULT;

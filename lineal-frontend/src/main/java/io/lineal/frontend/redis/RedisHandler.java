@@ -2,6 +2,11 @@ package io.lineal.frontend.redis;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.lineal.client.LinealException;
+import io.lineal.client.ReadOptions;
+import io.lineal.client.RefusedException;
+import io.lineal.client.UnknownOutcomeException;
+import io.lineal.frontend.net.Arrival;
 import io.lineal.frontend.net.ConnectionGuard;
 import io.lineal.frontend.net.PipeliningHandler;
 import io.lineal.frontend.net.ResultBudget;
@@ -11,17 +16,34 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.security.AccessPolicy;
+import io.lineal.security.Principal;
 import io.lineal.security.Right;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One Redis connection. Commands run concurrently, except that those on one key run in order. */
 final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Result> {
-  private static final int WINDOW_SIZE = 128;
+  /** A write that waits for the window uses up its timeout, so this is large. */
+  private static final int WINDOW_SIZE = 1024;
+
+  /** The reply to a read can be as large as a record. */
+  private static final int MAX_RUNNING_READ_COUNT = 128;
+
   private static final int REQUEST_BYTES = 192;
   private static final int WORD_BYTES = 24;
+
+  private static final RedisRequest SHED_REQUEST =
+      new RedisRequest.Rejected(
+          "REFUSED the pipeline exceeds the connection buffers; read replies before sending more",
+          /* fatal= */ false);
+
+  private static final Reply CANCELLED = Reply.error("REFUSED the connection has closed");
 
   /** A reply, and the protocol version that was in effect for its command. */
   record Result(Reply reply, boolean resp3) {}
@@ -31,7 +53,8 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private final SlotMap slots;
   private final ConnectionState state;
   private final KeyedQueue queue;
-  private final RefusedWrites refusedWrites = new RefusedWrites();
+  private final WriteGate writeGate = new WriteGate();
+  private final Queue<Long> runningReadSequences = new ArrayDeque<>();
   private final TransactionGuard transactionGuard = new TransactionGuard();
 
   RedisHandler(
@@ -51,12 +74,13 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected CompletableFuture<Result> execute(
-      RedisRequest request, long sequence, ResultBudget results) {
+      RedisRequest request, long sequence, Arrival arrival, ResultBudget results) {
     CompletableFuture<Reply> reply;
     try {
       reply =
           switch (request) {
-            case RedisRequest.Command command -> submitCommand(command.words(), sequence, results);
+            case RedisRequest.Command command ->
+                submitCommand(command.words(), sequence, arrival, results);
             case RedisRequest.Rejected rejected -> completedFuture(Reply.error(rejected.error()));
           };
     } catch (RuntimeException exception) {
@@ -67,29 +91,46 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   private CompletableFuture<Reply> submitCommand(
-      List<byte[]> words, long sequence, ResultBudget results) {
+      List<byte[]> words, long sequence, Arrival arrival, ResultBudget results) {
     String keyword = Invocation.toKeyword(words.getFirst());
     transactionGuard.checkCommand(keyword);
     Command command = commands.getCommand(keyword);
     if (!command.acceptsWordCount(words.size())) {
       throw Invocation.createArityError(command.name());
     }
-    AccessPolicy policy = isHandshake(command, words) ? AccessPolicy.ANONYMOUS : state.getPolicy();
-    if (command.write()) {
-      policy.checkRight(Right.WRITE);
-    }
+    Principal principal =
+        isHandshake(command, words) ? () -> AccessPolicy.ANONYMOUS : state.getPrincipal();
+    authorizeCommand(command, principal);
     List<Key> keys = command.keys().extract(words);
     for (Key key : keys) {
       if (key.getSlot() != keys.getFirst().getSlot() && !slots.isStandalone()) {
         return completedFuture(Reply.error("CROSSSLOT the keys do not hash to the same slot"));
       }
     }
-    Invocation call =
-        new Invocation(
-            words, keys, state.getReadOptions(policy), new Caller(policy, results), state);
+    if (!command.write()) {
+      runningReadSequences.add(sequence);
+    }
+    ReadOptions chosenOptions = state.getReadOptions();
     return queue.submit(
         keys,
-        () -> command.write() ? runWrite(command, call, sequence) : runOrRedirect(command, call));
+        () -> {
+          // The identity can have been removed or changed while the command was waiting.
+          AccessPolicy policy = authorizeCommand(command, principal);
+          long readStartNanos =
+              command.write() ? arrival.earliestNanos() : getReadStartNanos(arrival);
+          Caller caller = new Caller(policy, results, arrival.earliestNanos(), readStartNanos);
+          ReadOptions options = state.isLatestRequired(policy) ? ReadOptions.LATEST : chosenOptions;
+          return startCommand(
+              command, new Invocation(words, keys, options, caller, state), sequence, arrival);
+        });
+  }
+
+  private static AccessPolicy authorizeCommand(Command command, Principal principal) {
+    AccessPolicy policy = principal.getPolicy();
+    if (command.write()) {
+      policy.checkRight(Right.WRITE);
+    }
+    return policy;
   }
 
   /** Returns true for the commands that may precede authentication. */
@@ -101,20 +142,25 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     };
   }
 
-  private CompletableFuture<Reply> runWrite(Command command, Invocation call, long sequence) {
-    Reply earlierRefusal = refusedWrites.findRefusal(sequence, call.keys());
-    if (earlierRefusal != null) {
-      return completedFuture(earlierRefusal);
+  private CompletableFuture<Reply> startCommand(
+      Command command, Invocation call, long sequence, Arrival arrival) {
+    if (isClosed()) {
+      return completedFuture(CANCELLED);
     }
-    return runOrRedirect(command, call)
-        .exceptionally(Errors::toReply)
-        .thenApply(
-            reply -> {
-              if (reply instanceof Reply.Refusal refusal) {
-                refusedWrites.add(sequence, call.keys(), refusal);
-              }
-              return reply;
-            });
+    Supplier<CompletableFuture<Reply>> task =
+        () -> runOrRedirect(command, call).handle(this::convertOutcome);
+    return command.write() ? writeGate.runWrite(call, sequence, arrival, task) : task.get();
+  }
+
+  private Reply convertOutcome(Reply reply, @Nullable Throwable failure) {
+    if (failure == null) {
+      return reply;
+    }
+    Throwable cause = LinealException.unwrap(failure);
+    if (cause instanceof RefusedException || cause instanceof UnknownOutcomeException) {
+      recordRefusal();
+    }
+    return Errors.toReply(cause);
   }
 
   private CompletableFuture<Reply> runOrRedirect(Command command, Invocation call) {
@@ -127,8 +173,29 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   }
 
   @Override
-  protected void handleReplySent(long sequence, long lastReceivedSequence) {
-    refusedWrites.handleReplySent(sequence, lastReceivedSequence);
+  protected void handleReplySent(long sequence, Arrival arrival) {
+    writeGate.handleReplySent(sequence, arrival);
+    if (!runningReadSequences.isEmpty() && runningReadSequences.element() == sequence) {
+      runningReadSequences.remove();
+    }
+  }
+
+  @Override
+  protected boolean mayStartRequest() {
+    return runningReadSequences.size() < MAX_RUNNING_READ_COUNT;
+  }
+
+  @Override
+  protected boolean readsAhead() {
+    return true;
+  }
+
+  /** Keeps commands without arguments, which begin and end transactions. */
+  @Override
+  protected RedisRequest shedRequest(RedisRequest request) {
+    return request instanceof RedisRequest.Command command && command.words().size() > 1
+        ? SHED_REQUEST
+        : request;
   }
 
   @Override
@@ -156,6 +223,6 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
 
   @Override
   protected RedisRequest createOverloadRequest(String cause) {
-    return new RedisRequest.Rejected("TRYAGAIN " + cause, /* fatal= */ true);
+    return new RedisRequest.Rejected("REFUSED " + cause, /* fatal= */ true);
   }
 }

@@ -27,6 +27,7 @@ public final class RedisProtocol implements Listener.Protocol {
       int portIndex,
       boolean standalone,
       RecordService records,
+      ScanCoverage coverage,
       IntSupplier connectionCount) {
     slots = new SlotMap(node, portIndex, standalone);
     authenticator = node.security() == null ? null : node.security().authenticator();
@@ -34,11 +35,11 @@ public final class RedisProtocol implements Listener.Protocol {
     readsLatest = node.config().settings().redisReadsLatest();
     new ReadCommands(records).addTo(commands);
     new WriteCommands(records, node::countSites).addTo(commands);
-    new RedisScanCommand(records, slots).addTo(commands);
+    new RedisScanCommand(records, slots, coverage).addTo(commands);
     new StringCommands(records).addTo(commands);
     new ExpiryCommands(records).addTo(commands);
     if (!standalone) {
-      new ClusterCommands(node, slots).addTo(commands);
+      new ClusterCommands(node, slots, coverage).addTo(commands);
     }
     new ConnectionCommands(connectionCount, standalone).addTo(commands);
   }

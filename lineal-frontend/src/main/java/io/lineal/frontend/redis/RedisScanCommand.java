@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
+import io.lineal.frontend.net.ResultBudget;
 import io.lineal.frontend.redis.ScanCursors.State;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -19,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class RedisScanCommand {
   private static final int DEFAULT_COUNT = 10;
+  private static final int KEY_OBJECT_BYTES = 48;
 
   private final RecordService records;
   private final SlotMap slots;
+  private final ScanCoverage coverage;
   private final ScanCursors cursors = new ScanCursors();
 
-  RedisScanCommand(RecordService records, SlotMap slots) {
+  RedisScanCommand(RecordService records, SlotMap slots, ScanCoverage coverage) {
+    this.coverage = coverage;
     this.records = records;
     this.slots = slots;
   }
@@ -56,9 +61,42 @@ final class RedisScanCommand {
     Predicate<VersionedRecord> filter =
         typeFilter.and(record -> keyPattern.matches(record.getKey().getBytes()));
     // Matching is quadratic in the worst case, so it stays off the threads that serve records.
+    CompletableFuture<RecordPage> firstPage = records.scan(call.caller(), position, count);
+    return cursor == 0 || cursors.isKnown(cursor)
+        ? firstPage.thenApplyAsync(page -> formatPage(page, filter, ownerIds))
+        : firstPage.thenComposeAsync(
+            page -> completeSlot(call, position.slot(), page, filter, new ArrayList<>()));
+  }
+
+  /**
+   * Adds {@code page} and the further pages of {@code slot} to {@code keys}. An unknown cursor
+   * resumes at the start of its slot, so a reply that ended within the slot might never advance.
+   */
+  private CompletableFuture<Reply> completeSlot(
+      Invocation call,
+      int slot,
+      RecordPage page,
+      Predicate<VersionedRecord> filter,
+      List<Reply> keys) {
+    ResultBudget budget = call.caller().results();
+    for (VersionedRecord record : page.records()) {
+      budget.releaseBytes(record.getEncoding().length);
+      if (filter.test(record)) {
+        budget.reserveBytes(KEY_OBJECT_BYTES + record.getKey().getBytes().length);
+        keys.add(Reply.bulk(record.getKey().getBytes()));
+      }
+    }
+    ScanPosition next = page.next();
+    if (next == null || next.slot() > slot) {
+      long cursor = next == null ? 0 : cursors.createCursor(new State(next, null));
+      return completedFuture(formatReply(cursor, keys));
+    }
     return records
-        .scan(call.caller(), position, count)
-        .thenApplyAsync(page -> formatPage(page, filter, ownerIds));
+        .scan(
+            call.caller(),
+            next,
+            Math.clamp(2L * page.records().size(), DEFAULT_COUNT, Limits.MAX_MULTI_READ_KEYS))
+        .thenComposeAsync(nextPage -> completeSlot(call, slot, nextPage, filter, keys));
   }
 
   /**
@@ -66,7 +104,7 @@ final class RedisScanCommand {
    * scanned, so the scan starts again and covers every slot.
    */
   private State resumeScan(long cursor) {
-    List<Integer> ownerIds = slots.getOwnerIds();
+    List<Integer> ownerIds = coverage.getOwnerIds(slots);
     if (cursor == 0) {
       return new State(ScanPosition.atSlot(0), ownerIds);
     }

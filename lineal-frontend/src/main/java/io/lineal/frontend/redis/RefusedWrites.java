@@ -1,6 +1,9 @@
 package io.lineal.frontend.redis;
 
+import io.lineal.frontend.net.Arrival;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -11,19 +14,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a client's retry from reordering its pipelined writes. If a write is refused and the next
  * write to the same key is accepted, the retry of the first overwrites the second. So a refusal is
- * repeated for every write to its keys that arrives before the refusal has been sent.
+ * repeated for every write to its keys that arrives before the refusal has been sent. {@link
+ * PendingRetries} covers the writes that arrive later.
  *
  * <p>One instance serves one connection. Sequences are those of its commands. Thread-safe.
  */
 final class RefusedWrites {
+  /**
+   * A repetition is repeated in turn, which would never end for a key that a busy connection writes
+   * more often than its replies are sent. So it ends this long after the first refusal was sent.
+   */
+  private static final long MAX_REPETITION_NANOS = Limits.DEFAULT_TIMEOUT.toNanos();
+
+  /** Bounds the memory of a pipeline that never pauses, and whose writes are all refused. */
+  private static final int MAX_SENT_ENTRY_COUNT = 1 << 16;
+
   private static final class Entry {
     final List<Key> keys;
     final Reply.Refusal reply;
-    long lastAffectedSequence = Long.MAX_VALUE;
 
-    Entry(List<Key> keys, Reply.Refusal reply) {
+    /** The entry of the first refusal, which is this one unless it is a repetition. */
+    final Entry origin;
+
+    boolean sent;
+    long sentNanos;
+
+    Entry(List<Key> keys, Reply.Refusal reply, @Nullable Entry origin) {
       this.keys = keys;
       this.reply = reply;
+      this.origin = origin == null ? this : origin;
+    }
+
+    boolean affectsWrite(Arrival arrival) {
+      return (!sent || arrival.receivedNanos() - sentNanos <= 0)
+          && (!origin.sent || arrival.receivedNanos() - origin.sentNanos <= MAX_REPETITION_NANOS);
     }
   }
 
@@ -32,29 +56,37 @@ final class RefusedWrites {
   private final Queue<Entry> sentEntries = new ArrayDeque<>();
 
   synchronized void add(long sequence, List<Key> keys, Reply.Refusal reply) {
-    Entry entry = new Entry(keys, reply);
-    keys.forEach(key -> entriesByKey.put(key, entry));
-    unsentEntries.put(sequence, entry);
+    addEntry(sequence, new Entry(keys, reply, null));
   }
 
-  /** Returns the refusal that the write {@code sequence} must repeat, or null if it may run. */
-  synchronized @Nullable Reply findRefusal(long sequence, List<Key> keys) {
+  /** Returns the refusal that the write {@code sequence} repeats, or null if it may run. */
+  synchronized Reply.@Nullable Refusal repeatRefusal(
+      long sequence, List<Key> keys, Arrival arrival) {
     for (Key key : keys) {
       Entry entry = entriesByKey.get(key);
-      if (entry != null && sequence <= entry.lastAffectedSequence) {
+      if (entry != null && entry.affectsWrite(arrival)) {
+        addEntry(sequence, new Entry(keys, entry.reply, entry.origin));
         return entry.reply;
       }
     }
     return null;
   }
 
-  synchronized void handleReplySent(long sequence, long lastReceivedSequence) {
-    Entry sent = unsentEntries.remove(sequence);
-    if (sent != null) {
-      sent.lastAffectedSequence = lastReceivedSequence;
-      sentEntries.add(sent);
+  private void addEntry(long sequence, Entry entry) {
+    entry.keys.forEach(key -> entriesByKey.put(key, entry));
+    unsentEntries.put(sequence, entry);
+  }
+
+  /** Forgets the refusals that were sent before {@code arrival}, as no later write repeats them. */
+  synchronized void handleReplySent(long sequence, Arrival arrival) {
+    Entry entry = unsentEntries.remove(sequence);
+    if (entry != null) {
+      entry.sent = true;
+      entry.sentNanos = DeadlineClock.SYSTEM.getNanos();
+      sentEntries.add(entry);
     }
-    while (!sentEntries.isEmpty() && sentEntries.element().lastAffectedSequence <= sequence) {
+    while (sentEntries.size() > MAX_SENT_ENTRY_COUNT
+        || (!sentEntries.isEmpty() && !sentEntries.element().affectsWrite(arrival))) {
       Entry expired = sentEntries.remove();
       expired.keys.forEach(key -> entriesByKey.remove(key, expired));
     }

@@ -15,6 +15,17 @@ interface Reply {
 
   /** An error after which the command is certain not to have taken effect, and may be retried. */
   record Refusal(String text) implements Reply {
+    boolean isRedirect() {
+      return text.startsWith("MOVED ");
+    }
+
+    /** Returns this refusal as an error that no stock client repeats by itself. */
+    Refusal withoutRetry() {
+      String cause =
+          isRedirect() ? "another node leads the slot" : text.substring(text.indexOf(' ') + 1);
+      return new Refusal("REFUSED " + cause);
+    }
+
     @Override
     public void writeTo(RespWriter writer) {
       writer.writeError(text);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Maps scan positions, which contain a key, to the numbers that Redis clients require. A cursor is
  * a random ID and a slot. If the ID has been evicted or the node has restarted, the scan resumes at
  * the start of the slot and covers the slots of all nodes: it may repeat keys, as Redis may, but it
- * misses none. Thread-safe.
+ * misses none. So it does at another node, behind a load balancer. Thread-safe.
  */
 final class ScanCursors {
   static final int CAPACITY = 4096;
@@ -38,6 +38,10 @@ final class ScanCursors {
       states.pollFirstEntry();
     }
     return cursor;
+  }
+
+  synchronized boolean isKnown(long cursor) {
+    return states.containsKey(cursor);
   }
 
   synchronized State getState(long cursor) {

@@ -4,8 +4,13 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.frontend.net.ResultBudget;
 import io.lineal.security.AccessPolicy;
 
-/** On whose behalf one request runs: its rights, and the memory that its results may use. */
-public record Caller(AccessPolicy policy, ResultBudget results) {
+/**
+ * On whose behalf one request runs: its rights, the memory that its results may use, and the times
+ * on the {@link io.lineal.protocol.DeadlineClock} from which the timeouts of its writes and its
+ * reads count.
+ */
+public record Caller(
+    AccessPolicy policy, ResultBudget results, long writeStartNanos, long readStartNanos) {
   /** Returns the part of {@code record} that the caller may see, and charges for it. */
   VersionedRecord admitRecord(VersionedRecord record) {
     byte[] encoding = record.getEncoding();

@@ -1,7 +1,11 @@
 package io.lineal.frontend.service;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
+import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
 import io.lineal.client.SessionToken;
 import io.lineal.client.VersionedRecord;
@@ -11,11 +15,15 @@ import io.lineal.config.ConsistencyRules;
 import io.lineal.frontend.NodeContext;
 import io.lineal.frontend.monitor.RequestTimers;
 import io.lineal.frontend.monitor.RequestTimers.Operation;
+import io.lineal.protocol.DeadlineClock;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ScanPosition;
+import io.lineal.protocol.Status;
 import io.lineal.security.KeyScope;
 import io.lineal.security.Right;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +32,14 @@ import org.jspecify.annotations.Nullable;
  * io.lineal.security.AuthorizationException} if its caller lacks a right. Thread-safe.
  */
 public final class RecordService {
+  /**
+   * An arrival time is a bound that is about 20 ms early. A shorter timeout than this one is
+   * charged only for the wait beyond the difference, or it would always have expired.
+   */
+  private static final long MIN_ARRIVAL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(1);
+
   private final NodeContext node;
   private final RequestTimers timers;
 
@@ -34,9 +50,14 @@ public final class RecordService {
 
   /** Reads a record. The result may complete on a replica's thread, so callbacks must be short. */
   public CompletableFuture<VersionedRecord> read(
-      Caller caller, Key key, ReadOptions options, @Nullable Session session) {
+      Caller caller, Key key, ReadOptions requested, @Nullable Session session) {
     caller.policy().checkRead(key);
+    Duration timeout = findRemainingTimeout(caller.readStartNanos(), requested.timeout());
     long now = System.nanoTime();
+    if (timeout == null) {
+      return timers.measureRead(now, failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED)));
+    }
+    ReadOptions options = requested.withTimeout(timeout);
     return timers.measureRead(
         now,
         (session == null
@@ -91,8 +112,22 @@ public final class RecordService {
     caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
     int siteCount = getConsistency(caller).selectSiteCount(write.getSiteCount());
+    Duration timeout = findRemainingTimeout(caller.writeStartNanos(), write.getTimeout());
     return timers.measure(
-        Operation.WRITE, System.nanoTime(), writer.writeAsync(key, write.withSiteCount(siteCount)));
+        Operation.WRITE,
+        System.nanoTime(),
+        timeout == null
+            ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
+            : writer.writeAsync(key, write.withSiteCount(siteCount).withTimeout(timeout)));
+  }
+
+  /** Returns what is left of a timeout that began at {@code startNanos}, or null if nothing is. */
+  private static @Nullable Duration findRemainingTimeout(
+      long startNanos, @Nullable Duration timeout) {
+    long timeoutNanos = requireNonNullElse(timeout, Limits.DEFAULT_TIMEOUT).toNanos();
+    long deadlineNanos = startNanos + Math.max(timeoutNanos, MIN_ARRIVAL_TIMEOUT_NANOS);
+    long remainingNanos = Math.min(timeoutNanos, deadlineNanos - DeadlineClock.SYSTEM.getNanos());
+    return remainingNanos < MIN_TIMEOUT.toNanos() ? null : Duration.ofNanos(remainingNanos);
   }
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {

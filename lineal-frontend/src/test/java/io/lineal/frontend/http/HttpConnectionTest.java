@@ -54,6 +54,30 @@ final class HttpConnectionTest {
   }
 
   @Test
+  void refusalOfAnIncompleteHeadReturnsNoSessionToken() throws IOException {
+    String token = node.getSite().createSession().getToken().encode();
+    String tokenLine = "Lineal-Session: " + token + "\r\n";
+    String padding = "a".repeat(17_000);
+
+    assertThat(exchangeText("GET /?" + padding + " HTTP/1.1\r\n" + tokenLine + "\r\n"))
+        .startsWith("HTTP/1.1 414 ")
+        .doesNotContainIgnoringCase("Lineal-Session");
+    assertThat(exchangeText("GET / HTTP/1.1\r\nCookie: " + padding + "\r\n" + tokenLine + "\r\n"))
+        .startsWith("HTTP/1.1 431 ")
+        .doesNotContainIgnoringCase("Lineal-Session");
+  }
+
+  /** The bytes of the unpaired surrogate U+D8A0 in UTF-16BE are valid UTF-8 too. */
+  @Test
+  void readsABodyOnlyAsUtf8() throws IOException {
+    String utf16 = "\0{\0\"\0a\0\"\0:\0\"\u00d8\u00a0\0x\0\"\0}";
+
+    assertThat(exchangeText(formatPut(utf16))).startsWith("HTTP/1.1 400 ");
+    assertThat(exchangeText(formatPut("\u00ef\u00bb\u00bf{\"a\":\"1\"}")))
+        .startsWith("HTTP/1.1 200 ");
+  }
+
+  @Test
   void responseHasADateHeader() throws IOException {
     assertThat(exchangeText("GET /v1/records/k HTTP/1.1\r\n\r\n"))
         .containsPattern("\r\ndate: [A-Z][a-z]{2}, \\d\\d [A-Z][a-z]{2} 2\\d{3} [\\d:]{8} GMT\r\n");

@@ -49,7 +49,7 @@ final class ConnectionLimitsTest {
         TestSocket first = connectToRedis(node)) {
       assertThat(first.call("PING")).isEqualTo("+PONG");
       try (TestSocket second = connectToRedis(node)) {
-        assertThat(second.readToEnd()).startsWith("-TRYAGAIN connection count exceeds");
+        assertThat(second.readToEnd()).startsWith("-REFUSED connection count exceeds");
       }
       assertThat(first.call("PING")).isEqualTo("+PONG");
     }
@@ -110,7 +110,9 @@ final class ConnectionLimitsTest {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = new TestSocket(node.getConfig(0).httpPort())) {
       socket.send("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(1000));
-      assertThat(socket.readToEnd()).contains(" 503 ", "connection buffers exceed");
+      assertThat(socket.readToEnd())
+          .contains(" 503 ", "connection buffers exceed")
+          .doesNotContainIgnoringCase("Lineal-Session");
     }
   }
 
@@ -133,7 +135,7 @@ final class ConnectionLimitsTest {
         incomplete.send(command.substring(0, command.length() - 1));
         await().until(() -> getBufferedBytes(node) > 600_000);
         large.send(command);
-        assertThat(large.readToEnd()).startsWith("-TRYAGAIN connection buffers exceed");
+        assertThat(large.readToEnd()).startsWith("-REFUSED connection buffers exceed");
         assertThat(small.call("PING")).isEqualTo("+PONG");
       }
       await().until(() -> getBufferedBytes(node) == 0);
@@ -157,7 +159,7 @@ final class ConnectionLimitsTest {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
       socket.send("PING\n".repeat(1000));
-      assertThat(socket.readToEnd()).containsSubsequence("+PONG", "-TRYAGAIN connection buffers");
+      assertThat(socket.readToEnd()).containsSubsequence("+PONG", "-REFUSED connection buffers");
     }
   }
 
@@ -188,6 +190,34 @@ final class ConnectionLimitsTest {
       socket.send("HGET b f\r\n".repeat(100));
 
       assertThat(socket.readReplies(100)).allMatch(value::equals);
+    }
+  }
+
+  /** The commands and the replies are 20 MB each, which exceeds the buffers of the sockets. */
+  @Test
+  void answersAPipelineThatIsWrittenBeforeAnyReplyIsRead() throws IOException {
+    String value = "x".repeat(10_000);
+    try (TestNode node = new TestNode();
+        TestSocket socket = connectToRedis(node)) {
+      socket.send(TestSocket.encodeCommand("ECHO", value).repeat(2000));
+
+      assertThat(socket.readReplies(2000)).allMatch(value::equals);
+    }
+  }
+
+  @Test
+  void refusesTheExcessOfAPipelineAndKeepsItsConnection() throws IOException {
+    String value = "x".repeat(10_000);
+    try (TestNode node = startNode(8, 4 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket socket = connectToRedis(node)) {
+      socket.send(TestSocket.encodeCommand("ECHO", value).repeat(5000));
+
+      assertThat(socket.readReplies(5000))
+          .allMatch(reply -> reply.equals(value) || reply.startsWith("-REFUSED the pipeline"))
+          .startsWith(value)
+          .anyMatch(reply -> reply.startsWith("-REFUSED"));
+      assertThat(socket.call("PING")).isEqualTo("+PONG");
+      await().until(() -> getBufferedBytes(node) == 0);
     }
   }
 

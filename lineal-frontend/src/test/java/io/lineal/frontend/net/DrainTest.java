@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 
 final class DrainTest {
@@ -69,6 +71,44 @@ final class DrainTest {
 
       assertThat(busy.readReply()).hasSize(50_000).endsWith("y");
       assertThat(drain).succeedsWithin(TIMEOUT);
+    }
+  }
+
+  @Test
+  void answersEveryAppliedWriteOfAConnectionThatIsNeverIdle() throws IOException {
+    try (TestNode node = new TestNode();
+        TestSocket socket = new TestSocket(node.getConfig(0).respPort());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+      socket.send("INCR k0\r\n");
+      assertThat(awaitStart(gate)).isTrue();
+      Future<?> drain = startDrain(executor, node, Duration.ZERO);
+
+      // Each write ends only after the next one has started, until the node starts no more.
+      int index = 0;
+      for (boolean started = true; started; index++) {
+        assertThat(drain).isNotDone();
+        CompletableFuture<Boolean> next = node.getSite().holdNextWrite();
+        socket.send("INCR k" + (index + 1) + "\r\n");
+        started = awaitStart(next);
+        gate.complete(true);
+        assertThat(socket.readReply()).isEqualTo(":1");
+        gate = next;
+      }
+      gate.complete(true);
+
+      assertThat(socket.readToEnd()).isEmpty();
+      assertThat(drain).succeedsWithin(TIMEOUT);
+      assertThat(node.getSite().get("k" + index).isPresent()).isFalse();
+    }
+  }
+
+  private static boolean awaitStart(CompletableFuture<Boolean> gate) {
+    try {
+      await().atMost(Duration.ofSeconds(2)).until(() -> gate.getNumberOfDependents() > 0);
+      return true;
+    } catch (ConditionTimeoutException _) {
+      return false;
     }
   }
 

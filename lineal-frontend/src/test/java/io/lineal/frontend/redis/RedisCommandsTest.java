@@ -183,7 +183,8 @@ final class RedisCommandsTest {
             + "PING\r\n".repeat(300)
             + "HSET a password new\r\nHSET b x 1\r\n");
     List<String> replies = socket.readReplies(303);
-    assertThat(replies.get(301)).startsWith("-TRYAGAIN").isEqualTo(replies.getFirst());
+    assertThat(List.of(replies.getFirst(), replies.get(301)))
+        .allMatch(reply -> reply.matches("-(TRYAGAIN|REFUSED) the storage node is overloaded"));
     assertThat(replies.getLast()).isEqualTo(":1");
     assertThat(socket.call("HSET a password old")).isEqualTo(":1");
   }
@@ -220,16 +221,16 @@ final class RedisCommandsTest {
 
   @Test
   void scansTheMatchingKeysOfItsOwnSlots() throws IOException {
+    node.setLeader(1, 1);
     List<String> keys =
         IntStream.range(0, 60).mapToObj(index -> (index % 2 == 0 ? "{a}" : "k") + index).toList();
     keys.forEach(key -> node.getSite().update(key, Map.of("x", "1")));
-    node.setLeader(0, 1);
 
     List<String> found = scanKeys("COUNT 7 MATCH *[^0]", () -> {});
     assertThat(found)
         .containsExactlyInAnyOrderElementsOf(
             keys.stream()
-                .filter(key -> !key.endsWith("0") && Key.of(key).getSlot() >= Slots.COUNT / 2)
+                .filter(key -> !key.endsWith("0") && Key.of(key).getSlot() < Slots.COUNT / 2)
                 .toList());
   }
 
@@ -240,6 +241,49 @@ final class RedisCommandsTest {
 
     // The client has already scanned node 1, which had no partition then.
     assertThat(scanKeys("COUNT 7", () -> node.setLeader(1, 1))).containsAll(keys);
+  }
+
+  private List<String> createKeys(String prefix) {
+    List<String> keys = IntStream.range(0, 60).mapToObj(index -> prefix + index).toList();
+    keys.forEach(key -> node.getSite().update(key, Map.of("x", "1")));
+    return keys;
+  }
+
+  @Test
+  void scanCoversAPartitionThatACachedTopologyListsForThisPort() throws IOException {
+    List<String> keys = createKeys("k");
+    assertThat(socket.call("CLUSTER SLOTS")).doesNotContain(":18012");
+    node.setLeader(1, 1);
+
+    assertThat(scanKeys("COUNT 7", () -> {})).containsAll(keys);
+  }
+
+  @Test
+  void scanCoversAPartitionThatWasHandedToAMasterThatIsAlreadyScanned() throws IOException {
+    createKeys("k");
+    node.setLeader(0, 1);
+    node.setLeader(1, 1);
+    node.getSite().update("b", Map.of("x", "1"));
+
+    assertThat(scanKeys("COUNT 7", () -> {})).contains("b");
+  }
+
+  /** Behind a load balancer, each cursor can be that of another node. */
+  @Test
+  void scanEndsIfNoCursorIsKnown() throws IOException {
+    List<String> keys = new ArrayList<>(createKeys("{b}"));
+    keys.addAll(createKeys("{a}"));
+    List<String> found = new ArrayList<>();
+    long cursor = 0;
+    for (int pageCount = 0; pageCount == 0 || cursor != 0; pageCount++) {
+      assertThat(pageCount).isLessThan(keys.size());
+      long foreignCursor = cursor == 0 ? 0 : Slots.COUNT + cursor % Slots.COUNT;
+      List<String> words = List.of(socket.call("SCAN " + foreignCursor).split("[\\[\\] ]+"));
+      cursor = Long.parseLong(words.get(1));
+      found.addAll(words.subList(2, words.size()));
+    }
+
+    assertThat(found).containsAll(keys);
   }
 
   private List<String> scanKeys(String options, Runnable afterPage) throws IOException {

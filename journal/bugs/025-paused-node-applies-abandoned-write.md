@@ -1,0 +1,48 @@
+# 25. A paused node applies writes whose clients have left
+
+State: fixed
+
+The journal had described it, and a model tester showed it on real processes.
+
+## How it showed
+
+A storage node was stopped for 15 s. Clients sent it passwords over HTTP and Redis, timed out, closed their connections, and set newer passwords
+through the other node. When the first node resumed, it read the old requests and applied them. 16 of 16 newer passwords were undone.
+
+## Cause
+
+A write's 2 s began when the node passed it to its client. The time in the accept queue and the socket's buffer did not count.
+
+## Fix
+
+The timeout counts from a lower bound on the request's arrival at the host.
+
+- `PollClock` is a 10 ms task on each event loop. The loop polls its sockets between any two runs, so input that is read now arrived after the run before the last.
+  The clock stands still while the process or only that loop does. It uses the `DeadlineClock`, so a suspended machine counts too.
+- That is false for a socket that was not emptied. `ArrivalTracker` keeps the older bound while reading is suspended, while a connection moves to
+  another thread, and while Netty ends read loops at its limit of 16 messages. On a server socket the messages are connections, and each inherits the bound.
+- After a pause of over 1 s, the clock stands for 150 ms more. A sender still has what did not fit into the receive buffer, and delivers it at once.
+- A request is charged for the longest wait of any of its bytes, and not for the time that its client took to send them. A slow upload still works.
+- An expired Redis write gets `REFUSED`, and never `MOVED` or `TRYAGAIN`. A stock client would repeat those at the new leader, after its own later writes
+  ([bug 29](029-redis-retry-overwrites-later-write.md)).
+
+The native port does not have the bug. Its client sends an absolute deadline on the server's clock (`ServerClock`), which the existing check of T2 tests with a delaying relay.
+
+Rejected on paper: dropping the requests of a closed connection. A close looks like the half-close of `nc`, and a multiplexed client gives up on a command without closing.
+The kernel's `tcpi_last_data_recv` is the age of the newest byte, and the oldest is needed.
+
+## What remains
+
+A request that is delayed before it reaches the host: in the sender's buffer during a cut, in a proxy, or in a hypervisor that holds packets and delivers them more than 150 ms after a resume.
+No fix is possible in the server. An HTTP or Redis request carries no time, so a request that was delayed by 15 s has the same bytes, at the same moment, as one that
+was sent 15 s later, and that one must be applied. A version condition closes the gap. For a request that the client sends again, see [bug 87](087-redis-resend-and-incr-on-hash.md).
+
+## Cost
+
+A write loses 10 to 20 ms of its timeout, except that timeouts below 100 ms keep their length. Each event loop wakes 100 times a second.
+For 150 ms after a pause, new writes are charged for the pause too.
+
+## Test
+
+`RequestDeadlineTest.refusesWritesThatArrivedDuringAPause` (open and queued connections), `redirectsNoWriteThatArrivedDuringAPause` and, against false refusals,
+`chargesNoRequestForAnIdleConnectionOrASlowSender`. The case on real processes now undoes 0 of 16.

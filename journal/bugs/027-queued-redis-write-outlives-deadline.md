@@ -1,0 +1,35 @@
+# 27. A queued Redis write starts after its client has gone
+
+State: fixed
+
+Found by a model tester of the Redis interface.
+
+## How it showed
+
+A client pipelined 120 reads and one write for a record of another site, gave up after 3 s, and set a newer value on another connection. The abandoned write
+overwrote it 9.0 s after it was sent. With no queue quorum, 15 pipelined reads of one key timed out one by one, and delayed a `PING` by 30.2 s.
+
+## Cause
+
+Each command got a new 2 s when it left `KeyedQueue`. Pipelined HTTP requests had the same mistake. Closing a connection cancelled nothing in that queue.
+
+## Fix
+
+A write's timeout counts from its arrival ([bug 25](025-paused-node-applies-abandoned-write.md)), through all steps of a command such as `GETSET`.
+A command that is still queued when its connection closes does not start.
+
+A late read harms nothing, and long pipelines of reads worked before. So a read still gets a full timeout at its start, unless a request of its connection was refused
+or timed out while it was waiting. Then its timeout counts from its arrival, and the reads of a stalled key end together.
+
+Rejected on paper: a new timeout for as long as replies flow and the connection is open. It would keep long pipelines of writes working, but a multiplexed client
+gives up on a command without closing, and a vanished host never closes.
+
+## Cost
+
+A write that cannot start within 2 s is refused, where it used to be late. That hits bulk loads in one pipeline, such as `redis-cli --pipe`, and many pipelined writes to
+one remote key. To lessen it, a connection now runs 1,024 commands at once instead of 128. Reads stay at 128, because their replies can be large.
+
+## Test
+
+`RequestDeadlineTest.refusesWritesThatWaitedBehindOthers` (Redis and HTTP), `pipelinedReadsTimeOutTogether` and `readThatWaitedBehindASuccessIsServed`.
+On real processes the later write is kept, and the `PING` takes 2.1 s.

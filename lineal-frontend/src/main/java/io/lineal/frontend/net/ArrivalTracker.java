@@ -1,0 +1,136 @@
+package io.lineal.frontend.net;
+
+import io.lineal.protocol.DeadlineClock;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+
+/**
+ * Bounds how long the input of a socket has waited in the kernel. It is the first handler of a
+ * connection, and of a server socket, whose input is connections.
+ *
+ * <p>Input that is read now arrived after the socket was last empty. That is the time of the {@link
+ * PollClock}, unless the socket has a backlog: reading was suspended, or Netty ended a read loop at
+ * its message limit. Confined to the channel's event loop.
+ */
+final class ArrivalTracker extends ChannelInboundHandlerAdapter {
+  private static final AttributeKey<Long> EARLIEST_NANOS =
+      AttributeKey.valueOf(ArrivalTracker.class, "earliestNanos");
+
+  private long earliestNanos;
+  private long readNanos = DeadlineClock.SYSTEM.getNanos();
+  private int readCount;
+  private boolean suspended;
+  private boolean hasBacklog;
+  private long backlogStartNanos;
+
+  /** A poll after this time either reads from the backlog, or shows that there is none. */
+  private long readRequestedNanos;
+
+  private long maxDelayNanos;
+
+  private ArrivalTracker(long earliestNanos) {
+    this.earliestNanos = earliestNanos;
+  }
+
+  static ArrivalTracker createForServer() {
+    return new ArrivalTracker(DeadlineClock.SYSTEM.getNanos());
+  }
+
+  /** The input of {@code connection} can have waited for as long as the connection did. */
+  static ArrivalTracker createForConnection(Channel connection) {
+    return new ArrivalTracker(Objects.requireNonNull(connection.attr(EARLIEST_NANOS).get()));
+  }
+
+  @Override
+  public void channelRegistered(ChannelHandlerContext context) {
+    PollClock.startClock(context.executor());
+    context.fireChannelRegistered();
+  }
+
+  /** Netty starts to read when the channel is active. */
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    setBacklog(true);
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    updateEarliestTime();
+    readCount++;
+    readNanos = DeadlineClock.SYSTEM.getNanos();
+    if (message instanceof Channel connection) {
+      connection.attr(EARLIEST_NANOS).set(earliestNanos);
+    }
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (readCount > 0) {
+      MaxMessagesRecvByteBufAllocator allocator =
+          context.channel().config().getRecvByteBufAllocator();
+      suspended = !context.channel().config().isAutoRead();
+      setBacklog(suspended || readCount >= allocator.maxMessagesPerRead());
+      readCount = 0;
+    }
+    context.fireChannelReadComplete();
+  }
+
+  /** Netty stops accepting for a second after a failure, such as a lack of file descriptors. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    suspended = true;
+    setBacklog(true);
+    context.fireExceptionCaught(cause);
+  }
+
+  /** Must be called when the event loop stops or resumes reading from the socket. */
+  void setSuspended(boolean newSuspended) {
+    if (newSuspended != suspended) {
+      updateEarliestTime();
+      suspended = newSuspended;
+      setBacklog(true);
+    }
+  }
+
+  /** Notes that the bytes of the current read belong to the request that is being received. */
+  void recordRequestBytes() {
+    maxDelayNanos = Math.max(maxDelayNanos, readNanos - earliestNanos);
+  }
+
+  /**
+   * Returns the arrival of the request that the current read has completed. It is charged for the
+   * longest wait of any of its bytes, but not for the time that its client took to send them.
+   */
+  Arrival completeRequest() {
+    recordRequestBytes();
+    Arrival arrival =
+        new Arrival(readNanos - maxDelayNanos, hasBacklog ? backlogStartNanos : readNanos);
+    maxDelayNanos = 0;
+    return arrival;
+  }
+
+  private void setBacklog(boolean newHasBacklog) {
+    if (newHasBacklog) {
+      readRequestedNanos = DeadlineClock.SYSTEM.getNanos();
+      backlogStartNanos = hasBacklog ? backlogStartNanos : readRequestedNanos;
+    }
+    hasBacklog = newHasBacklog;
+  }
+
+  private void updateEarliestTime() {
+    if (suspended || readCount > 0) {
+      return;
+    }
+    long polledNanos = PollClock.getNanos();
+    hasBacklog &= polledNanos - readRequestedNanos <= 0;
+    if (!hasBacklog && polledNanos - earliestNanos > 0) {
+      earliestNanos = polledNanos;
+    }
+  }
+}

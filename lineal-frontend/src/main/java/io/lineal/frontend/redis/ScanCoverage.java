@@ -1,0 +1,81 @@
+package io.lineal.frontend.redis;
+
+import io.lineal.config.Placement;
+import io.lineal.frontend.NodeContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The partitions that {@code SCAN} covers at each cluster port of a node. A client scans the
+ * masters of a topology that can be of any age, one after another, and gets no redirect. So a port
+ * keeps covering every partition for which a client can have seen it listed, and also those of
+ * which its node is the preferred leader. Keys can then repeat, as Redis allows. Thread-safe.
+ */
+public final class ScanCoverage {
+  public static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  /** While a site starts, a partition is led by whichever node is first. */
+  private static final Duration START_DURATION = Duration.ofMinutes(1);
+
+  private record Claim(int partition, int endpointId) {}
+
+  private final NodeContext node;
+  private final long startNanos = System.nanoTime();
+  private final Set<Claim> claims = new HashSet<>();
+  private final Set<Integer> settledPartitions = new HashSet<>();
+
+  public ScanCoverage(NodeContext node) {
+    this.node = node;
+  }
+
+  /** Records what this node leads, because the other nodes tell their clients so. */
+  public synchronized void sampleLeaders() {
+    Placement placement = node.view().getPlacement();
+    boolean hasStarted = System.nanoTime() - startNanos > START_DURATION.toNanos();
+    int selfId = node.self().id();
+    for (int partition = 0; partition < node.config().partitionCount(); partition++) {
+      int leaderId = node.view().getLeader(partition);
+      int preferredId =
+          placement
+              .getSite(node.self().site())
+              .partitions()
+              .get(partition)
+              .listFinalNodes()
+              .getFirst();
+      if (hasStarted || leaderId == preferredId) {
+        settledPartitions.add(partition);
+      }
+      if (preferredId == selfId || (leaderId == selfId && settledPartitions.contains(partition))) {
+        int threadCount = node.config().settings().storageThreads();
+        int portIndex =
+            node.self().getRespPortIndex(placement.getShard(node.self(), partition, threadCount));
+        claims.add(new Claim(partition, new Endpoint(node.self(), portIndex).getId()));
+      }
+    }
+  }
+
+  /** Records a topology that a client is about to get, with one range for each partition. */
+  synchronized void recordTopology(List<SlotMap.Range> ranges) {
+    for (int partition = 0; partition < ranges.size(); partition++) {
+      claims.add(new Claim(partition, ranges.get(partition).owner().getId()));
+    }
+  }
+
+  /**
+   * Returns the ID of each partition's owner, which is the port of {@code slots} if it covers it.
+   */
+  synchronized List<Integer> getOwnerIds(SlotMap slots) {
+    sampleLeaders();
+    int selfId = slots.getSelf().getId();
+    List<Integer> ownerIds = new ArrayList<>(slots.getOwnerIds());
+    for (int partition = 0; partition < ownerIds.size(); partition++) {
+      if (claims.contains(new Claim(partition, selfId))) {
+        ownerIds.set(partition, selfId);
+      }
+    }
+    return ownerIds;
+  }
+}

@@ -1,0 +1,62 @@
+package io.lineal.frontend.redis;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.lineal.frontend.net.Arrival;
+import io.lineal.protocol.DeadlineClock;
+import io.lineal.protocol.Limits;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Decides which writes of one connection run, and which refusals may invite a retry. Stock clients
+ * repeat {@code TRYAGAIN} and {@code MOVED} by themselves, and pass {@code REFUSED} to the
+ * application. The writes to one key must pass one at a time.
+ */
+final class WriteGate {
+  /** After a longer wait, the client may have sent later writes to the successor of this node. */
+  private static final long MAX_RETRY_AGE_NANOS = Limits.DEFAULT_TIMEOUT.toNanos() / 2;
+
+  private static final Reply OVERTAKEN =
+      Reply.error("REFUSED a later write to the key has run since this command got TRYAGAIN");
+
+  private final RefusedWrites refusedWrites = new RefusedWrites();
+  private final PendingRetries pendingRetries = new PendingRetries();
+
+  /** Returns the reply to {@code call}. The result of {@code write} must not fail. */
+  CompletableFuture<Reply> runWrite(
+      Invocation call, long sequence, Arrival arrival, Supplier<CompletableFuture<Reply>> write) {
+    if (!pendingRetries.tryStartWrite(call, arrival.earliestNanos())) {
+      return completedFuture(OVERTAKEN);
+    }
+    Reply.Refusal repeated = refusedWrites.repeatRefusal(sequence, call.keys(), arrival);
+    if (repeated != null) {
+      return completedFuture(selectReply(call, arrival, repeated));
+    }
+    return write
+        .get()
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refusal refusal) {
+                refusedWrites.add(sequence, call.keys(), refusal);
+                return selectReply(call, arrival, refusal);
+              }
+              pendingRetries.recordAcceptedWrite(call, arrival.earliestNanos());
+              return reply;
+            });
+  }
+
+  void handleReplySent(long sequence, Arrival arrival) {
+    refusedWrites.handleReplySent(sequence, arrival);
+  }
+
+  private Reply selectReply(Invocation call, Arrival arrival, Reply.Refusal refusal) {
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    long arrivalNanos = arrival.earliestNanos();
+    boolean invitesRetry =
+        nowNanos - arrivalNanos < MAX_RETRY_AGE_NANOS
+            && !pendingRetries.hasOtherRetry(call, arrivalNanos)
+            && (refusal.isRedirect() || pendingRetries.tryAddRetry(call, arrivalNanos, nowNanos));
+    return invitesRetry ? refusal : refusal.withoutRetry();
+  }
+}

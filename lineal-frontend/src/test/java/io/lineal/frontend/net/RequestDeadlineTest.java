@@ -1,0 +1,140 @@
+package io.lineal.frontend.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import io.lineal.protocol.Limits;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A write's timeout counts from its arrival at the host, whatever delays it afterwards. */
+final class RequestDeadlineTest {
+  private static final Duration LONG_DELAY = Limits.DEFAULT_TIMEOUT.plusMillis(100);
+
+  @AutoClose private final TestNode node = new TestNode();
+  @AutoClose private final TestSocket redis = new TestSocket(node.getConfig(0).respPort());
+  @AutoClose private final TestSocket http = new TestSocket(node.getConfig(0).httpPort());
+
+  RequestDeadlineTest() throws IOException {}
+
+  private static String formatPut(String key) {
+    return "PUT /v1/records/" + key + " HTTP/1.1\r\nContent-Length: 9\r\n\r\n{\"a\":\"1\"}";
+  }
+
+  /** Netty accepts 16 connections in one pass, so the later ones wait for further passes. */
+  @Test
+  void refusesWritesThatArrivedDuringAPause() throws Exception {
+    assertThat(redis.call("PING")).isEqualTo("+PONG");
+    List<TestSocket> accepted = new ArrayList<>();
+    try {
+      node.pauseEventLoops(
+          LONG_DELAY,
+          () -> {
+            redis.send("HSET k a 1\r\n");
+            http.send(formatPut("k"));
+            while (accepted.size() < 50) {
+              accepted.add(new TestSocket(node.getConfig(0).httpPort()));
+              accepted.getLast().send(formatPut("k"));
+            }
+            return true;
+          });
+
+      assertThat(redis.readReply()).startsWith("-REFUSED the timeout expired");
+      assertThat(http.readLine()).startsWith("HTTP/1.1 503 ");
+      for (TestSocket socket : accepted) {
+        assertThat(socket.readLine()).startsWith("HTTP/1.1 503 ");
+      }
+    } finally {
+      for (TestSocket socket : accepted) {
+        socket.close();
+      }
+    }
+    assertThat(node.getSite().get("k").isPresent()).isFalse();
+    await().until(() -> redis.call("HSET k a 2").equals(":1"));
+  }
+
+  /** A stock client would send it to the new leader, after its own later writes. */
+  @Test
+  void redirectsNoWriteThatArrivedDuringAPause() throws Exception {
+    node.pauseEventLoops(
+        LONG_DELAY,
+        () -> {
+          redis.send("HSET a x 1\r\n");
+          node.setLeader(1, 1);
+          return true;
+        });
+
+    assertThat(redis.readReply()).isEqualTo("-REFUSED another node leads the slot");
+  }
+
+  /** The HTTP port stops reading at the third request, so the last ones wait in the socket. */
+  @Test
+  void refusesWritesThatWaitedBehindOthers() throws Exception {
+    List<CompletableFuture<Boolean>> gates =
+        List.of(node.getSite().holdNextWrite(), node.getSite().holdNextWrite());
+    redis.send("HSET r x 1\r\nHSET r x 2\r\n");
+    http.send(formatPut("h") + formatPut("late").repeat(2));
+    await().until(() -> gates.stream().allMatch(gate -> gate.getNumberOfDependents() > 0));
+    http.send(formatPut("late").repeat(2));
+    http.shutdownOutput();
+    Thread.sleep(LONG_DELAY);
+    gates.forEach(gate -> gate.complete(true));
+
+    assertThat(redis.readReply()).isEqualTo(":1");
+    assertThat(redis.readReply()).startsWith("-REFUSED the timeout expired");
+    assertThat(http.readToEnd().split("HTTP/1.1 503 ", -1)).hasSize(5);
+    assertThat(node.getSite().get("r").getString("x")).isEqualTo("1");
+    assertThat(node.getSite().get("late").isPresent()).isFalse();
+  }
+
+  @Test
+  void chargesNoRequestForAnIdleConnectionOrASlowSender() throws Exception {
+    assertThat(redis.call("HSET r x 1")).isEqualTo(":1");
+    String request = formatPut("h");
+    http.send(request.substring(0, request.length() - 1));
+    Thread.sleep(LONG_DELAY);
+    http.send("}");
+
+    assertThat(http.readLine()).isEqualTo("HTTP/1.1 200 OK");
+    assertThat(redis.call("HSET r x 2")).isEqualTo(":0");
+  }
+
+  @Test
+  void readThatWaitedBehindASuccessIsServed() throws Exception {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    redis.send("HSET r x 1\r\nHGET r x\r\n");
+    Thread.sleep(LONG_DELAY);
+    gate.complete(true);
+
+    assertThat(redis.readReplies(2)).containsExactly(":1", "1");
+  }
+
+  /** One after another, they would take 10 minutes. */
+  @Test
+  void pipelinedReadsTimeOutTogether() throws IOException {
+    node.getSite().stallReads();
+    redis.send("HGET r x\r\n".repeat(300));
+
+    assertThat(CompletableFuture.supplyAsync(() -> countRefusals(300)))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(300L);
+  }
+
+  private long countRefusals(int replyCount) {
+    try {
+      return redis.readReplies(replyCount).stream()
+          .filter(reply -> reply.startsWith("-TRYAGAIN"))
+          .count();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.lineal.frontend.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConsistencyRules;
+import io.lineal.config.StorageNodeConfig;
+import io.lineal.frontend.NodeContext;
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import io.lineal.frontend.monitor.NodeMetrics;
+import io.lineal.frontend.net.ConnectionLimits;
+import io.lineal.frontend.net.Listener;
+import io.lineal.frontend.service.RecordService;
+import io.lineal.security.Identity;
+import io.lineal.security.Right;
+import io.lineal.security.SecurityAdmin;
+import io.lineal.security.SecurityLoader;
+import io.lineal.security.Tokens;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RedisIdentityTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose private final TestNode node = new TestNode();
+  @AutoClose private final SecurityLoader loader = new SecurityLoader();
+
+  @AutoClose("shutdownGracefully")
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
+  @Test
+  void removalReachesCommandsThatWaitForTheirKey(@TempDir Path directory) throws IOException {
+    ClusterConfig config = createSecuredConfig(directory);
+    String token = Tokens.generateToken();
+    try (SecurityAdmin admin = new SecurityAdmin(config);
+        Listener listener = new Listener(ConnectionLimits.DEFAULT, null)) {
+      admin.createMissingFiles(Duration.ofDays(1));
+      admin.addIdentity(
+          new Identity(
+              "service",
+              Set.of(Right.READ, Right.WRITE),
+              List.of(),
+              List.of(),
+              /* readsLatest= */ false,
+              ConsistencyRules.INHERITED,
+              Tokens.computeHash(token),
+              null));
+      int port = bindRedisPort(listener, config);
+      try (TestSocket service = new TestSocket(port);
+          TestSocket probe = new TestSocket(port)) {
+        assertThat(service.call("AUTH " + token)).isEqualTo("+OK");
+        assertThat(probe.call("AUTH " + token)).isEqualTo("+OK");
+        CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+        service.send("HSET a x 1\r\nHGET a x\r\nHSET a x 2\r\n");
+        await().atMost(TIMEOUT).until(() -> gate.getNumberOfDependents() > 0);
+
+        admin.removeIdentity("service");
+        await().atMost(TIMEOUT).until(() -> probe.call("PING").startsWith("-NOAUTH"));
+        gate.complete(true);
+
+        assertThat(service.readReply()).isEqualTo(":1");
+        assertThat(service.readReplies(2)).allMatch(reply -> reply.startsWith("-NOAUTH"));
+      }
+    }
+  }
+
+  private ClusterConfig createSecuredConfig(Path directory) {
+    ClusterConfig plain = node.getClusterConfig();
+    return new ClusterConfig(
+        plain.name(),
+        plain.partitionCount(),
+        plain.replicaCount(),
+        /* insecure= */ false,
+        Optional.of(directory),
+        Optional.empty(),
+        plain.settings(),
+        plain.sites());
+  }
+
+  /** Serves the secured protocol without TLS, and returns its port. */
+  private int bindRedisPort(Listener listener, ClusterConfig config) throws IOException {
+    StorageNodeConfig self = node.getConfig(0);
+    NodeContext context =
+        new NodeContext(config, self, node.getSite(), node, loader.loadSecurity(config, self));
+    RecordService records =
+        new RecordService(context, new NodeMetrics(context).createRequestTimers("redis"));
+    int port;
+    try (ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = reservation.getLocalPort();
+    }
+    listener.bind(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        group,
+        NioServerSocketChannel.class,
+        new RedisProtocol(
+            context, 0, /* standalone= */ true, records, new ScanCoverage(context), () -> 0));
+    return port;
+  }
+}

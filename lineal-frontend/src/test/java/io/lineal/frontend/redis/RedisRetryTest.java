@@ -1,0 +1,116 @@
+package io.lineal.frontend.redis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.lineal.client.RefusedException;
+import io.lineal.frontend.TestNode;
+import io.lineal.frontend.TestSocket;
+import io.lineal.protocol.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client that repeats refused writes must not reorder the writes to a key. */
+final class RedisRetryTest {
+  private static final String REFUSAL = "-(TRYAGAIN|REFUSED) .*unreachable";
+
+  @AutoClose private final TestNode node = new TestNode();
+  @AutoClose private final TestSocket socket = new TestSocket(node.getConfig(0).respPort());
+
+  RedisRetryTest() throws IOException {}
+
+  /** Loads the classes, because a write that takes over a second gets no {@code TRYAGAIN}. */
+  @BeforeEach
+  void runFirstWrite() {
+    await().until(() -> socket.call("HSET first x 1").startsWith(":"));
+  }
+
+  private void refuseNextWrite() {
+    node.getSite().failNextWrite(new RefusedException(Status.UNREACHABLE));
+  }
+
+  @Test
+  void refusesARetryThatALaterWriteHasOvertaken() throws IOException {
+    refuseNextWrite();
+    assertThat(socket.call("HSET a x old")).startsWith("-TRYAGAIN");
+    assertThat(socket.call("HSET a x new")).isEqualTo(":1");
+
+    assertThat(socket.call("HSET a x old")).startsWith("-REFUSED a later write");
+    assertThat(socket.call("HGET a x")).isEqualTo("new");
+    await().until(() -> socket.call("HSET a x old").equals(":0"));
+  }
+
+  @Test
+  void acceptsARetryThatNoWriteToItsKeyHasOvertaken() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      refuseNextWrite();
+      assertThat(socket.call("INCR a")).startsWith("-TRYAGAIN");
+    }
+    assertThat(socket.call("INCR b")).isEqualTo(":1");
+
+    assertThat(socket.call("INCR a")).isEqualTo(":1");
+    assertThat(socket.call("INCR a")).isEqualTo(":2");
+  }
+
+  @Test
+  void invitesOnlyOneWriteToAKeyToRetry() throws IOException {
+    refuseNextWrite();
+    assertThat(socket.call("HSET a x 1")).startsWith("-TRYAGAIN");
+    refuseNextWrite();
+    assertThat(socket.call("HSET a x 2")).startsWith("-REFUSED");
+    node.setLeader(1, 1);
+    assertThat(socket.call("HSET a x 3")).startsWith("-REFUSED");
+  }
+
+  @Test
+  void invitesNoRetryThatItCannotRemember() throws IOException {
+    List<String> replies = new ArrayList<>();
+    for (int index = 0; index <= PendingRetries.MAX_KEY_COUNT; index++) {
+      refuseNextWrite();
+      replies.add(socket.call("INCR k" + index));
+    }
+
+    assertThat(replies)
+        .allMatch(reply -> reply.matches(REFUSAL))
+        .anyMatch(reply -> reply.startsWith("-REFUSED"));
+  }
+
+  @Test
+  void repeatedRefusalCoversItsOtherKeys() throws IOException {
+    refuseNextWrite();
+    socket.send("HSET {u}a x 1\r\nDEL {u}a {u}b\r\nHSET {u}b x 1\r\n");
+
+    assertThat(socket.readReplies(3)).allMatch(reply -> reply.matches(REFUSAL));
+  }
+
+  @Test
+  void refusesAWriteThatArrivesBeforeARepeatedRefusalIsSent() throws IOException {
+    refuseNextWrite();
+    CompletableFuture<Boolean> otherKey = node.getSite().holdNextWrite();
+    socket.send("HSET a x 1\r\nHSET b x 1\r\nHSET a x 2\r\n");
+    assertThat(socket.readReply()).matches(REFUSAL);
+    socket.send("HSET a x 3\r\nHSET c x 1\r\n");
+    await().pollDelay(Duration.ZERO).until(() -> node.getSite().get("c").isPresent());
+    otherKey.complete(true);
+
+    assertThat(socket.readReplies(4).subList(1, 3)).allMatch(reply -> reply.matches(REFUSAL));
+  }
+
+  @Test
+  void refusesAWriteAtTheEndOfALongPipeline() throws IOException {
+    CompletableFuture<Boolean> gate = node.getSite().holdNextWrite();
+    socket.send("HSET a x 1\r\n" + "PING\r\n".repeat(20_000) + "HSET a x 2\r\n");
+    await().until(() -> gate.getNumberOfDependents() > 0);
+    gate.completeExceptionally(new RefusedException(Status.UNREACHABLE));
+
+    List<String> replies = socket.readReplies(20_002);
+    assertThat(List.of(replies.getFirst(), replies.getLast()))
+        .allMatch(reply -> reply.matches(REFUSAL));
+  }
+}
