@@ -15,24 +15,34 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one site knows of the storage nodes and replicas of all sites.
  *
+ * @param clusterId F9: 0 until a replica of this site has logged it
  * @param siteNames by site ID, as {@link SiteNames} reads them. It never shrinks, so that no ID is
  *     used twice
  * @param sitesById lacks an added site until that has sent its placement
- * @param nodesById an index of the nodes of all sites
+ * @param nodesBySite an index by site and node ID. Two sites may have added the same node ID
  */
 public record Placement(
+    long clusterId,
     List<String> siteNames,
     Map<Integer, SitePlacement> sitesById,
-    Map<Integer, StorageNodeConfig> nodesById) {
+    Map<Integer, Map<Integer, StorageNodeConfig>> nodesBySite) {
   public Placement(List<String> siteNames, List<SitePlacement> sites) {
+    this(0, siteNames, sites);
+  }
+
+  public Placement(long clusterId, List<String> siteNames, List<SitePlacement> sites) {
     this(
+        clusterId,
         List.copyOf(siteNames),
         sites.stream().collect(Collectors.toUnmodifiableMap(SitePlacement::site, site -> site)),
         sites.stream()
-            .flatMap(site -> site.nodes().stream())
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    StorageNodeConfig::id, node -> node, (first, _) -> first)));
+            .collect(Collectors.toUnmodifiableMap(SitePlacement::site, Placement::indexNodes)));
+  }
+
+  private static Map<Integer, StorageNodeConfig> indexNodes(SitePlacement site) {
+    return site.nodes().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(StorageNodeConfig::id, node -> node, (first, _) -> first));
   }
 
   /** Returns the placement with which a cluster of {@code config} is created. */
@@ -55,8 +65,8 @@ public record Placement(
         .toList();
   }
 
-  public @Nullable StorageNodeConfig findNode(int id) {
-    return nodesById.get(id);
+  public @Nullable StorageNodeConfig findNode(int site, int id) {
+    return nodesBySite.getOrDefault(site, Map.of()).get(id);
   }
 
   public List<StorageNodeConfig> listNodes() {
@@ -66,8 +76,10 @@ public record Placement(
   /** Returns the nodes of all sites that have a replica of {@code partition}. */
   public List<StorageNodeConfig> listReplicas(int partition) {
     return listSites().stream()
-        .flatMap(site -> site.partitions().get(partition).listNodes().stream())
-        .map(nodesById::get)
+        .flatMap(
+            site ->
+                site.partitions().get(partition).listNodes().stream()
+                    .map(id -> requireNonNull(findNode(site.site(), id))))
         .toList();
   }
 
@@ -85,9 +97,14 @@ public record Placement(
 
   /**
    * Refuses {@code node} if a member has its name or its ID, but not both, or if it is new and a
-   * member has one of its ports. Members may take over each other's addresses (N5).
+   * member has one of its ports. Members may take over each other's addresses (N5). A node that is
+   * a member already passes, whatever another site has added meanwhile.
    */
   public void checkIdentity(StorageNodeConfig node) {
+    StorageNodeConfig listed = findNode(node.site(), node.id());
+    if (listed != null && listed.name().equalsIgnoreCase(node.name())) {
+      return;
+    }
     for (StorageNodeConfig member : listNodes()) {
       boolean sameName = member.name().equalsIgnoreCase(node.name());
       boolean sameId = member.id() == node.id();
@@ -102,8 +119,7 @@ public record Placement(
                 member.name(),
                 member.id()));
       }
-      if (findNode(node.id()) == null
-          && !Collections.disjoint(member.getAddresses(), node.getAddresses())) {
+      if (!Collections.disjoint(member.getAddresses(), node.getAddresses())) {
         throw new ConfigException(
             "%s has an address of the member %s".formatted(node.name(), member.name()));
       }
@@ -113,13 +129,22 @@ public record Placement(
   /** Takes {@code site} if it is newer than the one that is known, and of a site with a name. */
   public Placement withSite(SitePlacement site) {
     SitePlacement known = sitesById.get(site.site());
-    if (!SiteNames.hasSite(siteNames, site.site())
-        || (known != null && site.version() <= known.version())) {
+    return known != null && site.version() <= known.version() ? this : replaceSite(site);
+  }
+
+  /** Takes {@code site}, whatever its version, if it is of a site with a name. */
+  public Placement replaceSite(SitePlacement site) {
+    if (!SiteNames.hasSite(siteNames, site.site())) {
       return this;
     }
     List<SitePlacement> next = new ArrayList<>(listOtherSites(site.site()));
     next.add(site);
-    return new Placement(siteNames, next);
+    return new Placement(clusterId, siteNames, next);
+  }
+
+  /** Sets the cluster's ID, unless one is known. */
+  public Placement withClusterId(long newClusterId) {
+    return clusterId == 0 ? new Placement(newClusterId, siteNames, sitesById, nodesBySite) : this;
   }
 
   /**
@@ -146,7 +171,7 @@ public record Placement(
     List<String> names = new ArrayList<>(siteNames);
     names.addAll(Collections.nCopies(id - names.size(), SiteNames.NONE));
     names.add(name);
-    return new Placement(names, listSites());
+    return new Placement(clusterId, names, listSites());
   }
 
   /** Drops the name and the nodes of the site {@code id}, if it has any. */
@@ -156,7 +181,7 @@ public record Placement(
     }
     List<String> names = new ArrayList<>(siteNames);
     names.set(id, SiteNames.NONE);
-    return new Placement(names, listOtherSites(id));
+    return new Placement(clusterId, names, listOtherSites(id));
   }
 
   private List<SitePlacement> listOtherSites(int id) {

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
  * The storage nodes of one site and their replicas. Only that site changes it. An operator's change
  * is refused with {@link IllegalArgumentException}.
  *
- * @param version grows with each change; 0 if it is derived from the configuration
+ * @param queueId in another site's copy, the queue that stores the original; otherwise 0
+ * @param version grows with each change in one queue; 0 if it is derived from the configuration
  * @param stable true if the coordinator has finished the work of the last change
  */
 public record SitePlacement(
     int site,
+    long queueId,
     long version,
     List<StorageNodeConfig> nodes,
     Set<Integer> drainingNodes,
@@ -44,7 +46,11 @@ public record SitePlacement(
       }
       partitions.add(new Assignment(replicas));
     }
-    return new SitePlacement(site, version, nodes, Set.of(), partitions, true);
+    return new SitePlacement(site, 0, version, nodes, Set.of(), partitions, true);
+  }
+
+  public SitePlacement withQueueId(long newQueueId) {
+    return new SitePlacement(site, newQueueId, version, nodes, drainingNodes, partitions, stable);
   }
 
   public Optional<StorageNodeConfig> findNode(String name) {
@@ -88,7 +94,7 @@ public record SitePlacement(
         Stream.concat(nodes.stream().filter(member -> member.id() != node.id()), Stream.of(node))
             .sorted(Comparator.comparingInt(StorageNodeConfig::id))
             .toList();
-    return new SitePlacement(site, version + 1, next, drainingNodes, partitions, false);
+    return new SitePlacement(site, queueId, version + 1, next, drainingNodes, partitions, false);
   }
 
   public SitePlacement drainNode(String name, int replicaCount) {
@@ -123,7 +129,13 @@ public record SitePlacement(
     List<StorageNodeConfig> next =
         nodes.stream().filter(member -> member.id() != node.id()).toList();
     return new SitePlacement(
-        site, version + 1, next, withDraining(node.id(), false).drainingNodes, partitions, stable);
+        site,
+        queueId,
+        version + 1,
+        next,
+        withDraining(node.id(), false).drainingNodes,
+        partitions,
+        stable);
   }
 
   /**
@@ -132,7 +144,8 @@ public record SitePlacement(
   public SitePlacement withPartitions(List<Assignment> assignments, boolean isStable) {
     return assignments.equals(partitions) && isStable == stable
         ? this
-        : new SitePlacement(site, version + 1, nodes, drainingNodes, assignments, isStable);
+        : new SitePlacement(
+            site, queueId, version + 1, nodes, drainingNodes, assignments, isStable);
   }
 
   private SitePlacement withDraining(int node, boolean draining) {
@@ -142,6 +155,6 @@ public record SitePlacement(
     } else {
       next.remove(node);
     }
-    return new SitePlacement(site, version + 1, nodes, next, partitions, false);
+    return new SitePlacement(site, queueId, version + 1, nodes, next, partitions, false);
   }
 }

@@ -144,6 +144,10 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
     return replicas;
   }
 
+  PeerNetwork getNetwork() {
+    return network;
+  }
+
   void setQueueId(UUID queueId) {
     network.setQueueId(queueId);
   }

@@ -76,12 +76,19 @@ final class NodeServices implements NodeRouter.Control, NodeView {
     this.tls = tls;
     this.queueMonitor = queueMonitor;
     this.placement =
-        new PlacementService(config, self, environment.controlShard(), monitor, queue, replicas);
+        new PlacementService(
+            config,
+            self,
+            environment.controlShard(),
+            monitor,
+            router.getNetwork(),
+            queue,
+            replicas);
     this.commands = placement.createCommands(tls);
   }
 
   /** Names the site's queue to this node's peers, and reads the placement from it. */
-  void joinSite(UUID queueId) throws IOException {
+  void joinSite(UUID queueId) throws IOException, InterruptedException {
     router.setQueueId(queueId);
     placement.joinSite();
   }

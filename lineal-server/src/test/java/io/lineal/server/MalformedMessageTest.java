@@ -163,8 +163,8 @@ class MalformedMessageTest {
 
   private WireClient connectAsPeer() throws IOException {
     WireClient peer = new WireClient(cluster.getNode(0));
-    // The cluster ID and the queue ID are unknown; the site and the target node are 0.
-    int nameOffset = 2 * Long.BYTES + 2 * Integer.BYTES;
+    // The cluster ID and the queue ID are unknown; the sites and the target node are 0.
+    int nameOffset = 3 * Long.BYTES + 3 * Integer.BYTES;
     byte[] name = config.getSite(0).name().getBytes(UTF_8);
     byte[] greeting = ByteBuffer.allocate(nameOffset + name.length).put(nameOffset, name).array();
     peer.send(

@@ -75,7 +75,7 @@ public final class TestConfigs {
         sites);
   }
 
-  private static int findFreePort() {
+  static int findFreePort() {
     for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
       int port = FIRST_PORT + (int) (PORT_INDEX.getAndIncrement() % PORT_COUNT);
       try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

@@ -88,7 +88,7 @@ final class SlotMap {
     int partition = Slots.getPartition(slot, partitionCount);
     Placement placement = node.view().getPlacement();
     int leaderId = node.view().getLeader(partition);
-    StorageNodeConfig leader = placement.findNode(leaderId);
+    StorageNodeConfig leader = placement.findNode(self.node().site(), leaderId);
     StorageNodeConfig owner =
         leader != null && leaderId != self.node().id() && node.view().isReachable(leaderId)
             ? leader

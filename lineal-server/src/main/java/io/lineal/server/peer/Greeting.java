@@ -8,13 +8,21 @@ import java.nio.ByteBuffer;
 
 /**
  * N5: who a storage node is, and whom it means to reach. Both ends of a link send one first, and
- * the sender repeats it when it has learned an ID. An ID of 0 is not known yet.
+ * each repeats it when it has learned an ID. An ID of 0 is not known yet.
  *
  * @param clusterId F9
  * @param queueId F8: of the sender's site, which the nodes of a replaced incarnation do not share
+ * @param processId a random number, by which a process recognizes a connection to itself (N7)
  */
-record Greeting(long clusterId, long queueId, int site, int targetNode, String siteName) {
-  private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
+record Greeting(
+    long clusterId,
+    long queueId,
+    long processId,
+    int site,
+    int targetSite,
+    int targetNode,
+    String siteName) {
+  private static final int FIXED_BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
 
   PeerFrame toFrame() {
     byte[] name = siteName.getBytes(UTF_8);
@@ -23,7 +31,9 @@ record Greeting(long clusterId, long queueId, int site, int targetNode, String s
         ByteBuffer.allocate(FIXED_BYTES + name.length)
             .putLong(clusterId)
             .putLong(queueId)
+            .putLong(processId)
             .putInt(site)
+            .putInt(targetSite)
             .putInt(targetNode)
             .put(name)
             .array());
@@ -38,6 +48,8 @@ record Greeting(long clusterId, long queueId, int site, int targetNode, String s
     return new Greeting(
         input.getLong(),
         input.getLong(),
+        input.getLong(),
+        input.getInt(),
         input.getInt(),
         input.getInt(),
         UTF_8.decode(input).toString());

@@ -11,6 +11,7 @@ import io.lineal.server.net.Shard;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the messages of one {@link PeerLink} of another node. */
 public final class InboundConnection extends AcceptedConnection {
@@ -20,12 +21,13 @@ public final class InboundConnection extends AcceptedConnection {
   private final int node;
   private final PeerSession session;
   private final Consumer<PeerFrame> returnPath = this::sendReply;
+  private @Nullable Greeting sentGreeting;
 
   public InboundConnection(Shard shard, PeerNetwork network, int node) {
     super(shard, SILENCE_TIMEOUT, network.getIdentity());
     this.network = network;
     this.node = node;
-    this.session = new PeerSession(network, node, /* inbound= */ true);
+    this.session = new PeerSession(network, PeerSession.ANY_SITE, node);
   }
 
   @Override
@@ -35,8 +37,9 @@ public final class InboundConnection extends AcceptedConnection {
         return false;
       }
       case PeerFrame frame -> {
-        if (session.receiveFrame(frame, returnPath)) {
-          output.write(network.createGreeting(node).toFrame());
+        Greeting greeting = session.receiveFrame(frame, returnPath);
+        if (greeting != null) {
+          sendGreeting(greeting.site());
         }
       }
       case PingFrame _ -> {}
@@ -55,6 +58,14 @@ public final class InboundConnection extends AcceptedConnection {
     if (received) {
       sendPong(0);
     }
+    if (sentGreeting != null && !network.hasCurrentIds(sentGreeting)) {
+      sendGreeting(sentGreeting.targetSite());
+    }
+  }
+
+  private void sendGreeting(int targetSite) {
+    sentGreeting = network.createGreeting(targetSite, node);
+    output.write(sentGreeting.toFrame());
   }
 
   private void sendReply(PeerFrame frame) {

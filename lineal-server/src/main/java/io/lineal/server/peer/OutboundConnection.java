@@ -1,5 +1,6 @@
 package io.lineal.server.peer;
 
+import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
@@ -17,20 +18,28 @@ import java.time.Duration;
 final class OutboundConnection extends FramedConnection {
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
 
-  private final PeerLink link;
+  interface Listener {
+    /** Runs for each greeting that the expected node sends. */
+    void handleEstablished(Greeting greeting);
+
+    void handleClosed(String cause);
+  }
+
+  private final Listener link;
   private final PeerNetwork network;
-  private final int node;
+  private final StorageNodeConfig target;
   private final PeerSession session;
   private Greeting sentGreeting;
   private boolean sentSinceTick;
 
-  OutboundConnection(Shard shard, PeerLink link, PeerNetwork network, int node, int targetShard) {
+  OutboundConnection(
+      Shard shard, Listener link, PeerNetwork network, StorageNodeConfig target, int targetShard) {
     super(shard, SILENCE_TIMEOUT);
     this.link = link;
     this.network = network;
-    this.node = node;
-    this.session = new PeerSession(network, node, /* inbound= */ false);
-    this.sentGreeting = network.createGreeting(node);
+    this.target = target;
+    this.session = new PeerSession(network, target.site(), target.id());
+    this.sentGreeting = network.createGreeting(target.site(), target.id());
     output.write(network.createHello(targetShard));
     output.write(sentGreeting.toFrame());
   }
@@ -41,7 +50,7 @@ final class OutboundConnection extends FramedConnection {
       return false;
     }
     if (!network.hasCurrentIds(sentGreeting)) {
-      sentGreeting = network.createGreeting(node);
+      sentGreeting = network.createGreeting(target.site(), target.id());
       output.write(sentGreeting.toFrame());
     }
     Frames.write(output.reserve(PeerFrame.OVERHEAD_BYTES + frame.message().length), frame);
@@ -56,8 +65,9 @@ final class OutboundConnection extends FramedConnection {
         return false;
       }
       case PeerFrame frame -> {
-        if (session.receiveFrame(frame, _ -> {})) {
-          link.handleEstablished();
+        Greeting greeting = session.receiveFrame(frame, _ -> {});
+        if (greeting != null) {
+          link.handleEstablished(greeting);
         }
       }
       case WelcomeFrame _, PongFrame _ -> {}

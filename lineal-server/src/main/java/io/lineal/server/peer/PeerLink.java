@@ -6,7 +6,6 @@ import io.lineal.net.Dialer;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.server.net.Shard;
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * Sends one lane's messages from a local shard to a shard of another node. It connects on demand
  * and never resends, so a message arrives at most once.
  */
-final class PeerLink {
+final class PeerLink implements OutboundConnection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(2).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
@@ -44,6 +43,20 @@ final class PeerLink {
     this.dialer = network.createDialer(target);
     this.targetShard = targetShard;
     this.lane = lane;
+  }
+
+  /** Follows the node to another address, even if a process still answers at the previous one. */
+  @SuppressWarnings("ReferenceEquality") // Skips the comparison for almost every message.
+  void setTarget(StorageNodeConfig current) {
+    boolean hasMoved =
+        current != target && !current.getNativeAddress().equals(target.getNativeAddress());
+    target = current;
+    if (hasMoved) {
+      dialer = network.createDialer(target);
+      if (connection != null) {
+        connection.close("the node has another address");
+      }
+    }
   }
 
   void connect() {
@@ -87,21 +100,23 @@ final class PeerLink {
   private OutboundConnection getConnection() {
     OutboundConnection result = connection;
     if (result == null) {
-      // The node may have restarted at another address.
-      target = Objects.requireNonNullElse(network.findNode(target.id()), target);
-      if (!dialer.getTarget().equals(target.getNativeAddress().toHostPort())) {
-        dialer = network.createDialer(target);
-      }
       OutboundConnection attempt =
-          new OutboundConnection(shard, this, network, target.id(), targetShard);
-      shard.runAfter(backoffNanos, () -> network.connect(shard, target, dialer, attempt));
+          new OutboundConnection(shard, this, network, target, targetShard);
+      shard.runAfter(
+          backoffNanos,
+          () -> {
+            if (!attempt.isClosed()) {
+              network.connect(shard, target, dialer, attempt);
+            }
+          });
       connection = attempt;
       result = attempt;
     }
     return result;
   }
 
-  void handleEstablished() {
+  @Override
+  public void handleEstablished(Greeting greeting) {
     if (!loggedFailure.isEmpty()) {
       LOG.info("The {} link to {} is restored", lane, target.name());
     }
@@ -111,7 +126,8 @@ final class PeerLink {
     backoffNanos = 0;
   }
 
-  void handleClosed(String cause) {
+  @Override
+  public void handleClosed(String cause) {
     connection = null;
     if (shard.isShuttingDown()) {
       return;

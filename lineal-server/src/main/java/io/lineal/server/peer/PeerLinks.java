@@ -7,11 +7,14 @@ import io.lineal.server.net.Shard;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The outgoing links of one shard. Only for that shard's thread. */
+/**
+ * The outgoing links of one shard, to nodes that are named by their {@link PeerIds}. Only for that
+ * shard's thread.
+ */
 public final class PeerLinks {
   private static final long MAX_LARGE_CALL_BYTES = 48 << 20;
 
-  private record LinkKey(int node, int targetShard, Transport.Lane lane) {}
+  private record LinkKey(int site, int node, int targetShard, Transport.Lane lane) {}
 
   private final Map<LinkKey, PeerLink> links = new HashMap<>();
   private final Shard shard;
@@ -26,8 +29,13 @@ public final class PeerLinks {
   public void send(int node, Transport.Lane lane, PeerFrame frame) {
     StorageNodeConfig target = network.findNode(node);
     if (target != null) {
-      selectLink(target, lane, frame.partition()).send(frame);
+      send(target, lane, frame);
     }
+  }
+
+  /** Like the other {@code send}, for a {@code target} that the placement need not have. */
+  public void send(StorageNodeConfig target, Transport.Lane lane, PeerFrame frame) {
+    selectLink(target, lane, frame.partition()).send(frame);
   }
 
   /** See {@link Transport#hasCapacity}. A link with nothing unsent always has it. */
@@ -73,12 +81,14 @@ public final class PeerLinks {
   }
 
   private PeerLink getLink(StorageNodeConfig target, Transport.Lane lane, int partition) {
-    LinkKey key = new LinkKey(target.id(), network.getTargetShard(target, partition), lane);
+    LinkKey key =
+        new LinkKey(target.site(), target.id(), network.getTargetShard(target, partition), lane);
     PeerLink link = links.get(key);
     if (link == null) {
       link = new PeerLink(shard, network, target, key.targetShard(), lane);
       links.put(key, link);
     }
+    link.setTarget(target);
     return link;
   }
 }

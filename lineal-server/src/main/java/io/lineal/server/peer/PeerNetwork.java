@@ -23,8 +23,12 @@ import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +42,10 @@ public final class PeerNetwork {
     /** F9: returns 0 while the ID is unknown. */
     long getClusterId();
 
-    /** {@code returnPath} sends on the connection of {@code frame}, from any thread. */
+    /**
+     * {@code node} is one of the {@link PeerIds}. {@code returnPath} sends on the connection of
+     * {@code frame}, from any thread.
+     */
     void handleMessage(int node, PeerFrame frame, Consumer<PeerFrame> returnPath);
 
     /** A node of this site has refused a connection. */
@@ -53,6 +60,12 @@ public final class PeerNetwork {
   private final Receiver receiver;
   private final Optional<InetSocketAddress> wanProxy;
   private final LongAdder crossSiteBytes = new LongAdder();
+  private final PeerIds peerIds;
+  private final long processId = ThreadLocalRandom.current().nextLong();
+
+  /** By site, the last greeting on a connection that this node has opened. */
+  private final Map<Integer, Greeting> dialedGreetings = new ConcurrentHashMap<>();
+
   private volatile long queueId;
 
   public PeerNetwork(
@@ -64,6 +77,7 @@ public final class PeerNetwork {
     this.config = config;
     this.identity = identity;
     this.siteName = config.getSite(identity.site()).name();
+    this.peerIds = new PeerIds(identity.site());
     this.tls = tls;
     this.resolver = resolver;
     this.receiver = receiver;
@@ -75,8 +89,17 @@ public final class PeerNetwork {
     queueId = id.getLeastSignificantBits() | 1;
   }
 
+  /** Returns 0 until {@link #setQueueId}. */
+  public long getQueueId() {
+    return queueId;
+  }
+
+  public PeerIds getPeerIds() {
+    return peerIds;
+  }
+
   /**
-   * Checks that {@code hello} is from another node of this cluster.
+   * Checks that {@code hello} is from a node of this cluster.
    *
    * @throws MalformedFrameException if it is not
    */
@@ -89,9 +112,9 @@ public final class PeerNetwork {
           "the peer belongs to another cluster; this one has " + identity.cluster());
     }
     // An unknown ID is accepted: it may be that of a new node which brings the news of itself.
-    if (hello.node() < 0 || hello.node() == identity.node()) {
+    if (hello.node() < 0 || hello.node() > StorageNodeConfig.MAX_ID) {
       throw new MalformedFrameException(
-          "node ID " + hello.node() + " is not that of another storage node");
+          "node ID " + hello.node() + " is not that of a storage node");
     }
   }
 
@@ -100,7 +123,7 @@ public final class PeerNetwork {
   }
 
   @Nullable StorageNodeConfig findNode(int node) {
-    return receiver.getPlacement().findNode(node);
+    return peerIds.findNode(receiver.getPlacement(), node);
   }
 
   int getTargetShard(StorageNodeConfig node, int partition) {
@@ -129,31 +152,38 @@ public final class PeerNetwork {
     return new Dialer(resolver, target.getNativeAddress().toHostPort());
   }
 
-  Greeting createGreeting(int targetNode) {
-    return new Greeting(receiver.getClusterId(), queueId, identity.site(), targetNode, siteName);
+  Greeting createGreeting(int targetSite, int targetNode) {
+    return new Greeting(
+        receiver.getClusterId(),
+        queueId,
+        processId,
+        identity.site(),
+        targetSite,
+        targetNode,
+        siteName);
   }
 
   boolean hasCurrentIds(Greeting own) {
     return own.clusterId() == receiver.getClusterId() && own.queueId() == queueId;
   }
 
-  /** Returns true if {@code site} was removed, and its ID {@code node} now names another node. */
-  boolean isReusedId(int node, int site) {
-    Placement placement = receiver.getPlacement();
-    return site >= 0
-        && site < placement.siteNames().size()
-        && !SiteNames.hasSite(placement.siteNames(), site)
-        && placement.findNode(node) != null;
-  }
-
-  /** N5: refuses a greeting that misnames its site, or is for another node. */
+  /** N5: refuses a greeting that misnames its site, is for another node, or is this process's. */
   void checkNames(Greeting greeting) {
-    if (greeting.targetNode() != identity.node()) {
+    if (greeting.targetSite() != identity.site() || greeting.targetNode() != identity.node()) {
       throw new MalformedFrameException(
-          "the address belongs to node ID "
-              + identity.node()
-              + "; expected "
-              + greeting.targetNode());
+          String.format(
+              Locale.ROOT,
+              "the address belongs to node ID %d of site %d; expected %d of site %d",
+              identity.node(),
+              identity.site(),
+              greeting.targetNode(),
+              greeting.targetSite()));
+    }
+    if (greeting.processId() == processId) {
+      throw new MalformedFrameException("the peer is this process");
+    }
+    if (greeting.site() < 0 || greeting.site() >= ClusterConfig.MAX_SITE_COUNT) {
+      throw new MalformedFrameException("site ID " + greeting.site() + " is out of range");
     }
     // A site without a name here is new or removed. It may ask for the membership (F10).
     List<String> siteNames = receiver.getPlacement().siteNames();
@@ -168,13 +198,23 @@ public final class PeerNetwork {
     }
   }
 
-  /** N5: refuses a greeting that is not from the site of {@code node}. */
-  void checkSite(int node, Greeting greeting) {
-    StorageNodeConfig sender = findNode(node);
-    if (sender != null && sender.site() != greeting.site()) {
-      throw new MalformedFrameException(
-          "node ID " + node + " is of site " + sender.site() + ", not of site " + greeting.site());
-    }
+  void recordDialedGreeting(Greeting greeting) {
+    dialedGreetings.put(greeting.site(), greeting);
+  }
+
+  /**
+   * N5: returns false if nothing shows yet that the sender of {@code greeting} is of this cluster.
+   * Another cluster of the same name may still dial this node's address. So until the node knows
+   * its cluster's ID, it relies on the peers that it has dialed itself.
+   */
+  boolean isTrusted(Greeting greeting) {
+    return receiver.getClusterId() != 0
+        || greeting.site() == identity.site()
+        || dialedGreetings.values().stream()
+            .anyMatch(
+                dialed ->
+                    (dialed.site() == greeting.site() && dialed.queueId() == greeting.queueId())
+                        || (dialed.clusterId() != 0 && dialed.clusterId() == greeting.clusterId()));
   }
 
   /**
@@ -223,7 +263,10 @@ public final class PeerNetwork {
             attempt -> {
               if (!attempt.isSuccess()) {
                 connection.close(attempt.cause().toString());
-                if (isLocal(target) && isRefusal(attempt.cause()) && dialer.isAddressCertain()) {
+                if (isLocal(target)
+                    && target.id() != identity.node()
+                    && isRefusal(attempt.cause())
+                    && dialer.isAddressCertain()) {
                   receiver.handleProcessExit(target.id());
                 }
               }

@@ -14,7 +14,7 @@ import java.util.List;
  * A message between storage nodes that concerns no single partition: {@code version:1 type:1 body}.
  */
 public sealed interface NodeMessage {
-  int VERSION = 2;
+  int VERSION = 3;
 
   /** The sender's replicas, sent to every node of its site. */
   record Announcement(List<ReplicaState> states) implements NodeMessage {}
@@ -22,8 +22,8 @@ public sealed interface NodeMessage {
   /** The partitions that the sender leads, sent to its site's coordinator. */
   record Loads(List<PartitionLoad> loads) implements NodeMessage {}
 
-  /** A site's placement, sent by its coordinator to other sites. */
-  record RemotePlacement(SitePlacement placement) implements NodeMessage {}
+  /** A site's placement, sent by one of its nodes to other sites. */
+  record RemotePlacement(SitePlacement placement, SiteRank rank) implements NodeMessage {}
 
   default PeerFrame toFrame() {
     try {
@@ -55,6 +55,7 @@ public sealed interface NodeMessage {
       case RemotePlacement remote -> {
         output.writeByte(2);
         PlacementFormat.SITE.encoder().write(output, remote.placement());
+        output.writeUTF(remote.rank().name());
       }
     }
   }
@@ -64,7 +65,9 @@ public sealed interface NodeMessage {
     return switch (type) {
       case 0 -> new Announcement(MetadataEncoding.readList(input, ReplicaState::read));
       case 1 -> new Loads(MetadataEncoding.readList(input, PartitionLoad::read));
-      case 2 -> new RemotePlacement(PlacementFormat.SITE.decoder().read(input));
+      case 2 ->
+          new RemotePlacement(
+              PlacementFormat.SITE.decoder().read(input), SiteRank.valueOf(input.readUTF()));
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

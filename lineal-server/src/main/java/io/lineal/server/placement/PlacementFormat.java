@@ -17,9 +17,10 @@ import java.util.Set;
 
 /** The stored form of a {@link Placement}, and the form in which a site sends its own part. */
 public final class PlacementFormat {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private static final int VERSION_WITHOUT_SITE_NAMES = 2;
+  private static final int VERSION_WITHOUT_OWNERS = 3;
 
   static final SharedValue.Format<SitePlacement> SITE =
       new SharedValue.Format<>(VERSION, PlacementFormat::writeSite, PlacementFormat::readSite);
@@ -31,18 +32,25 @@ public final class PlacementFormat {
     return new SharedValue.Format<>(
         VERSION,
         (output, placement) -> {
+          output.writeLong(placement.clusterId());
           MetadataEncoding.writeList(output, placement.siteNames(), DataOutput::writeUTF);
           MetadataEncoding.writeList(output, placement.listSites(), PlacementFormat::writeSite);
         },
         input ->
             new Placement(
+                input.readLong(),
                 MetadataEncoding.readList(input, DataInput::readUTF),
                 MetadataEncoding.readList(input, PlacementFormat::readSite)),
         Map.of(
+            VERSION_WITHOUT_OWNERS,
+            input ->
+                new Placement(
+                    MetadataEncoding.readList(input, DataInput::readUTF),
+                    MetadataEncoding.readList(input, PlacementFormat::readSiteWithoutQueueId)),
             VERSION_WITHOUT_SITE_NAMES,
             input -> {
               List<SitePlacement> sites =
-                  MetadataEncoding.readList(input, PlacementFormat::readSite);
+                  MetadataEncoding.readList(input, PlacementFormat::readSiteWithoutQueueId);
               return new Placement(
                   sites.stream().map(site -> config.getSite(site.site()).name()).toList(), sites);
             }));
@@ -55,12 +63,18 @@ public final class PlacementFormat {
     MetadataEncoding.writeList(output, site.drainingNodes(), DataOutput::writeInt);
     MetadataEncoding.writeList(output, site.partitions(), PlacementFormat::writeAssignment);
     output.writeBoolean(site.stable());
+    output.writeLong(site.queueId());
   }
 
   private static SitePlacement readSite(DataInput input) throws IOException {
+    return readSiteWithoutQueueId(input).withQueueId(input.readLong());
+  }
+
+  private static SitePlacement readSiteWithoutQueueId(DataInput input) throws IOException {
     int site = input.readUnsignedByte();
     return new SitePlacement(
         site,
+        /* queueId= */ 0,
         input.readLong(),
         MetadataEncoding.readList(input, in -> readNode(in, site)),
         Set.copyOf(MetadataEncoding.readList(input, DataInput::readInt)),

@@ -8,18 +8,17 @@ import io.lineal.config.SiteConfig;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.SiteNames;
-import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.queue.QueueClient;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
 import io.lineal.server.net.Shard;
+import io.lineal.server.peer.NodeProbe;
+import io.lineal.server.peer.PeerNetwork;
 import io.lineal.status.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * N1: keeps this node's replicas equal to the placement in the site's ZooKeeper. On the coordinator
- * it also rebalances, and tells the other sites. It has a thread of its own, because ZooKeeper
- * calls block; while they fail, the last placement stays in effect.
+ * it also rebalances. It has a thread of its own, because ZooKeeper calls block; while they fail,
+ * the last placement stays in effect.
  */
 public final class PlacementService {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
@@ -37,12 +36,13 @@ public final class PlacementService {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
   private static final int ROUNDS_PER_REPORT = 4;
 
-  private final Map<Integer, SitePlacement> receivedPlacements = new ConcurrentHashMap<>();
   private final LoadMeter loadMeter = new LoadMeter();
   private final ClusterConfig config;
   private final StorageNodeConfig self;
   private final Shard controlShard;
   private final SiteMonitor monitor;
+  private final PeerNetwork network;
+  private final PlacementExchange exchange;
   private final LocalReplicas replicas;
   private final QueueClient queue;
   private final SharedValue<Placement> stored;
@@ -54,12 +54,15 @@ public final class PlacementService {
       StorageNodeConfig self,
       Shard controlShard,
       SiteMonitor monitor,
+      PeerNetwork network,
       QueueClient queue,
       LocalReplicas replicas) {
     this.config = config;
     this.self = self;
     this.controlShard = controlShard;
     this.monitor = monitor;
+    this.network = network;
+    this.exchange = new PlacementExchange(config, self.site(), controlShard, network);
     this.replicas = replicas;
     this.queue = queue;
     this.stored =
@@ -76,13 +79,10 @@ public final class PlacementService {
    * Reads the placement, which the first node of a site creates from its configuration.
    *
    * @throws ConfigException if the configuration gives this node or a site another ID than the
-   *     cluster has
+   *     cluster has, or if the node runs at other addresses
    */
-  public void joinSite() throws IOException {
-    // Other sites keep the highest version, so a site with a new queue must start above its old
-    // one.
-    SitePlacement initial =
-        SitePlacement.createInitial(config, self.site(), System.currentTimeMillis());
+  public void joinSite() throws IOException, InterruptedException {
+    SitePlacement initial = SitePlacement.createInitial(config, self.site(), 1);
     Placement placement = stored.createIfAbsent(Placement.createInitial(config).withSite(initial));
     checkSiteIds(placement);
     placement.checkIdentity(self);
@@ -91,21 +91,28 @@ public final class PlacementService {
           "{} is not a member of its site, and holds no replica until 'lineal node add'",
           self.name());
     }
-    publishPlacement(stored.update(this::updateOwnAddresses));
+    publishPlacement(claimOwnAddresses(placement));
   }
 
-  /** Follows the placement until the thread is interrupted. */
+  /**
+   * Follows the placement until the thread is interrupted.
+   *
+   * @throws ConfigException if another process has replaced this one as the node
+   */
   public void run() throws InterruptedException {
     for (; ; roundCount++) {
       try {
         runRound();
       } catch (IOException e) {
         LOG.debug("The placement cannot change now", e);
+      } catch (ConfigException e) {
+        throw e;
       } catch (RuntimeException e) {
         // Stopping would pass the coordinator's role, and the fault, on to every other node.
         LOG.error("A round of placement failed", e);
       }
       Thread.sleep(ROUND_INTERVAL);
+      exchange.getReceived().advanceRound();
     }
   }
 
@@ -118,19 +125,7 @@ public final class PlacementService {
           report.loads().stream()
               .filter(load -> load.partition() < config.partitionCount())
               .forEach(loadMeter::addSample);
-      case NodeMessage.RemotePlacement(SitePlacement site) -> {
-        if (site.site() == self.site()
-            || site.site() >= ClusterConfig.MAX_SITE_COUNT
-            || site.partitions().size() != config.partitionCount()) {
-          throw new MalformedFrameException(
-              "the placement is not that of another site of this cluster");
-        }
-        // The nodes of a replaced incarnation may still send theirs.
-        receivedPlacements.merge(
-            site.site(),
-            site,
-            (known, received) -> received.version() > known.version() ? received : known);
-      }
+      case NodeMessage.RemotePlacement remote -> exchange.handleMessage(node, remote);
     }
   }
 
@@ -150,6 +145,26 @@ public final class PlacementService {
     }
   }
 
+  /**
+   * N7: stores this process's addresses for its node, unless another process answers at the stored
+   * ones. That is checked in every round, so a process that starts once, as on a former host of the
+   * node, cannot leave its addresses behind.
+   */
+  private Placement claimOwnAddresses(Placement placement)
+      throws IOException, InterruptedException {
+    StorageNodeConfig listed = placement.getSite(self.site()).findNode(self.name()).orElse(self);
+    if (listed.getAddresses().equals(self.getAddresses())) {
+      return placement;
+    }
+    placement.checkIdentity(self);
+    if (NodeProbe.isRunning(controlShard, network, listed)) {
+      throw new ConfigException(
+          "%s is already running at %s; stop that process to run the node at %s"
+              .formatted(self.name(), listed.getNativeAddress(), self.getNativeAddress()));
+    }
+    return stored.update(this::updateOwnAddresses);
+  }
+
   private Placement updateOwnAddresses(Placement placement) {
     SitePlacement site = placement.getSite(self.site());
     return site.findNode(self.name()).isPresent()
@@ -157,10 +172,10 @@ public final class PlacementService {
         : placement;
   }
 
-  private void runRound() throws IOException {
+  private void runRound() throws IOException, InterruptedException {
     applyPlacement(monitor.getView());
     var _ = queue.refreshMembership();
-    Placement placement = stored.refresh();
+    Placement placement = claimOwnAddresses(stored.refresh());
     if (!mergeReceived(placement).equals(placement)) {
       placement = stored.update(this::mergeReceived);
     }
@@ -168,22 +183,39 @@ public final class PlacementService {
     SiteView view = monitor.getView();
     int coordinator = view.health().findCoordinator().orElse(SiteView.NO_LEADER);
     if (roundCount % ROUNDS_PER_REPORT == 0) {
-      reportLoads(coordinator);
+      List<ReplicaReport> reports = collectReports();
+      reportLoads(coordinator, reports);
+      if (findSender(view, coordinator) == self.id()) {
+        exchange.sendPlacement(placement, computeRank(reports));
+      }
     }
     if (coordinator == self.id()) {
       rebalanceReplicas(view);
-      if (roundCount % ROUNDS_PER_REPORT == 0) {
-        sendToOtherSites(stored.getCached());
-      }
     }
   }
 
+  /**
+   * Returns the node that sends the placement to the other sites. A leader knows the site's state,
+   * and is replaced if only its standby reaches those sites.
+   */
+  private static int findSender(SiteView view, int coordinator) {
+    return view.leaders().stream()
+        .filter(leader -> leader != SiteView.NO_LEADER)
+        .findFirst()
+        .orElse(coordinator);
+  }
+
+  private static SiteRank computeRank(List<ReplicaReport> reports) {
+    return SiteRank.fromStates(
+        reports.stream().map(report -> report.status().siteCondition().state()).toList());
+  }
+
+  /** Adds the other sites' placements, and the cluster's ID for the nodes that have no replica. */
   private Placement mergeReceived(Placement placement) {
-    Placement merged = placement;
-    for (SitePlacement site : receivedPlacements.values()) {
-      merged = merged.withSite(site);
-    }
-    return merged;
+    return exchange
+        .getReceived()
+        .mergeOffers(placement)
+        .withClusterId(monitor.getView().topology().clusterId());
   }
 
   private void publishPlacement(Placement placement) {
@@ -217,8 +249,8 @@ public final class PlacementService {
         .join();
   }
 
-  private void reportLoads(int coordinator) {
-    List<PartitionLoad> loads = loadMeter.measureLoads(collectReports(), System.nanoTime());
+  private void reportLoads(int coordinator, List<ReplicaReport> reports) {
+    List<PartitionLoad> loads = loadMeter.measureLoads(reports, System.nanoTime());
     if (coordinator == self.id()) {
       loads.forEach(loadMeter::addSample);
     } else {
@@ -251,21 +283,6 @@ public final class PlacementService {
             assignment.listNodes(),
             assignment.joiningNode(),
             assignment.leavingNode());
-      }
-    }
-  }
-
-  /**
-   * Sends this site's placement to one node of each other site, which stores it for the rest. The
-   * receiver changes each time, since any node may be down.
-   */
-  private void sendToOtherSites(Placement placement) {
-    NodeMessage message = new NodeMessage.RemotePlacement(placement.getSite(self.site()));
-    for (SitePlacement site : placement.listSites()) {
-      if (site.site() != self.site()) {
-        sendMessage(
-            site.nodes().get((int) (roundCount / ROUNDS_PER_REPORT % site.nodes().size())).id(),
-            message);
       }
     }
   }

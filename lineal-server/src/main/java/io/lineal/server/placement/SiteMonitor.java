@@ -72,7 +72,9 @@ public final class SiteMonitor {
     return announcementNanos == null ? Long.MAX_VALUE : System.nanoTime() - announcementNanos;
   }
 
-  /** F9: keeps the first ID that a replica of this node reports. 0 stands for none. */
+  /**
+   * F9: keeps the first ID that the placement or a replica of this node reports. 0 stands for none.
+   */
   public void setClusterId(long reportedId) {
     if (clusterId == 0) {
       clusterId = reportedId;
@@ -124,6 +126,7 @@ public final class SiteMonitor {
   /** Sets the stored placement. The view has it when this returns. */
   public void setPlacement(Placement stored) {
     placement = stored;
+    setClusterId(stored.clusterId());
     announcements.setMembers(
         stored.getSite(self.site()).nodes().stream().map(StorageNodeConfig::id).toList());
     refreshView();

@@ -8,6 +8,7 @@ import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.wire.Topology;
+import io.lineal.server.peer.PeerIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * An immutable snapshot of what one node knows about placement and leadership, for any thread.
  *
- * @param replicaNodes by site and partition: the assigned replicas, then this site's surplus ones
+ * @param replicaNodes by site and partition, as {@link PeerIds}: the assigned replicas, then this
+ *     site's surplus ones
  * @param leaders by partition: the leader at this site, or {@link #NO_LEADER}
  */
 public record SiteView(
@@ -36,7 +38,7 @@ public record SiteView(
       replicaNodes.add(
           known == null
               ? Collections.nCopies(config.partitionCount(), List.of())
-              : known.partitions().stream().map(Assignment::listNodes).toList());
+              : listPeerIds(known, new PeerIds(site)));
     }
     List<List<Integer>> localNodes = new ArrayList<>();
     List<Integer> leaders = new ArrayList<>();
@@ -54,7 +56,7 @@ public record SiteView(
         ReplicaState state = health.getState(node, partition);
         int shard =
             placement.getShard(
-                requireNonNull(placement.findNode(node)),
+                requireNonNull(placement.findNode(site, node)),
                 partition,
                 config.settings().storageThreads());
         replicas.add(
@@ -73,6 +75,13 @@ public record SiteView(
             placement.getSite(site).nodes().stream().map(SiteView::describeNode).toList(),
             partitions);
     return new SiteView(placement, health, topology, replicaNodes, leaders);
+  }
+
+  private static List<List<Integer>> listPeerIds(SitePlacement site, PeerIds peerIds) {
+    return site.partitions().stream()
+        .map(Assignment::listNodes)
+        .map(nodes -> nodes.stream().map(id -> peerIds.getPeerId(site.site(), id)).toList())
+        .toList();
   }
 
   public SitePlacement getLocalPlacement() {

@@ -104,7 +104,7 @@ class SiteViewTest {
             false);
     for (NodeMessage message :
         List.of(
-            new NodeMessage.RemotePlacement(moving),
+            new NodeMessage.RemotePlacement(moving.withQueueId(7), SiteRank.EMPTY),
             new NodeMessage.Loads(List.of(new PartitionLoad(3, 1L << 40, 0.5))))) {
       byte[] bytes = message.toFrame().message();
       assertThat(NodeMessage.decode(bytes)).isEqualTo(message);
