@@ -44,6 +44,8 @@ public final class AccessPolicy {
   /** A bulk load names the master site in each of its writes, and a backup has many pulls. */
   private static final long BULK_AUDIT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
+  private static final List<Right> RESTORE_RIGHTS = List.of(Right.ADMIN, Right.READ, Right.WRITE);
+
   private final String name;
   private final Set<Right> rights = EnumSet.noneOf(Right.class);
   private final KeyScope keyScope;
@@ -52,6 +54,7 @@ public final class AccessPolicy {
   private final ConsistencyRules consistency;
   private final AtomicLong bulkAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong backupAuditNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong restoreAuditNanos = new AtomicLong(System.nanoTime());
 
   AccessPolicy(
       String name,
@@ -127,6 +130,9 @@ public final class AccessPolicy {
     if (this == UNRESTRICTED) {
       return;
     }
+    if (write.isRestore()) {
+      checkRestore();
+    }
     checkKey(write.key());
     if (write.operation() != Operation.MOVE) {
       checkRight(Right.WRITE);
@@ -154,6 +160,18 @@ public final class AccessPolicy {
     checkRight(Right.ADMIN);
     if (isRestricted()) {
       throw createRefusal("cannot take a backup, which would lack its excluded fields or keys");
+    }
+  }
+
+  /** A closed cluster accepts a restore's writes, so the write right alone must not suffice. */
+  private void checkRestore() {
+    boolean isAllowed = rights.containsAll(RESTORE_RIGHTS) && !isRestricted();
+    if (isAuditDue(restoreAuditNanos)) {
+      AUDIT.info("identity={} operation=RESTORE allowed={}", name, isAllowed);
+    }
+    if (!isAllowed) {
+      RESTORE_RIGHTS.forEach(this::checkRight);
+      throw createRefusal("cannot restore a backup, because it has excluded fields or keys");
     }
   }
 
