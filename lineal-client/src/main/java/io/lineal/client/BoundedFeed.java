@@ -4,8 +4,11 @@ import io.lineal.protocol.ChangePage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,14 @@ public final class BoundedFeed {
   /** A page that is not {@code current} lacks the end of a site that did not answer. */
   private final List<ChangePage> ends;
 
+  /** For each site, the end from its first answer. Only the writes up to that are required. */
+  private final PartitionPosition[] requiredEnds;
+
   private final @Nullable PartitionPosition[] positions;
+
+  /** For each partition, the sites whose writes its snapshot waits for after the deadline. */
+  private final Map<Integer, List<Integer>> awaitedSitesByPartition = new HashMap<>();
+
   private final BitSet finishedPartitions = new BitSet();
   private long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
 
@@ -39,6 +49,10 @@ public final class BoundedFeed {
     this.feed = feed;
     this.deadlineNanos = System.nanoTime() + maxSiteDelay.toNanos();
     this.ends = new ArrayList<>(ends);
+    this.requiredEnds =
+        ends.stream()
+            .map(end -> PartitionPosition.parse(end.position()))
+            .toArray(PartitionPosition[]::new);
     this.positions = new PartitionPosition[ends.size()];
   }
 
@@ -66,13 +80,36 @@ public final class BoundedFeed {
     int partition = batch.partition();
     PartitionPosition position = PartitionPosition.parse(batch.page().position());
     positions[partition] = position;
+    awaitedSitesByPartition.remove(partition);
     if (position.inSnapshot()) {
-      finishedPartitions.clear(partition);
-    } else if (findMissingSites(partition).findAny().isEmpty()
-        || (batch.page().current() && isOverdue())) {
+      finishedPartitions.set(partition, isOverdue() && isSnapshotBlocked(batch, position));
+    } else if (hasReachedEnd(partition) || (batch.page().current() && isOverdue())) {
       finishedPartitions.set(partition);
     }
     return batch;
+  }
+
+  /**
+   * Returns true if the batches so far end within a snapshot. At the end, {@link #listMissingSites}
+   * then names the sites whose writes the client's site needs to continue it.
+   */
+  public boolean isInSnapshot() {
+    return Arrays.stream(positions).anyMatch(position -> position != null && position.inSnapshot());
+  }
+
+  /**
+   * A site continues a snapshot only once it has every write that the consumer already has. Returns
+   * true, and notes their origins, if it lacks some.
+   */
+  private boolean isSnapshotBlocked(ChangeBatch batch, PartitionPosition position)
+      throws InterruptedException {
+    if (!batch.page().entries().isEmpty()) {
+      return false;
+    }
+    PartitionPosition applied = PartitionPosition.parse(feed.fetchSitePosition(batch.partition()));
+    List<Integer> awaitedSites = applied.findSitesBehind(position).boxed().toList();
+    awaitedSitesByPartition.put(batch.partition(), awaitedSites);
+    return !awaitedSites.isEmpty();
   }
 
   /** Returns the sites whose writes the batches so far lack. At the end, none means complete. */
@@ -87,9 +124,12 @@ public final class BoundedFeed {
 
   /**
    * Returns a time, by the masters' clocks, up to which the end covers every write. It is empty if
-   * a site has not answered.
+   * a site has not answered, or the feed has given up waiting for one.
    */
   public Optional<Instant> getEndTime() {
+    if (!finishedPartitions.stream().allMatch(this::hasReachedEnd)) {
+      return Optional.empty();
+    }
     long millis = ends.stream().mapToLong(ChangePage::watermarkMillis).min().orElseThrow();
     return millis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(millis));
   }
@@ -98,12 +138,23 @@ public final class BoundedFeed {
     PartitionPosition position = positions[partition];
     return position == null
         ? IntStream.empty()
-        : position.findSitesBehind(PartitionPosition.parse(ends.get(partition).position()));
+        : IntStream.concat(
+            position.findSitesBehind(requiredEnds[partition]),
+            awaitedSitesByPartition.getOrDefault(partition, List.of()).stream()
+                .mapToInt(Integer::intValue));
+  }
+
+  private boolean hasReachedEnd(int partition) {
+    PartitionPosition position = positions[partition];
+    PartitionPosition end = PartitionPosition.parse(ends.get(partition).position());
+    return position != null
+        && !position.inSnapshot()
+        && position.findSitesBehind(end).findAny().isEmpty();
   }
 
   /**
    * Fetches the ends again for the partitions at which a site did not answer. A later end covers an
-   * earlier one, so it can replace it.
+   * earlier one, so it can replace it. A site that is behind only that later end is not missing.
    */
   private void retryUnknownEnds() throws InterruptedException {
     if (System.nanoTime() - retryNanos < 0
@@ -115,6 +166,9 @@ public final class BoundedFeed {
     for (int partition = 0; partition < ends.size(); partition++) {
       if (!ends.get(partition).current()) {
         ends.set(partition, laterEnds.get(partition));
+        requiredEnds[partition] =
+            requiredEnds[partition].fillUnknownFrom(
+                PartitionPosition.parse(laterEnds.get(partition).position()));
       }
     }
     retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;

@@ -96,25 +96,33 @@ public final class ChangeFeed {
 
   /** Returns the position after what the client's site has applied, to watch only later writes. */
   public static FeedPosition fetchCurrentPosition(LinealClient client) throws InterruptedException {
-    ChangeFeed feed =
-        new ChangeFeed(
-            client.getAdmin()::pullChangesAsync,
-            FeedPosition.createEmpty(client),
-            Start.CURRENT,
-            /* forBackup= */ false);
-    return new FeedPosition(feed.fetchFirstPages().stream().map(ChangePage::position).toList());
+    List<ChangePage> pages =
+        open(client, FeedPosition.createEmpty(client)).fetchFirstPages(Start.CURRENT);
+    return new FeedPosition(pages.stream().map(ChangePage::position).toList());
+  }
+
+  /** Returns the position after what the serving site has applied of {@code partition}. */
+  byte[] fetchSitePosition(int partition) throws InterruptedException {
+    ChangeFeed other = createEmptyFeed(Start.CURRENT);
+    other.waiting.removeIf(candidate -> candidate.index != partition);
+    return other.awaitPage().page().join().position();
+  }
+
+  private ChangeFeed createEmptyFeed(Start otherStart) {
+    FeedPosition empty = new FeedPosition(Collections.nCopies(partitions.size(), Bytes.EMPTY));
+    return new ChangeFeed(source, empty, otherStart, forBackup);
   }
 
   /** W6: returns, for each partition, a page whose position covers every acknowledged write. */
   List<ChangePage> fetchEnds() throws InterruptedException {
-    FeedPosition empty = new FeedPosition(Collections.nCopies(partitions.size(), Bytes.EMPTY));
-    return new ChangeFeed(source, empty, Start.END, forBackup).fetchFirstPages();
+    return fetchFirstPages(Start.END);
   }
 
-  private List<ChangePage> fetchFirstPages() throws InterruptedException {
+  private List<ChangePage> fetchFirstPages(Start otherStart) throws InterruptedException {
+    ChangeFeed other = createEmptyFeed(otherStart);
     ChangePage[] pages = new ChangePage[partitions.size()];
     for (int count = 0; count < pages.length; count++) {
-      Answer answer = awaitPage();
+      Answer answer = other.awaitPage();
       pages[answer.partition().index] = answer.page().join();
     }
     return List.of(pages);

@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import io.lineal.protocol.PullRequest;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -20,6 +21,19 @@ record PartitionPosition(long clusterId, long[] sequences, boolean inSnapshot) {
     long[] sequences = new long[input.get()];
     Arrays.setAll(sequences, site -> input.getLong());
     return new PartitionPosition(clusterId, sequences, input.hasRemaining());
+  }
+
+  /**
+   * Returns this end, with the sequences of {@code laterEnd} for the sites that had not answered.
+   */
+  PartitionPosition fillUnknownFrom(PartitionPosition laterEnd) {
+    long[] filled = sequences.clone();
+    for (int site = 0; site < filled.length; site++) {
+      if (filled[site] == PullRequest.UNKNOWN_SEQUENCE) {
+        filled[site] = site < laterEnd.sequences.length ? laterEnd.sequences[site] : 0;
+      }
+    }
+    return new PartitionPosition(clusterId, filled, inSnapshot);
   }
 
   /** Returns the sites of which {@code end} has more mutations than this position. */

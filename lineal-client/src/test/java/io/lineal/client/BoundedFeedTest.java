@@ -1,0 +1,95 @@
+package io.lineal.client;
+
+import static io.lineal.protocol.PullRequest.UNKNOWN_SEQUENCE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One partition of a site that has applied sequence 5 of each of three sites. */
+class BoundedFeedTest {
+  private static final int MAX_BATCH_COUNT = 100;
+  private static final byte[] SITE_POSITION = encodePosition(/* inSnapshot= */ false, 5, 5, 5);
+
+  private long healthyEnd = 5;
+
+  /** The site that is ahead may have answered where its log ends before it became unreachable. */
+  @ParameterizedTest
+  @ValueSource(longs = {UNKNOWN_SEQUENCE, 6})
+  void snapshotThatIsAheadOfTheSiteEndsAndNamesTheOrigin(long end) throws InterruptedException {
+    byte[] position = encodePosition(/* inSnapshot= */ true, 5, 6, 5);
+    BoundedFeed feed = openFeed(position, Duration.ZERO, () -> createEnd(5, end, 5));
+
+    readToEnd(feed);
+
+    assertThat(feed.listMissingSites()).containsExactly(1);
+    assertThat(feed.getEndTime()).isEmpty();
+  }
+
+  @Test
+  void siteThatWritesWhileAnotherIsSilentIsNotMissing() throws InterruptedException {
+    BoundedFeed feed =
+        openFeed(
+            SITE_POSITION,
+            Duration.ofSeconds(2),
+            () -> createEnd(5, healthyEnd++, UNKNOWN_SEQUENCE));
+
+    readToEnd(feed);
+
+    assertThat(feed.listMissingSites()).containsExactly(2);
+  }
+
+  private static void readToEnd(BoundedFeed feed) throws InterruptedException {
+    for (int batchCount = 0; feed.nextBatch() != null; batchCount++) {
+      assertThat(batchCount).isLessThan(MAX_BATCH_COUNT);
+    }
+  }
+
+  /** The site has nothing beyond {@code position}, and returns it unchanged. */
+  private static BoundedFeed openFeed(
+      byte[] position, Duration maxSiteDelay, Supplier<ChangePage> ends)
+      throws InterruptedException {
+    ChangeFeed feed =
+        new ChangeFeed(
+            request ->
+                completedFuture(
+                    switch (request.start()) {
+                      case END -> ends.get();
+                      case CURRENT -> createPage(SITE_POSITION, /* current= */ true);
+                      case SNAPSHOT -> createPage(position, Arrays.equals(position, SITE_POSITION));
+                    }),
+            new FeedPosition(List.of(position)),
+            PullRequest.Start.SNAPSHOT,
+            /* forBackup= */ false);
+    return BoundedFeed.open(feed, maxSiteDelay);
+  }
+
+  private static ChangePage createEnd(long... sequences) {
+    return createPage(
+        encodePosition(/* inSnapshot= */ false, sequences),
+        Arrays.stream(sequences).noneMatch(sequence -> sequence == UNKNOWN_SEQUENCE));
+  }
+
+  private static ChangePage createPage(byte[] position, boolean current) {
+    return new ChangePage(List.of(), position, /* skipped= */ false, current, 1, current ? 1 : 0);
+  }
+
+  private static byte[] encodePosition(boolean inSnapshot, long... sequences) {
+    ByteBuffer output =
+        ByteBuffer.allocate(2 + Long.BYTES * (1 + sequences.length) + (inSnapshot ? 1 : 0))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    output.put((byte) 2).putLong(1).put((byte) sequences.length);
+    Arrays.stream(sequences).forEach(output::putLong);
+    return output.array();
+  }
+}
