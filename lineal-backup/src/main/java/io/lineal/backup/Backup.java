@@ -1,5 +1,7 @@
 package io.lineal.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.client.BoundedFeed;
 import io.lineal.client.ChangeBatch;
 import io.lineal.client.ChangeFeed;
@@ -94,6 +96,43 @@ public final class Backup {
   private Result writeIncrement(
       Path target, @Nullable IncrementManifest previous, @Nullable String restartCause)
       throws IOException, InterruptedException {
+    int generation =
+        previous == null
+            ? new RestoreAdmin(client.getAdmin()).fetchGeneration()
+            : previous.generation();
+    boolean hasEarlierWrites = previous != null || awaitEarlierWrites();
+    Result result = copyIncrement(target, generation, previous, restartCause, hasEarlierWrites);
+    return result != null
+        ? result
+        : requireNonNull(
+            copyIncrement(
+                target, generation, previous, restartCause, /* hasEarlierWrites= */ true));
+  }
+
+  /**
+   * Returns true once this site has every write that was acknowledged before the call. An earlier
+   * snapshot could have a value that another site had already deleted.
+   */
+  private boolean awaitEarlierWrites() throws InterruptedException {
+    ChangeFeed feed = ChangeFeed.openForBackup(client, ChangeFeed.fetchCurrentPosition(client));
+    BoundedFeed bounded = BoundedFeed.open(feed, MAX_SITE_DELAY);
+    while (bounded.nextBatch() != null) {
+      onProgress.accept(0);
+    }
+    return bounded.listMissingSites().isEmpty();
+  }
+
+  /**
+   * Returns null, and adds nothing, if the increment would count as complete although it started
+   * without {@code hasEarlierWrites}. This site then has those writes.
+   */
+  private @Nullable Result copyIncrement(
+      Path target,
+      int generation,
+      @Nullable IncrementManifest previous,
+      @Nullable String restartCause,
+      boolean hasEarlierWrites)
+      throws IOException, InterruptedException {
     int partitionCount = client.getAdmin().getPartitionCount();
     FeedPosition position =
         previous == null
@@ -106,6 +145,14 @@ public final class Backup {
       BoundedFeed bounded = copyEvents(feed, writer, range, skipCounts);
       List<String> missingSites =
           bounded.listMissingSites().stream().map(client::getSiteName).toList();
+      if (bounded.isInSnapshot()) {
+        throw new IOException(
+            "the backup cannot continue at this site, which lacks writes that it already has of these unreachable or lagging sites: "
+                + String.join(", ", missingSites));
+      }
+      if (missingSites.isEmpty() && !hasEarlierWrites) {
+        return null;
+      }
       long watermarkMillis =
           bounded
               .getEndTime()
@@ -115,9 +162,7 @@ public final class Backup {
       IncrementManifest manifest =
           new IncrementManifest(
               IncrementManifest.FORMAT_VERSION,
-              previous == null
-                  ? new RestoreAdmin(client.getAdmin()).fetchGeneration()
-                  : previous.generation(),
+              generation,
               client.getSiteNames(),
               partitionCount,
               previous == null ? "" : previous.endPosition(),

@@ -1,9 +1,7 @@
 package io.lineal.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.lineal.files.DurableFiles;
+import io.lineal.files.LockFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,12 +25,14 @@ record BackupDirectory(Path root) {
   /** Creates the directory if need be, and excludes other backups until the result is closed. */
   FileChannel acquireLock() throws IOException {
     DurableFiles.createDirectories(root);
-    FileChannel channel = FileChannel.open(root.resolve(LOCK_NAME), CREATE, WRITE);
-    if (channel.tryLock() == null) {
-      channel.close();
-      throw new IOException("another backup is writing to " + root);
-    }
-    return channel;
+    return LockFiles.acquire(root.resolve(LOCK_NAME), "another backup is writing to " + root);
+  }
+
+  /** Excludes other restores into {@code generation} until the result is closed. */
+  FileChannel acquireRestoreLock(int generation) throws IOException {
+    return LockFiles.acquire(
+        root.resolve("restore-" + generation + ".lock"),
+        "another restore of " + root + " into generation " + generation + " is running");
   }
 
   Path getIncrementDirectory(int number) {
@@ -40,7 +40,7 @@ record BackupDirectory(Path root) {
   }
 
   int findLastNumber() throws IOException {
-    return findMaxNumber(INCREMENT_NAME, "");
+    return Arrays.stream(listNumbers(INCREMENT_NAME, "")).max().orElse(0);
   }
 
   /** Returns the increments that number {@code lastNumber} depends on, from a full one to it. */
@@ -72,17 +72,12 @@ record BackupDirectory(Path root) {
     return increments;
   }
 
-  /** Returns the highest generation into which this backup has been restored, or 0. */
-  int findLastRestoredGeneration() throws IOException {
-    return findMaxNumber(RESTORE_NAME, RESTORE_PREFIX);
+  int[] listRestoredGenerations() throws IOException {
+    return listNumbers(RESTORE_NAME, RESTORE_PREFIX);
   }
 
   Path getRestoreFile(int generation) {
     return root.resolve(RESTORE_PREFIX + generation);
-  }
-
-  private int findMaxNumber(Pattern pattern, String prefix) throws IOException {
-    return Arrays.stream(listNumbers(pattern, prefix)).max().orElse(0);
   }
 
   private int[] listNumbers(Pattern pattern, String prefix) throws IOException {

@@ -10,12 +10,14 @@ import java.util.List;
 
 /** Temporary event files, each of which has all events of its keys, in their order. */
 final class Buckets implements Closeable {
-  private final Path directory;
-  private final List<Path> files = new ArrayList<>();
+  /** Bounds the open files and their buffers. More buckets take further rounds of splitting. */
+  static final int MAX_OPEN_FILE_COUNT = 256;
+
+  private final ScratchDirectory directory;
   private final List<EventFile.Writer> writers = new ArrayList<>();
 
   Buckets(Path parentDirectory) throws IOException {
-    directory = Files.createTempDirectory(parentDirectory, "lineal-restore-");
+    directory = new ScratchDirectory(parentDirectory);
   }
 
   /** An event file, none of whose writes was made after {@code maxTimeMillis}. */
@@ -27,29 +29,47 @@ final class Buckets implements Closeable {
     for (Source source : sources) {
       byteCount += Files.size(source.file());
     }
-    for (int index = 0; index <= byteCount / bucketBytes; index++) {
-      files.add(directory.resolve(Integer.toString(index)));
-      writers.add(new EventFile.Writer(Files.newOutputStream(files.getLast())));
+    return splitFiles(sources, byteCount / bucketBytes + 1, /* hashDivisor= */ 1);
+  }
+
+  /** {@code hashDivisor} removes the part of a key's hash that earlier rounds have used. */
+  private List<Path> splitFiles(List<Source> sources, long bucketCount, long hashDivisor)
+      throws IOException {
+    int fileCount = (int) Math.min(bucketCount, MAX_OPEN_FILE_COUNT);
+    List<Path> files = new ArrayList<>();
+    for (int index = 0; index < fileCount; index++) {
+      files.add(directory.createFilePath());
+      writers.add(new EventFile.Writer(directory.createFile(files.getLast())));
     }
     for (Source source : sources) {
       EventFile.readEntries(
           source.file(),
           entry ->
               writers
-                  .get(Math.floorMod(entry.key().getHash(), writers.size()))
+                  .get(Math.floorMod(Math.floorDiv(entry.key().getHash(), hashDivisor), fileCount))
                   .writeEntry(limitTime(entry, source.maxTimeMillis())));
     }
     closeWriters();
-    return files;
+    if (fileCount == bucketCount) {
+      return files;
+    }
+    List<Path> buckets = new ArrayList<>();
+    for (Path file : files) {
+      buckets.addAll(
+          splitFiles(
+              List.of(new Source(file, Long.MAX_VALUE)),
+              Math.ceilDiv(bucketCount, fileCount),
+              hashDivisor * fileCount));
+      Files.delete(file);
+    }
+    return buckets;
   }
 
   @Override
   public void close() throws IOException {
-    for (Path file : files) {
-      Files.deleteIfExists(file);
+    try (directory) {
+      closeWriters();
     }
-    Files.delete(directory);
-    closeWriters();
   }
 
   private static ChangePage.Entry limitTime(ChangePage.Entry entry, long maxTimeMillis) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -22,8 +23,12 @@ final class Checksums {
 
   static Checksums read(Path increment) throws IOException {
     Checksums checksums = new Checksums();
-    checksums.lines.addAll(
-        Files.readAllLines(requireFile(increment.resolve(FILE_NAME)), ISO_8859_1));
+    Path file = increment.resolve(FILE_NAME);
+    try {
+      checksums.lines.addAll(Files.readAllLines(file, ISO_8859_1));
+    } catch (IOException e) {
+      throw describeReadFailure(file, e);
+    }
     return checksums;
   }
 
@@ -45,9 +50,10 @@ final class Checksums {
 
   void verifyFile(Path file) throws IOException {
     MessageDigest digest = createDigest();
-    try (InputStream input =
-        new DigestInputStream(Files.newInputStream(requireFile(file)), digest)) {
+    try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
       input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw describeReadFailure(file, e);
     }
     if (!lines.contains(formatLine(file, digest))) {
       throw new DamagedBackupException(
@@ -55,11 +61,11 @@ final class Checksums {
     }
   }
 
-  private static Path requireFile(Path file) throws DamagedBackupException {
-    if (Files.notExists(file)) {
-      throw new DamagedBackupException(file + " is missing");
-    }
-    return file;
+  private static DamagedBackupException describeReadFailure(Path file, IOException failure) {
+    return new DamagedBackupException(
+        failure instanceof NoSuchFileException
+            ? file + " is missing"
+            : "%s cannot be read (%s)".formatted(file, failure));
   }
 
   private static String formatLine(Path file, MessageDigest digest) {

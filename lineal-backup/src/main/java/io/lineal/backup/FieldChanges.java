@@ -19,8 +19,15 @@ import java.util.stream.Stream;
 final class FieldChanges {
   private final Map<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
   private final Set<byte[]> removedNames = new TreeSet<>(Arrays::compareUnsigned);
+  private int masterSite;
+
+  /** Returns the record's master in the old cluster. */
+  int getMasterSite() {
+    return masterSite;
+  }
 
   void addUpdate(ChangeEvent update) {
+    masterSite = RecordFormat.getMasterSite(update.entry().record(), 0);
     FieldCursor field = new FieldCursor(update.entry().record(), RecordFormat.HEADER_BYTES);
     while (field.next()) {
       byte[] name = field.copyName();

@@ -1,15 +1,20 @@
 package io.lineal.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
 /** One finished run of a backup: a directory with a file of events for each partition. */
 public record Increment(Path directory, IncrementManifest manifest) {
+  private static final int POSITION_DIGEST_BYTES = 16;
+
   static Increment read(Path directory) throws IOException {
     if (Files.notExists(directory)) {
       throw new DamagedBackupException(directory + " is missing");
@@ -35,6 +40,12 @@ public record Increment(Path directory, IncrementManifest manifest) {
         throw e.getCause();
       }
     }
+  }
+
+  /** Identifies the increment. Its number does not, because a deleted one's is used again. */
+  String computePositionDigest() {
+    byte[] digest = Checksums.createDigest().digest(manifest.endPosition().getBytes(UTF_8));
+    return HexFormat.of().formatHex(digest, 0, POSITION_DIGEST_BYTES);
   }
 
   int getNumber() {

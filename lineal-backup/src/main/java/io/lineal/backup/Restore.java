@@ -1,25 +1,29 @@
 package io.lineal.backup;
 
+import io.lineal.backup.RestoreNote.AppliedIncrement;
+import io.lineal.client.BoundedFeed;
+import io.lineal.client.ChangeBatch;
+import io.lineal.client.ChangeEvent;
+import io.lineal.client.ChangeFeed;
+import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
-import io.lineal.client.RecordPage;
-import io.lineal.client.VersionedRecord;
+import io.lineal.client.RefusedException;
 import io.lineal.client.Write;
 import io.lineal.core.format.RestorePhase;
-import io.lineal.protocol.FieldsBuilder;
+import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
-import io.lineal.protocol.RecordFormat;
-import io.lineal.protocol.ScanPosition;
-import io.lineal.protocol.SiteNames;
-import io.lineal.transfer.WriteWindow;
+import io.lineal.protocol.Status;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Inserts the records of a {@link RestorePoint} into an empty cluster of a later generation. They
@@ -28,29 +32,38 @@ import org.jspecify.annotations.Nullable;
  * apply later increments.
  */
 public final class Restore {
-  private static final byte[] NO_FIELDS = new FieldsBuilder().build();
-  private static final int MAX_PENDING_TOMBSTONE_COUNT = 100_000;
+  private static final Duration MAX_SITE_DELAY = Duration.ofSeconds(10);
 
   private final LinealClient client;
+  private final RestoreAdmin admin;
   private final RestorePoint point;
-  private final WriteWindow window;
-  private final List<Key> pendingTombstones = new ArrayList<>();
-  private boolean isLaterPass;
-  private long recordCount;
-  private long tombstoneCount;
+  private final LongConsumer onProgress;
+  private final Consumer<List<Integer>> onWait;
 
   /** What one pass has written. */
   public record Result(String point, int generation, long recordCount, long tombstoneCount) {}
 
   /** {@code onProgress} receives the number of records and tombstones inserted so far. */
   public Restore(LinealClient client, RestorePoint point, LongConsumer onProgress) {
+    this(client, point, onProgress, _ -> {});
+  }
+
+  /** After the last write, {@code onWait} repeatedly receives the sites that still lack records. */
+  public Restore(
+      LinealClient client,
+      RestorePoint point,
+      LongConsumer onProgress,
+      Consumer<List<Integer>> onWait) {
     this.client = client;
+    this.admin = new RestoreAdmin(client.getAdmin());
     this.point = point;
-    this.window = new WriteWindow(client, "record", (position, _) -> onProgress.accept(position));
+    this.onProgress = onProgress;
+    this.onWait = onWait;
   }
 
   /**
-   * Writes nothing until the cluster and every checksum have been checked.
+   * Writes nothing until the cluster and every checksum have been checked. Returns once every site
+   * has the records.
    *
    * @param resume true to continue an interrupted pass, or a restore that was kept closed
    * @param keepClosed true if the cluster is to refuse other requests afterwards too
@@ -61,173 +74,179 @@ public final class Restore {
       throw new IllegalArgumentException(
           "--keep-closed excludes --time, which only the last pass can have");
     }
-    RestoreAdmin admin = new RestoreAdmin(client.getAdmin());
+    // Fails before the cluster is closed if the directory is unusable.
+    new ScratchDirectory(temporaryDirectory).close();
     int generation = admin.fetchGeneration();
-    RestorePhase phase = admin.fetchPhase();
-    RestoreNote note =
-        new RestoreNote(
-            point.getDirectory().getRestoreFile(generation), generation, client.awaitClusterId());
-    RestorePoint remainder = resume ? resumeRestore(note, phase) : startRestore(note, phase);
-    if (remainder != null && phase == RestorePhase.FINISHED) {
-      // It was interrupted after its last write, and clients may have changed records since.
-      remainder.readChanges(temporaryDirectory, this::countRecord, (_, _) -> recordCount++);
-    } else if (remainder != null) {
-      admin.startRestore();
-      remainder.readChanges(temporaryDirectory, this::insertRecord, this::updateRecord);
-      deleteTombstones();
-      window.awaitAll();
+    try (FileChannel _ = point.getDirectory().acquireRestoreLock(generation)) {
+      RestoreNote note =
+          new RestoreNote(
+              point.getDirectory().getRestoreFile(generation), generation, client.awaitClusterId());
+      RestorePhase phase = admin.fetchPhase();
+      // An attempt that has not closed the cluster has left nothing to continue.
+      boolean isFirstPass = !resume || (phase == RestorePhase.NONE && note.isUnfinished());
+      RestorePoint remainder = isFirstPass ? startRestore(note, phase) : resumeRestore(note, phase);
+      RestorePass pass = new RestorePass(client, remainder, isFirstPass, onProgress);
+      boolean isWritten = isWritten(note, phase);
+      if (!isWritten) {
+        runPass(pass, temporaryDirectory);
+      }
+      if (keepClosed && !isWritten) {
+        note.recordApplied(point);
+      } else {
+        note.recordOpening();
+        admin.finishRestore();
+        note.recordEnd();
+      }
+      return new Result(
+          point.describePoint(), generation, pass.getRecordCount(), pass.getTombstoneCount());
     }
-    if (keepClosed && phase != RestorePhase.FINISHED) {
-      note.recordApplied(point.getIncrementNumber());
-    } else {
-      admin.finishRestore();
-      note.recordEnd();
-    }
-    return new Result(point.describePoint(), generation, recordCount, tombstoneCount);
   }
 
-  private RestorePoint startRestore(RestoreNote note, RestorePhase phase) throws IOException {
-    checkUnused(phase);
-    checkGeneration(note.generation());
-    point.verifyChecksums();
-    note.recordStart(point);
-    return point;
+  /** Returns true if only the opening is left. Clients may have changed records meanwhile. */
+  private static boolean isWritten(RestoreNote note, RestorePhase phase) {
+    return note.isOpening() || phase == RestorePhase.FINISHED;
   }
 
-  /** Returns the part of the point that the cluster may lack, or null if it has all of it. */
-  private @Nullable RestorePoint resumeRestore(RestoreNote note, RestorePhase phase)
+  private void runPass(RestorePass pass, Path temporaryDirectory)
       throws IOException, InterruptedException {
-    note.checkResumable(point);
-    int appliedNumber = note.readAppliedNumber();
-    if (point.getIncrementNumber() == appliedNumber && !point.hasTime()) {
-      return null;
+    ClusterCursors start = admin.fetchEnds();
+    pass.writeRecords(temporaryDirectory);
+    admin.awaitReplication(admin.fetchEnds(), onWait);
+    if (admin.fetchEnds().hasLostSiteSince(start)) {
+      throw new IOException(
+          "a site was lost during the restore, perhaps with restored records; write them again with --resume");
     }
-    if (point.getIncrementNumber() <= appliedNumber) {
-      throw new IOException("cannot resume: the cluster already has increment " + appliedNumber);
-    }
-    isLaterPass = appliedNumber > 0;
-    RestorePoint remainder = isLaterPass ? point.skipIncrements(appliedNumber) : point;
-    remainder.verifyChecksums();
-    if (note.isPassInterrupted()) {
-      // A write of the interrupted pass could otherwise commit after a later pass or a client's.
-      Thread.sleep(Limits.MAX_TIMEOUT);
-    } else if (phase == RestorePhase.FINISHED) {
-      throw new IOException("cannot resume: the cluster was opened at increment " + appliedNumber);
-    } else {
-      note.recordNextPass(point);
-    }
-    return remainder;
   }
 
-  private void checkUnused(RestorePhase phase) throws IOException {
+  private RestorePoint startRestore(RestoreNote note, RestorePhase phase)
+      throws IOException, InterruptedException {
     if (phase == RestorePhase.STARTED) {
       throw new IOException(
           "a restore into the cluster has not finished; continue it with --resume, or restore into a new cluster");
     }
+    checkRights();
     checkEmpty();
     if (phase == RestorePhase.FINISHED) {
       throw new IOException("a backup has been restored into the cluster; restore into a new one");
     }
-  }
-
-  private void checkGeneration(int generation) throws IOException {
-    int usedGeneration =
-        Math.max(
-            point.getManifest().generation(), point.getDirectory().findLastRestoredGeneration());
-    if (generation <= usedGeneration) {
-      throw new IOException(
-          String.format(
-              Locale.ROOT,
-              "the cluster has restore.generation %d, but clients may hold versions up to generation %d; create it with restore.generation=%d",
-              generation,
-              usedGeneration,
-              usedGeneration + 1));
+    UsedGenerations.checkUnused(point, note);
+    point.verifyChecksums();
+    // The checksums can take hours, in which the cluster was open.
+    note.recordClosing(point, checkEmpty());
+    try {
+      // Of two restores from neighboring directories, at least one now sees the other's note.
+      UsedGenerations.checkUnused(point, note);
+    } catch (IOException e) {
+      Files.delete(note.getFile());
+      throw e;
     }
+    closeCluster(note);
+    return point;
   }
 
-  private void checkEmpty() throws IOException {
-    ScanPosition position = ScanPosition.atSlot(0);
-    while (position != null) {
-      RecordPage page = client.scan(position, 1);
-      if (!page.records().isEmpty()) {
+  /** Returns the part of the point that the cluster may lack. */
+  private RestorePoint resumeRestore(RestoreNote note, RestorePhase phase)
+      throws IOException, InterruptedException {
+    note.checkResumable(point);
+    if (note.isRefused()) {
+      throw reopenCluster();
+    }
+    boolean isWritten = isWritten(note, phase);
+    if (isWritten && !note.isOpening() && !note.isFromOlderRelease()) {
+      throw new IOException("cannot resume: another restore has opened the cluster");
+    }
+    if (!isWritten) {
+      closeCluster(note);
+    }
+    Optional<AppliedIncrement> applied = note.findAppliedIncrement();
+    RestorePoint remainder = point;
+    if (applied.isPresent()) {
+      remainder = findRemainder(applied.get(), /* isClusterOpen= */ isWritten);
+      if (isWritten && !note.isPassInterrupted() && !remainder.isEmpty()) {
         throw new IOException(
-            "the cluster has records; restore into a new one, or --resume an interrupted restore");
+            "cannot resume: the cluster was opened at increment " + applied.get().number());
       }
-      position = page.next();
+    }
+    if (!isWritten) {
+      remainder.verifyChecksums();
+    }
+    if (!note.isPassInterrupted()) {
+      note.recordNextPass(point);
+    } else if (!isWritten) {
+      // A write of the interrupted pass could otherwise commit after one of a later pass.
+      Thread.sleep(Limits.MAX_TIMEOUT);
+    }
+    return remainder;
+  }
+
+  private RestorePoint findRemainder(AppliedIncrement applied, boolean isClusterOpen)
+      throws IOException {
+    RestorePoint remainder = point.skipIncrements(applied.number());
+    String digest = applied.positionDigest();
+    if (digest == null) {
+      // An older note does not show whether the number still names the same increment.
+      return isClusterOpen ? remainder : point;
+    }
+    Increment increment = point.getIncrement(applied.number());
+    if (!increment.computePositionDigest().equals(digest)) {
+      throw new IOException(
+          "cannot resume: %s is not the increment of that number that the cluster has; restore into a new cluster"
+              .formatted(increment.directory()));
+    }
+    return remainder;
+  }
+
+  /** Closes every site, and reopens them if one has ordered a write since it was found empty. */
+  private void closeCluster(RestoreNote note) throws IOException, InterruptedException {
+    admin.startRestore();
+    Optional<ClusterCursors> emptyCursors = note.findEmptyCursors();
+    if (emptyCursors.isEmpty()) {
+      return;
+    }
+    if (!admin.fetchEnds().isCoveredBy(emptyCursors.get())) {
+      note.recordRefusal();
+      throw reopenCluster();
+    }
+    note.recordClosed();
+  }
+
+  private IOException reopenCluster() throws IOException, InterruptedException {
+    admin.finishRestore();
+    return new IOException(
+        "a client wrote to the cluster before it was closed, so nothing was restored, and it is open again; restore into a new cluster");
+  }
+
+  /** Sends a restore's write that changes nothing. An open cluster checks it, and refuses it. */
+  private void checkRights() {
+    try {
+      client.write(
+          Key.of("restore"),
+          Write.update(Map.of()).ifRestoringChanges().withMasterSite(client.getSite()));
+    } catch (RefusedException e) {
+      if (e.getStatus() != Status.INVALID) {
+        throw e;
+      }
     }
   }
 
-  /** A tombstone is inserted and deleted, so that an import does not revive its key. */
-  private void insertRecord(VersionedRecord record) throws IOException {
-    byte[] fields = NO_FIELDS;
-    if (record.isPresent()) {
-      byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
-      fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
-    } else {
-      pendingTombstones.add(record.getKey());
+  /** Returns cursors that cover every write before the call, and at which no record was present. */
+  private ClusterCursors checkEmpty() throws IOException, InterruptedException {
+    BoundedFeed feed =
+        BoundedFeed.open(ChangeFeed.open(client, FeedPosition.createEmpty(client)), MAX_SITE_DELAY);
+    ChangePage[] lastPages = new ChangePage[client.getAdmin().getPartitionCount()];
+    for (ChangeBatch batch = feed.nextBatch(); batch != null; batch = feed.nextBatch()) {
+      if (batch.getEvents().stream()
+          .anyMatch(event -> event.getType() != ChangeEvent.Type.DELETE)) {
+        throw new IOException("the cluster has records; restore into a new one");
+      }
+      lastPages[batch.partition()] = batch.page();
     }
-    countRecord(record);
-    // A cluster without records may have tombstones, such as those of a smoke test.
-    Write write =
-        Write.replace(fields)
-            .withExpiryTime(record.getExpiryTime())
-            .withMasterSite(selectMasterSite(record));
-    window.submit(
-        record.getKey(),
-        isLaterPass ? write.ifRestoringChanges() : write.ifRestoring(),
-        fields.length,
-        recordCount + tombstoneCount);
-    if (pendingTombstones.size() == MAX_PENDING_TOMBSTONE_COUNT) {
-      deleteTombstones();
+    if (!feed.listMissingSites().isEmpty()) {
+      throw new IOException(
+          "cannot tell whether the cluster is empty, because these sites are unreachable or lagging: "
+              + String.join(
+                  ", ", feed.listMissingSites().stream().map(client::getSiteName).toList()));
     }
-  }
-
-  private void updateRecord(Key key, FieldChanges changes) throws IOException {
-    recordCount++;
-    List<byte[]> updates = changes.encodeUpdates();
-    for (byte[] update : updates.subList(0, updates.size() - 1)) {
-      submitUpdate(key, update);
-    }
-    if (updates.size() > 1) {
-      window.awaitAll(); // The record has room for the last update only after the removals.
-    }
-    submitUpdate(key, updates.getLast());
-  }
-
-  private void submitUpdate(Key key, byte[] update) throws IOException {
-    window.submit(
-        key,
-        Write.update(update).ifRestoringChanges(),
-        update.length,
-        recordCount + tombstoneCount);
-  }
-
-  private void countRecord(VersionedRecord record) {
-    if (record.isPresent()) {
-      recordCount++;
-    } else {
-      tombstoneCount++;
-    }
-  }
-
-  private void deleteTombstones() throws IOException {
-    window.awaitAll();
-    for (Key key : pendingTombstones) {
-      window.submit(key, Write.delete().ifRestoring(), 0, recordCount + tombstoneCount);
-    }
-    pendingTombstones.clear();
-  }
-
-  /** A record keeps its master site if the cluster has a site of that name. */
-  private int selectMasterSite(VersionedRecord record) {
-    List<String> siteNames = client.getSiteNames();
-    int site =
-        siteNames.indexOf(
-            SiteNames.getName(point.getManifest().siteNames(), record.getMasterSite()));
-    if (site >= 0) {
-      return site;
-    }
-    List<Integer> sites = SiteNames.listIds(siteNames);
-    return sites.get(record.getMasterSite() % sites.size());
+    return ClusterCursors.fromPages(List.of(lastPages));
   }
 }

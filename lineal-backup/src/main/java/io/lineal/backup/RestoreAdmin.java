@@ -6,6 +6,9 @@ import io.lineal.client.RefusedException;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCondition;
 import io.lineal.core.format.RestorePhase;
+import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ChangePage;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.admin.ReplicaCommand;
 import io.lineal.protocol.admin.ReplicaCommand.FinishRestore;
@@ -14,13 +17,18 @@ import io.lineal.status.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Reads a cluster's {@code restore.generation}, and reads and advances its restore phase (W7). */
 record RestoreAdmin(Admin admin) {
@@ -28,7 +36,7 @@ record RestoreAdmin(Admin admin) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** All nodes agree on the generation. */
-  int fetchGeneration() throws IOException {
+  int fetchGeneration() throws IOException, InterruptedException {
     return fetchStatuses().getFirst().generation();
   }
 
@@ -55,6 +63,80 @@ record RestoreAdmin(Admin admin) {
   /** Returns once every site serves. */
   void finishRestore() throws IOException, InterruptedException {
     advancePhase(new FinishRestore(), RestorePhase.FINISHED);
+  }
+
+  /** W6: returns cursors that cover every write that any site had ordered before the call. */
+  ClusterCursors fetchEnds() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Map<Integer, ChangePage> ends = new TreeMap<>();
+    while (true) {
+      Map<Integer, CompletableFuture<ChangePage>> pulls = new HashMap<>();
+      IntStream.range(0, admin.getPartitionCount())
+          .filter(partition -> !ends.containsKey(partition))
+          .forEach(partition -> pulls.put(partition, pullEnd(partition)));
+      for (Map.Entry<Integer, CompletableFuture<ChangePage>> pull : pulls.entrySet()) {
+        try {
+          ChangePage end = pull.getValue().join();
+          if (end.current()) {
+            ends.put(pull.getKey(), end);
+          }
+        } catch (CompletionException e) {
+          throwIfForbidden(LinealException.unwrap(e));
+        }
+      }
+      if (ends.size() == admin.getPartitionCount()) {
+        return ClusterCursors.fromPages(List.copyOf(ends.values()));
+      }
+      sleepUnlessExpired(startNanos, "not every site has told where its logs end");
+    }
+  }
+
+  private CompletableFuture<ChangePage> pullEnd(int partition) {
+    return admin.pullChangesAsync(
+        new PullRequest(partition, Bytes.EMPTY, PullRequest.Start.END, /* forBackup= */ false));
+  }
+
+  /**
+   * Returns once every site of the closed cluster has applied {@code ends}. It waits for as long as
+   * all sites are reachable, and passes those that are behind to {@code onWait}.
+   */
+  void awaitReplication(ClusterCursors ends, Consumer<List<Integer>> onWait)
+      throws IOException, InterruptedException {
+    long reachableNanos = System.nanoTime();
+    BitSet finishedPartitions = new BitSet();
+    while (true) {
+      Collection<ReplicaStatus> leaders = fetchLeaders();
+      for (ReplicaStatus leader : leaders) {
+        // A leader awaits each site that has not applied its own cursor.
+        if (isRestoring(leader)
+            && ends.isCoveredBy(leader.partition(), leader.cursor())
+            && leader.siteCondition().awaitedSites().isEmpty()) {
+          finishedPartitions.set(leader.partition());
+        }
+      }
+      if (finishedPartitions.cardinality() == admin.getPartitionCount()) {
+        return;
+      }
+      if (leaders.size() == admin.getPartitionCount()
+          && leaders.stream().allMatch(leader -> isRestoring(leader) && reachesAllSites(leader))) {
+        reachableNanos = System.nanoTime();
+      }
+      onWait.accept(
+          leaders.stream()
+              .flatMap(leader -> leader.siteCondition().awaitedSites().stream())
+              .distinct()
+              .sorted()
+              .toList());
+      sleepUnlessExpired(reachableNanos, "a site that lacks restored records is unavailable");
+    }
+  }
+
+  private static boolean isRestoring(ReplicaStatus leader) {
+    return leader.siteCondition().state() == SiteCondition.State.RESTORING;
+  }
+
+  private static boolean reachesAllSites(ReplicaStatus leader) {
+    return leader.sites().stream().allMatch(ReplicaStatus.SiteLag::reachable);
   }
 
   private void advancePhase(ReplicaCommand command, RestorePhase expected)
@@ -89,19 +171,26 @@ record RestoreAdmin(Admin admin) {
   }
 
   /** Returns the {@code site_condition} of each partition that has a leader. */
-  private List<SiteCondition> fetchConditions() throws IOException {
-    Map<Integer, SiteCondition> conditions = new HashMap<>();
+  private List<SiteCondition> fetchConditions() throws IOException, InterruptedException {
+    return fetchLeaders().stream().map(ReplicaStatus::siteCondition).toList();
+  }
+
+  private Collection<ReplicaStatus> fetchLeaders() throws IOException, InterruptedException {
+    Map<Integer, ReplicaStatus> leaders = new HashMap<>();
     for (NodeStatus status : fetchStatuses()) {
       for (ReplicaStatus replica : status.streamReplicas().toList()) {
         if (replica.leader()) {
-          conditions.put(replica.partition(), replica.siteCondition());
+          leaders.merge(
+              replica.partition(),
+              replica,
+              (first, second) -> first.epoch() > second.epoch() ? first : second);
         }
       }
     }
-    return List.copyOf(conditions.values());
+    return leaders.values();
   }
 
-  private List<NodeStatus> fetchStatuses() throws IOException {
+  private List<NodeStatus> fetchStatuses() throws IOException, InterruptedException {
     List<NodeStatus> statuses = new ArrayList<>();
     for (String json : callAllNodes(admin::getNodeStatusAsync)) {
       statuses.add(NodeStatus.parseJson(json));
@@ -109,25 +198,35 @@ record RestoreAdmin(Admin admin) {
     return statuses;
   }
 
-  /** Returns the answers of the nodes that are up, of which there must be one. */
+  /** Returns the answers of the nodes that are up, and repeats the call until there is one. */
   private List<String> callAllNodes(IntFunction<CompletableFuture<String>> call)
-      throws IOException {
-    List<String> answers = new ArrayList<>();
-    Throwable failure = null;
-    for (CompletableFuture<String> answer : admin.getNodeIds().stream().map(call::apply).toList()) {
-      try {
-        answers.add(answer.join());
-      } catch (CompletionException e) {
-        failure = LinealException.unwrap(e);
-        if (failure instanceof RefusedException refusal
-            && refusal.getStatus() == Status.FORBIDDEN) {
-          throw refusal;
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      List<String> answers = new ArrayList<>();
+      Throwable failure = null;
+      for (CompletableFuture<String> answer :
+          admin.getNodeIds().stream().map(call::apply).toList()) {
+        try {
+          answers.add(answer.join());
+        } catch (CompletionException e) {
+          failure = LinealException.unwrap(e);
+          throwIfForbidden(failure);
         }
       }
+      if (!answers.isEmpty()) {
+        return answers;
+      }
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new IOException("no storage node answered: " + failure, failure);
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
-    if (answers.isEmpty()) {
-      throw new IOException("no storage node answered: " + failure, failure);
+  }
+
+  private static void throwIfForbidden(Throwable failure) {
+    if (failure instanceof RefusedException refusal && refusal.getStatus() == Status.FORBIDDEN) {
+      throw refusal;
     }
-    return answers;
   }
 }

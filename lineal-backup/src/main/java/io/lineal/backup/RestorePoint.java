@@ -2,11 +2,14 @@ package io.lineal.backup;
 
 import io.lineal.client.VersionedRecord;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.Limits;
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,11 @@ public final class RestorePoint {
   private static final long BUCKET_BYTES = 32 << 20;
 
   private final BackupDirectory directory;
+  private final List<Increment> chain;
+
+  /** The part of {@code chain} that is read. */
   private final List<Increment> increments;
+
   private final @Nullable Instant time;
 
   /** Receives each record or tombstone once, with its version in the old cluster. */
@@ -33,9 +40,10 @@ public final class RestorePoint {
   }
 
   private RestorePoint(
-      BackupDirectory directory, List<Increment> increments, @Nullable Instant time) {
+      BackupDirectory directory, List<Increment> chain, int skippedCount, @Nullable Instant time) {
     this.directory = directory;
-    this.increments = increments;
+    this.chain = chain;
+    this.increments = chain.subList(skippedCount, chain.size());
     this.time = time;
   }
 
@@ -64,7 +72,7 @@ public final class RestorePoint {
               : List.of(Increment.read(directory.getIncrementDirectory(number)));
       number = findIncrement(root, candidates, time).getNumber();
     }
-    return new RestorePoint(directory, directory.readChain(number), time);
+    return new RestorePoint(directory, directory.readChain(number), /* skippedCount= */ 0, time);
   }
 
   private static Increment findIncrement(Path root, List<Increment> candidates, Instant time)
@@ -90,27 +98,56 @@ public final class RestorePoint {
     return matches.getFirst();
   }
 
-  /**
-   * Returns this point without the increments up to {@code appliedNumber}, which is below its own.
-   */
+  /** Returns this point without the increments up to {@code appliedNumber}. */
   RestorePoint skipIncrements(int appliedNumber) throws IOException {
-    if (increments.getFirst().getNumber() > appliedNumber) {
+    if (getIncrementNumber() < appliedNumber
+        || (getIncrementNumber() == appliedNumber && hasTime())) {
+      throw new IOException("cannot resume: the cluster already has increment " + appliedNumber);
+    }
+    if (chain.getFirst().getNumber() > appliedNumber) {
       throw new IOException(
           "increment "
-              + increments.getFirst().getNumber()
+              + chain.getFirst().getNumber()
               + " is a full one, which does not say what was deleted; restore into a new cluster");
     }
-    int appliedCount = appliedNumber - increments.getFirst().getNumber() + 1;
-    if (time != null
-        && time.toEpochMilli() < increments.get(appliedCount - 1).manifest().endMillis()) {
+    if (time != null && time.toEpochMilli() < getIncrement(appliedNumber).manifest().endMillis()) {
       throw new IOException(
           "the cluster already has increment " + appliedNumber + ", which ends after " + time);
     }
-    return new RestorePoint(directory, increments.subList(appliedCount, increments.size()), time);
+    return new RestorePoint(
+        directory, chain, appliedNumber - chain.getFirst().getNumber() + 1, time);
+  }
+
+  /** Returns true if {@link #skipIncrements} has left none. */
+  boolean isEmpty() {
+    return increments.isEmpty();
+  }
+
+  /** Returns an increment of this point's chain, even if it was skipped. */
+  Increment getIncrement(int number) {
+    return chain.get(number - chain.getFirst().getNumber());
+  }
+
+  Increment getLastIncrement() {
+    return chain.getLast();
   }
 
   int getIncrementNumber() {
-    return increments.getLast().getNumber();
+    return getLastIncrement().getNumber();
+  }
+
+  /**
+   * Returns the names by site ID in the old cluster, with those of sites that were removed during
+   * the chain. At an earlier time they still mastered records.
+   */
+  List<String> listSiteNames() {
+    List<String> names =
+        new ArrayList<>(Collections.nCopies(Limits.MAX_SITE_COUNT, SiteNames.NONE));
+    for (Increment increment : chain) {
+      List<String> current = increment.manifest().siteNames();
+      SiteNames.listIds(current).forEach(site -> names.set(site, current.get(site)));
+    }
+    return names;
   }
 
   boolean hasTime() {
@@ -153,7 +190,7 @@ public final class RestorePoint {
           RecordTable table =
               new RecordTable(
                   time == null ? Long.MAX_VALUE : time.toEpochMilli(),
-                  !increments.getFirst().manifest().isFull());
+                  increments.size() < chain.size());
           EventFile.readEntries(bucket, table::applyEntry);
           Files.delete(bucket);
           for (VersionedRecord record : table.getRecords()) {
@@ -171,7 +208,7 @@ public final class RestorePoint {
   public String describePoint() {
     return time != null
         ? time.toString()
-        : "the end of increment " + increments.getLast().directory().getFileName();
+        : "the end of increment " + getLastIncrement().directory().getFileName();
   }
 
   BackupDirectory getDirectory() {
@@ -179,7 +216,7 @@ public final class RestorePoint {
   }
 
   IncrementManifest getManifest() {
-    return increments.getLast().manifest();
+    return getLastIncrement().manifest();
   }
 
   private List<Buckets.Source> listGroupFiles(int firstPartition) {

@@ -12,6 +12,7 @@ import io.lineal.protocol.ChangePage.Kind;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.SiteNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,6 +34,7 @@ class RestorePointTest {
 
   @TempDir private Path root;
   @TempDir private Path temporaryDirectory;
+  private List<String> siteNames = List.of("west");
 
   /** Covers the times 100 to 300, and, after a skip, 400 to 500. */
   @BeforeEach
@@ -86,6 +88,28 @@ class RestorePointTest {
     Files.write(root.resolve(name), content);
 
     assertThatThrownBy(() -> readRecords(null)).hasMessageContaining("does not match its checksum");
+  }
+
+  /** Reading a directory fails with an I/O error, as reading a bad sector does. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"000002/partition-0007.events", "000002/manifest.json", "000002/SHA256SUMS"})
+  void reportsUnreadableFileAsDamage(String name) throws IOException {
+    Files.delete(root.resolve(name));
+    Files.createDirectory(root.resolve(name));
+
+    assertThatThrownBy(() -> readRecords(null))
+        .isInstanceOf(DamagedBackupException.class)
+        .hasMessageContaining(name + " cannot be read");
+  }
+
+  @Test
+  void namesASiteThatWasRemovedWithinTheChain() throws IOException {
+    siteNames = List.of(SiteNames.NONE, "east");
+    writeIncrement(4, 500, 700);
+
+    assertThat(RestorePoint.select(root, Instant.ofEpochMilli(600)).listSiteNames())
+        .startsWith("west", "east");
   }
 
   @Test
@@ -200,7 +224,7 @@ class RestorePointTest {
           new IncrementManifest(
               IncrementManifest.FORMAT_VERSION,
               0,
-              List.of("west"),
+              siteNames,
               PARTITION_COUNT,
               startPosition,
               "p".repeat(number),

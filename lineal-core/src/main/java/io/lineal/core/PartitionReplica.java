@@ -30,6 +30,7 @@ import io.lineal.core.spi.Scheduler;
 import io.lineal.core.spi.SlowRequest;
 import io.lineal.core.spi.Transport;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.PullRequest;
 import io.lineal.protocol.ReadLevel;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Request;
@@ -141,7 +142,9 @@ public final class PartitionReplica implements Replica {
 
   @Override
   public void handlePull(FeedSource.Pull pull) {
-    if (isRestoring()) {
+    // A restore asks where the logs end, to learn what every site must have.
+    boolean findsEnd = pull.position() == null && pull.start() == PullRequest.Start.END;
+    if (isRestoring() && !findsEnd) {
       pull.onRefusal().accept(getRestoreRefusal());
     } else if (role instanceof Leader leader && isReadable()) {
       leader.getFeedSource().handlePull(pull);

@@ -274,7 +274,7 @@ final class WatchAndBackupTest {
 
   private void checkRestoredRecords(LocalCluster restored, JsonNode before) throws IOException {
     checkRestoredUser(restored, before);
-    assertThat(runAt(restored, "get", "erased").output()).contains("1000000000002");
+    assertThat(runAt(restored, "get", "erased").output()).contains("1000000000001");
     assertThat(runUntilSuccess(restored, "set", "later", "a=1", "--if-version", 0).output())
         .contains("1000000000001");
     assertThat(

@@ -115,8 +115,8 @@ public final class BulkImporter {
     }
   }
 
-  private void countRow(long lineNumber, boolean inserted) {
-    if (inserted) {
+  private void countRow(long lineNumber, WriteWindow.Result result) {
+    if (result == WriteWindow.Result.APPLIED) {
       importedCount++;
     } else {
       skippedCount++;

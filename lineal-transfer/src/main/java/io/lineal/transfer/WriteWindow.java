@@ -9,6 +9,7 @@ import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
+import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Status;
@@ -41,11 +42,18 @@ public final class WriteWindow {
 
   /** Receives outcomes in the order of submission, on the submitting thread. */
   public interface Listener {
-    /** {@code applied} is false if the write's condition did not hold. */
-    void onWritten(long position, boolean applied);
+    void onWritten(long position, Result result) throws IOException;
   }
 
-  private record Outcome(boolean applied, long latencyNanos) {}
+  /** How a write has ended. */
+  public enum Result {
+    APPLIED,
+    CONDITION_FAILED,
+    /** The condition failed after an attempt of unknown outcome, which may be the cause. */
+    UNKNOWN
+  }
+
+  private record Outcome(Result result, long latencyNanos) {}
 
   private record PendingWrite(long position, int byteCount, CompletableFuture<Outcome> outcome) {}
 
@@ -73,7 +81,8 @@ public final class WriteWindow {
     int byteCount = key.getBytes().length + fieldBytes;
     long startNanos = System.nanoTime();
     CompletableFuture<Outcome> outcome =
-        writeWithRetries(key, write, 0).thenApply(applied -> recordAnswer(applied, startNanos));
+        writeWithRetries(key, write, 0, /* mayBeApplied= */ false)
+            .thenApply(result -> recordAnswer(result, startNanos));
     pendingWrites.add(new PendingWrite(position, byteCount, outcome));
     pendingBytes += byteCount;
     while (pendingWrites.size() >= limit.getWriteCount()
@@ -90,29 +99,35 @@ public final class WriteWindow {
     }
   }
 
-  private CompletableFuture<Boolean> writeWithRetries(Key key, Write write, int retryCount) {
+  private CompletableFuture<Result> writeWithRetries(
+      Key key, Write write, int retryCount, boolean mayBeApplied) {
     return client
         .writeAsync(key, write)
-        .thenApply(_ -> true)
+        .thenApply(_ -> Result.APPLIED)
         .exceptionallyCompose(
             failure -> {
               Throwable cause = LinealException.unwrap(failure);
               if (cause instanceof ConditionFailedException) {
-                return completedFuture(false);
+                return completedFuture(mayBeApplied ? Result.UNKNOWN : Result.CONDITION_FAILED);
               }
               if (isTemporaryOverload(cause)) {
-                return retryWrite(key, write, retryCount, OVERLOAD_BACKOFF_MILLIS);
+                return retryWrite(key, write, retryCount, mayBeApplied, OVERLOAD_BACKOFF_MILLIS);
               }
               return retryCount == MAX_RETRY_COUNT
                   ? failedFuture(failure)
-                  : retryWrite(key, write, retryCount + 1, FIRST_BACKOFF_MILLIS << retryCount);
+                  : retryWrite(
+                      key,
+                      write,
+                      retryCount + 1,
+                      mayBeApplied || cause instanceof UnknownOutcomeException,
+                      FIRST_BACKOFF_MILLIS << retryCount);
             });
   }
 
-  private CompletableFuture<Boolean> retryWrite(
-      Key key, Write write, int retryCount, long backoffMillis) {
+  private CompletableFuture<Result> retryWrite(
+      Key key, Write write, int retryCount, boolean mayBeApplied, long backoffMillis) {
     return CompletableFuture.runAsync(() -> {}, delayedExecutor(backoffMillis, MILLISECONDS))
-        .thenCompose(_ -> writeWithRetries(key, write, retryCount));
+        .thenCompose(_ -> writeWithRetries(key, write, retryCount, mayBeApplied));
   }
 
   private boolean isTemporaryOverload(Throwable cause) {
@@ -121,10 +136,10 @@ public final class WriteWindow {
         && System.nanoTime() - overloadDeadlineNanos < 0;
   }
 
-  private Outcome recordAnswer(boolean applied, long startNanos) {
+  private Outcome recordAnswer(Result result, long startNanos) {
     long nowNanos = System.nanoTime();
     overloadDeadlineNanos = nowNanos + OVERLOAD_TIMEOUT_NANOS;
-    return new Outcome(applied, nowNanos - startNanos);
+    return new Outcome(result, nowNanos - startNanos);
   }
 
   private boolean isOldestDone() {
@@ -137,7 +152,7 @@ public final class WriteWindow {
     try {
       Outcome outcome = write.outcome().join();
       limit.onWriteFinished(outcome.latencyNanos() > MAX_LATENCY_NANOS, pendingWrites.size());
-      listener.onWritten(write.position(), outcome.applied());
+      listener.onWritten(write.position(), outcome.result());
     } catch (CompletionException e) {
       pendingWrites.clear();
       throw new IOException(

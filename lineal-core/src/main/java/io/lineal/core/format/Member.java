@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * @param incarnation F8: the number of times that the site was fenced, or its rebuild was started
  * @param logId a random number that identifies the site's log, or 0 if the site is not known yet
  * @param revision raised by each change, so that the newer of two entries is known
- * @param restorePhase of a restore that was run at this site
+ * @param restorePhase the latest that this site has learned of while it had joined
  */
 public record Member(
     int incarnation,
@@ -165,6 +165,11 @@ public record Member(
 
   static long getBaseSequence(int incarnation) {
     return (long) incarnation << INCARNATION_SHIFT;
+  }
+
+  /** Returns the incarnation of its origin that {@code sequence} belongs to. */
+  public static int getIncarnationOf(long sequence) {
+    return (int) (sequence >>> INCARNATION_SHIFT);
   }
 
   /** B11: returns a sequence above all that a removed or taken-over site has used. */

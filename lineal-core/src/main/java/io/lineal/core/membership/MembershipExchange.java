@@ -66,6 +66,7 @@ final class MembershipExchange {
       }
     } else if (pending.isBehind(status.membership(), runtime.getSite())) {
       membership.update(current -> current.merge(status.membership(), runtime.getSite()));
+      adoptRestorePhase();
     }
     return true;
   }
@@ -81,6 +82,7 @@ final class MembershipExchange {
   }
 
   void tick() {
+    adoptRestorePhase();
     Member own = membership.getOwnMember();
     if (!own.isKnown()) {
       membership.setOwnMember(own.withLogId(runtime.settings().startId() | 1));
@@ -172,6 +174,21 @@ final class MembershipExchange {
     }
   }
 
+  /** W7: every site keeps the phase in its own entry, because a rebuild replaces a site's entry. */
+  private void adoptRestorePhase() {
+    Member own = membership.getOwnMember();
+    RestorePhase latest = membership.getPending().getRestorePhase();
+    if (own.restorePhase() != latest && (own.isAdmitted() || own.isRecovering())) {
+      membership.setOwnMember(own.withRestorePhase(latest));
+    }
+  }
+
+  /** W7: returns true if {@code site} is still open, or lacks a mutation that this site has. */
+  private boolean delaysRestore(RemoteSite site) {
+    return site.getMember().restorePhase() == RestorePhase.NONE
+        || !site.getStatus().cursor().covers(replica.state().getProgress().cursor());
+  }
+
   SiteCondition getCondition() {
     SiteCondition condition = SiteCondition.describe(membership.getCommitted(), runtime.getSite());
     if ((isLost() || condition.state() == SiteCondition.State.EXPORTING) && !hasVersionsLeft()) {
@@ -183,9 +200,7 @@ final class MembershipExchange {
               ? condition.withState(SiteCondition.State.LOST).withProgress(0, listRebuildBlockers())
               : condition.withProgress(0, listUninformedSites());
       case EXPORTING -> condition.withProgress(0, listRebuildBlockers());
-      case RESTORING ->
-          condition.withProgress(
-              0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.NONE));
+      case RESTORING -> condition.withProgress(0, listSites(this::delaysRestore));
       case SERVING ->
           condition.withProgress(
               0, listSites(site -> site.getMembership().getRestorePhase() == RestorePhase.STARTED));

@@ -12,6 +12,7 @@ import io.lineal.protocol.Operation;
 import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,20 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
 
   static WriteEffect evaluate(WriteRequest write, byte[] previous, ExpiryClock clock) {
     WriteEffect effect = evaluateFields(write, previous);
-    boolean involvesExpiry = !write.expiry().isDefault() || RecordFormat.hasExpiry(previous, 0);
-    return involvesExpiry ? effect.applyExpiry(write, previous, clock.getLatestMillis()) : effect;
+    if (!write.expiry().isDefault() || RecordFormat.hasExpiry(previous, 0)) {
+      effect = effect.applyExpiry(write, previous, clock.getLatestMillis());
+    }
+    return write.condition() == WriteRequest.IF_RESTORING_CHANGES && effect.repeats(write, previous)
+        ? createRejection(Status.UNCHANGED)
+        : effect;
+  }
+
+  /** W7: returns true if an interrupted pass of a restore has already written this record. */
+  private boolean repeats(WriteRequest write, byte[] previous) {
+    return isPresent()
+        && write.masterSite() == RecordFormat.getMasterSite(previous, 0)
+        && Arrays.equals(
+            record, HEADER_BYTES, record.length, previous, HEADER_BYTES, previous.length);
   }
 
   /** An update that changes only the expiry time of a present record takes a version too. */
@@ -59,7 +72,8 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
       case UPDATE -> evaluateUpdate(write.fields(), previous);
       case REPLACE -> createReplacement(write);
       case DELETE ->
-          present
+          // W7: a restore creates a tombstone in one write, so that its key is never present.
+          present || (version == 0 && write.isRestore())
               ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, 0)
               : createRejection(Status.UNCHANGED);
       case MOVE ->
@@ -84,7 +98,9 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
   /** Returns false if {@link #evaluate} reads only the header of the previous record. */
   static boolean needsFields(WriteRequest write, byte[] header) {
     boolean keepsFields = write.operation().isPartial() || write.operation() == Operation.MOVE;
-    return RecordFormat.hasExpiry(header, 0) || (keepsFields && isConditionMet(write, header));
+    return RecordFormat.hasExpiry(header, 0)
+        || write.condition() == WriteRequest.IF_RESTORING_CHANGES
+        || (keepsFields && isConditionMet(write, header));
   }
 
   boolean isPresent() {

@@ -1,0 +1,40 @@
+# 52. `restore` exited 0 without the keys that a client had written
+
+State: fixed
+
+Model testers of backups and of the leads found it, in three forms.
+
+## How it showed
+
+A client wrote one field of a key into the new cluster: while `restore` verified the checksums, between a failed attempt and its
+`--resume`, or at a site that was cut off. `restore` exited 0, and the key lacked its backed-up password (8 of 12 keys in the third form).
+
+## Cause
+
+`Restore` scanned only the connected site, once, before the checksums. `--resume` did not check at all. Each record was then an
+insert whose failed condition was ignored, because that is also what a repeated write gets.
+
+## Fix
+
+1. A write that changes nothing tests the identity's rights, so that an attempt cannot close a cluster that it cannot fill.
+2. Emptiness is read from a snapshot through `BoundedFeed`, which ends only after every site's acknowledged writes. A silent site refuses
+   the restore while the cluster is still open. The check runs before and after the checksums, and the note keeps its cursors.
+3. Once every site has logged the start, `restore` asks each where its log ends; a closed cluster now answers that one pull. An end beyond
+   the noted cursors means that something was written. `restore` then notes the refusal, opens the cluster again, and exits 1.
+   Comparing cursors needs no reads of a closed cluster, and `--resume` can repeat it after a crash.
+4. `--resume` of an attempt that never closed the cluster starts from the beginning, with all checks.
+5. A failed insert condition fails a first pass, unless an earlier attempt of that write had an unknown outcome. A resumed pass writes
+   unconditionally, and the master takes no version for a record that it already has with that content.
+
+A separate phase for "closed, but not yet checked" would let a refused cluster take another restore. It was not built: it changes the stored
+membership, and a cluster that clients write to is no target for a restore anyway.
+
+## Cost
+
+A cluster that was written to in the moment before it closed takes no further restore. The note has new lines; 0.2.0 refuses to resume it.
+A restore that 0.2.0 began is resumed with unconditional writes, so the backup's keys are right, but nothing can show any more whether a
+client had added other keys before it closed. A resumed pass now loads each record at its master to compare it.
+
+## Tests
+
+`RestoreFaultTest.refusesClusterThatAClientWritesToAndLeavesItOpen`, `RestoreUpgradeTest`.

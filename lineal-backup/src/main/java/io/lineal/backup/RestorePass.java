@@ -1,0 +1,123 @@
+package io.lineal.backup;
+
+import io.lineal.client.LinealClient;
+import io.lineal.client.VersionedRecord;
+import io.lineal.client.Write;
+import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
+import io.lineal.protocol.SiteNames;
+import io.lineal.transfer.WriteWindow;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** Writes the records and changes of a {@link RestorePoint} into a cluster that is closed (W7). */
+final class RestorePass {
+  private final LinealClient client;
+  private final RestorePoint point;
+  private final LongConsumer onProgress;
+  private final WriteWindow window;
+  private final boolean isClusterEmpty;
+  private final List<String> oldSiteNames;
+  private long recordCount;
+  private long tombstoneCount;
+
+  /** Unless {@code isClusterEmpty} is true, the pass replaces records that differ from its own. */
+  RestorePass(
+      LinealClient client, RestorePoint point, boolean isClusterEmpty, LongConsumer onProgress) {
+    this.client = client;
+    this.point = point;
+    this.isClusterEmpty = isClusterEmpty;
+    this.onProgress = onProgress;
+    this.oldSiteNames = point.listSiteNames();
+    this.window = new WriteWindow(client, "record", this::handleOutcome);
+  }
+
+  void writeRecords(Path temporaryDirectory) throws IOException {
+    point.readChanges(temporaryDirectory, this::insertRecord, this::updateRecord);
+    window.awaitAll();
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  long getTombstoneCount() {
+    return tombstoneCount;
+  }
+
+  private void handleOutcome(long position, WriteWindow.Result result) throws IOException {
+    if (result == WriteWindow.Result.CONDITION_FAILED) {
+      throw new IOException(
+          "record "
+              + position
+              + " exists already, so another restore is writing to the cluster; restore into a new one");
+    }
+    onProgress.accept(position);
+  }
+
+  /** A tombstone is restored too, so that an import does not revive its key. */
+  private void insertRecord(VersionedRecord record) throws IOException {
+    countRecord(record);
+    if (!record.isPresent()) {
+      submitWrite(record.getKey(), Write.delete().ifRestoringChanges(), 0, record.getMasterSite());
+      return;
+    }
+    byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
+    byte[] fields = Arrays.copyOfRange(encoding, RecordFormat.HEADER_BYTES, encoding.length);
+    // A cluster without records may have tombstones, such as those of a smoke test.
+    Write write = Write.replace(fields).withExpiryTime(record.getExpiryTime());
+    submitWrite(
+        record.getKey(),
+        isClusterEmpty ? write.ifRestoring() : write.ifRestoringChanges(),
+        fields.length,
+        record.getMasterSite());
+  }
+
+  private void updateRecord(Key key, FieldChanges changes) throws IOException {
+    recordCount++;
+    List<byte[]> updates = changes.encodeUpdates();
+    for (byte[] update : updates.subList(0, updates.size() - 1)) {
+      submitUpdate(key, update, changes.getMasterSite());
+    }
+    if (updates.size() > 1) {
+      window.awaitAll(); // The record has room for the last update only after the removals.
+    }
+    submitUpdate(key, updates.getLast(), changes.getMasterSite());
+  }
+
+  private void submitUpdate(Key key, byte[] update, int oldMasterSite) throws IOException {
+    submitWrite(key, Write.update(update).ifRestoringChanges(), update.length, oldMasterSite);
+  }
+
+  /** Every write names its master, or repeated ones would move the record to the client's site. */
+  private void submitWrite(Key key, Write write, int fieldBytes, int oldMasterSite)
+      throws IOException {
+    window.submit(
+        key,
+        write.withMasterSite(selectMasterSite(oldMasterSite)),
+        fieldBytes,
+        recordCount + tombstoneCount);
+  }
+
+  private void countRecord(VersionedRecord record) {
+    if (record.isPresent()) {
+      recordCount++;
+    } else {
+      tombstoneCount++;
+    }
+  }
+
+  /** A record keeps its master site if the cluster has a site of that name. */
+  private int selectMasterSite(int oldMasterSite) {
+    List<String> siteNames = client.getSiteNames();
+    int site = siteNames.indexOf(SiteNames.getName(oldSiteNames, oldMasterSite));
+    if (site >= 0) {
+      return site;
+    }
+    List<Integer> sites = SiteNames.listIds(siteNames);
+    return sites.get(oldMasterSite % sites.size());
+  }
+}
