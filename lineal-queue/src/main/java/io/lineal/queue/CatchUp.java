@@ -287,6 +287,7 @@ final class CatchUp {
           peer + " holds " + site + "; expected " + getSite());
     }
     if (directory.getState() == DiskState.ORIGINAL
+        && status.getDiskId(bookieId) == disks.getOwnId()
         && status.observedProgress().getOrDefault(bookieId, 0L) > initialProgress) {
       LOG.warn("The disk was rolled back: queue node {} has seen later writes here", peer);
       directory.markCopied();
@@ -302,6 +303,8 @@ final class CatchUp {
   /** Returns the peers whose part of this node's logs it now has. */
   private List<Peer> copyFromPeers(List<Peer> peers, QueueMetadata metadata)
       throws InterruptedException {
+    // A stale peer has entries that a later one in the list knows to be trimmed.
+    peers.forEach(peer -> peer.status().inventory().trimPoints().forEach(store::trim));
     List<Peer> copied = new ArrayList<>();
     for (Peer peer : peers) {
       RepairClient client = new RepairClient(peer.address(), getSite(), settings.tls());

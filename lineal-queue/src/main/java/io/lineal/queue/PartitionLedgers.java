@@ -61,6 +61,7 @@ final class PartitionLedgers {
         throw new LogTrimmedException(firstNeededPosition, chain.firstPosition());
       }
       chain = chain.withNextEpoch(recoverLastLedger(chain, deadline), token, getAssignedEnsemble());
+      checkRecoveredEnd(chain, firstNeededPosition);
       if (!metadata.compareAndSet(path, stored.version(), chain.encode(), deadline)) {
         stored = readChain(deadline);
         chain = stored.chain();
@@ -103,6 +104,23 @@ final class PartitionLedgers {
     List<String> ensemble = chain.ensemble().bookieIds();
     return deadline.await(
         client.submit(ledgers -> ledgers.recoverLedger(getLastLedgerId(chain), ensemble)));
+  }
+
+  /**
+   * Throws if {@code next} ends the log before an entry that the caller has applied. A node that is
+   * down may have the entry, which the chain's compare-and-set would discard for good.
+   */
+  private static void checkRecoveredEnd(LedgerChain next, long firstNeededPosition)
+      throws IOException {
+    long startPosition = next.ledgers().getLast().startPosition();
+    if (firstNeededPosition != Long.MAX_VALUE && startPosition < firstNeededPosition) {
+      throw new IOException(
+          "the reachable queue nodes have lost committed entries: their log ends at "
+              + (startPosition - 1)
+              + ", but this replica has applied "
+              + (firstNeededPosition - 1)
+              + ". Start the site's other queue nodes");
+    }
   }
 
   /** Reads at least one entry, and none past {@code toPosition} or the end of its ledger. */

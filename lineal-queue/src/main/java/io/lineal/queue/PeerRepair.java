@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,24 +22,23 @@ final class PeerRepair implements Closeable {
   private final LedgerStore store;
   private final QueueNodePoller poller;
   private final Set<QueueNodeAddress> mismatchedPeers = new HashSet<>();
-  private final Map<String, Long> observedProgress = new ConcurrentHashMap<>();
+  private final ObservedProgress observedProgress;
   private Map<QueueNodeAddress, PeerStatus> previousStatuses = Map.of();
 
   PeerRepair(
-      QueueNodeSettings settings,
-      QueueIdentityFile identity,
-      DiskRegistry disks,
-      LedgerStore store) {
+      QueueNodeSettings settings, QueueIdentityFile identity, DiskRegistry disks, LedgerStore store)
+      throws IOException {
     this.identity = identity;
     this.settings = settings;
     this.disks = disks;
     this.store = store;
+    this.observedProgress = new ObservedProgress(settings.dataDirectory(), disks);
     this.poller = new QueueNodePoller(settings.tls());
   }
 
   /** See {@link PeerStatus#observedProgress}. Thread-safe. */
   Map<String, Long> getObservedProgress() {
-    return Map.copyOf(observedProgress);
+    return observedProgress.getProgressByBookieId();
   }
 
   /**
@@ -48,7 +46,7 @@ final class PeerRepair implements Closeable {
    */
   Map<QueueNodeAddress, PeerStatus> repairFromPeers(QueueMembership membership, IntPredicate isHeld)
       throws InterruptedException {
-    observedProgress.keySet().removeIf(bookieId -> membership.findMember(bookieId).isEmpty());
+    observedProgress.retainMembers(membership);
     poller.retainNodes(membership.listAddresses());
     Map<QueueNodeAddress, PeerStatus> statuses = new HashMap<>();
     for (QueueNodeAddress address : membership.listAddresses()) {
@@ -61,7 +59,7 @@ final class PeerRepair implements Closeable {
           disks.registerDisks(status.diskIds());
           if (status.diskState() == DiskState.CURRENT) {
             statuses.put(address, status);
-            observedProgress.put(address.getBookieId(), status.progress());
+            observedProgress.recordStatus(address.getBookieId(), status);
             status.inventory().trimPoints().forEach(store::trim);
             copyMissing(peer, previousStatuses.get(address), isHeld);
           }
@@ -79,8 +77,9 @@ final class PeerRepair implements Closeable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     poller.close();
+    observedProgress.close();
   }
 
   /**

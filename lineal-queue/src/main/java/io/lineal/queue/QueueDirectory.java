@@ -74,6 +74,11 @@ final class QueueDirectory implements Closeable {
     DurableFiles.sync(root);
   }
 
+  /** Counts the disk as incomplete in this run only, because the next may be able to read it. */
+  void markUnreadable() {
+    state = DiskState.INCOMPLETE;
+  }
+
   /** Records a rollback that left the markers unchanged, as a file system snapshot does. */
   void markCopied() throws IOException {
     state = DiskState.COPIED;

@@ -80,6 +80,9 @@ public final class QueueNode implements AutoCloseable {
   private void runNode(ServerSocket listener, QueueDirectory directory, QueueIdentityFile identity)
       throws IOException, InterruptedException {
     LedgerStore store = resources.register(openStore(directory));
+    if (store.hasReadErrors()) {
+      directory.markUnreadable();
+    }
     ZooKeeperFiles zooKeeperFiles = new ZooKeeperFiles(directory.getZooKeeperDirectory());
     DiskRegistry disks =
         new DiskRegistry(settings.dataDirectory(), settings.getAddress().getBookieId());
@@ -95,6 +98,7 @@ public final class QueueNode implements AutoCloseable {
     resources.register(listener);
     acceptThread.start();
     catchUp.run();
+    store.discardDamagedFiles();
 
     EmbeddedZooKeeper zooKeeper =
         resources.register(startZooKeeper(directory, disks, identity, catchUp.getMembership()));

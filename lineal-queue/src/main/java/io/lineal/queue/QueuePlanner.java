@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Computes the next step towards an even spread of the logs, with no log and no vote on a draining
- * node. Logs are relocated only while ZooKeeper's voters are settled, and the reverse, because a
- * log's relocation needs ZooKeeper and a change of voters interrupts it.
+ * Computes the next step towards an even spread of the logs and the votes over the hosts, with no
+ * log and no vote on a draining node. Logs are relocated only while ZooKeeper's voters are settled,
+ * and the reverse, because a log's relocation needs ZooKeeper and a change of voters interrupts it.
  *
  * @param statuses of the nodes that have caught up
  */
@@ -59,7 +59,9 @@ record QueuePlanner(
                     member.state() == QueueMember.State.JOINING
                         || (member.isDraining()
                             && (member.voter() || membership.countLogs(member) > 0)));
-    return unfinished ? membership : membership.markStable();
+    return unfinished || membership.listVoters().size() > membership.getEnsembleSize()
+        ? membership
+        : membership.markStable();
   }
 
   /**
@@ -96,26 +98,41 @@ record QueuePlanner(
           voters.stream()
               .filter(QueueMember::isDraining)
               .min(Comparator.comparing(this::isReady))
-              .orElse(voters.getLast());
+              .or(
+                  () ->
+                      voters.reversed().stream()
+                          .max(Comparator.comparingLong(voter -> countOnHost(voters, voter))))
+              .orElseThrow();
       return Optional.of(membership.withMember(leaving.withVoter(false)));
     }
+    int hostLimit = computeHostLimit();
+    boolean exceedsHostLimit =
+        staying.stream().anyMatch(voter -> countOnHost(staying, voter) > hostLimit);
     return streamTargets()
-        .filter(member -> staying.size() < voters.size() && !member.voter())
+        .filter(member -> !member.voter())
+        .filter(
+            member ->
+                staying.size() < voters.size()
+                    || (exceedsHostLimit && countOnHost(staying, member) < hostLimit))
         .min(Comparator.comparingLong(member -> countOnHost(staying, member)))
         .map(member -> membership.withMember(member.withVoter(true)));
+  }
+
+  /** Returns the most votes, and the most copies of a log, that one host may have. */
+  private int computeHostLimit() {
+    return HostSpread.computeLimit(
+        membership.members().stream()
+            .filter(member -> !member.isDraining())
+            .map(member -> member.address().host())
+            .toList(),
+        membership.getEnsembleSize());
   }
 
   private Optional<Relocation> findRelocation() {
     Map<QueueMember, Integer> logCounts =
         membership.members().stream()
             .collect(Collectors.toMap(member -> member, membership::countLogs));
-    int hostLimit =
-        HostSpread.computeLimit(
-            membership.members().stream()
-                .filter(member -> !member.isDraining())
-                .map(member -> member.address().host())
-                .toList(),
-            membership.getEnsembleSize());
+    int hostLimit = computeHostLimit();
     return streamPartitions()
         .flatMap(
             partition ->

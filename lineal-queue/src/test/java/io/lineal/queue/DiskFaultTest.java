@@ -9,11 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** F5 and F8 on three embedded queue nodes whose directories are lost, old, corrupt or full. */
 final class DiskFaultTest {
@@ -131,18 +136,113 @@ final class DiskFaultTest {
                         .observedProgress()
                         .getOrDefault(site.getAddresses().getFirst().getBookieId(), -1L)
                     == site.fetchStatus(0).progress());
-    site.stopNode(0);
-    site.stopNode(1);
-    for (Path segment : TestFiles.findFiles(backup, SEGMENTS)) {
+    site.stopAll();
+    for (Path segment : TestFiles.findFiles(backup, SEGMENTS + "|progress")) {
       Path target = site.getDirectory(0).resolve(backup.relativize(segment));
       Files.copy(segment, target, StandardCopyOption.REPLACE_EXISTING);
     }
 
+    site.startNode(2);
     site.startNode(0);
 
     assertNeverServes(0);
     site.start(1);
     site.awaitReady(0);
+  }
+
+  /** Leaves 10 entries only on node 1, which is down, and no trace of them on the other two. */
+  private void rollBackUnobservedEntries() throws IOException {
+    BlockingWriter writer = site.open(client, 0);
+    ENTRIES.commit(writer, 10);
+    site.awaitRepair();
+    site.stopNode(2);
+    site.awaitReady(0, 1);
+    Path journal = site.getDirectory(0).resolve("journal");
+    Map<Path, byte[]> snapshot = new HashMap<>();
+    // In this order, the recorded progress cannot be ahead of the segment.
+    for (Path file : List.of(journal.resolve("progress"), journal.resolve("0.segment"))) {
+      snapshot.put(file, Files.readAllBytes(file));
+    }
+    ENTRIES.commit(writer, 10);
+    site.stopAll();
+    for (Map.Entry<Path, byte[]> file : snapshot.entrySet()) {
+      Files.write(file.getKey(), file.getValue());
+    }
+    site.start(0, 2);
+  }
+
+  @Test
+  void refusesToEndALedgerBeforeAnAppliedPosition() throws IOException {
+    rollBackUnobservedEntries();
+
+    await()
+        .pollInSameThread()
+        .atMost(TaskQueue.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(
+                        () ->
+                            BlockingWriter.open(
+                                site.getOwner(), client.getLog(0, site.getOwner()), 21))
+                    .hasMessageContaining("their log ends at 10, but this replica has applied 20"));
+    site.start(1);
+    site.awaitRepair();
+
+    ENTRIES.verify(site.open(client, 0), 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 10: a rollback of a whole disk that no reachable node has seen loses entries",
+      withExceptions = AssertionError.class)
+  void keepsEntriesThatOnlyANodeThatIsDownHasSeen() throws IOException {
+    rollBackUnobservedEntries();
+
+    BlockingWriter writer =
+        await()
+            .pollInSameThread()
+            .atMost(TaskQueue.TIMEOUT)
+            .ignoreException(CompletionException.class)
+            .until(() -> site.open(client, 0), _ -> true);
+
+    ENTRIES.verify(writer, 20);
+  }
+
+  @Test
+  void countsAsIntactOnceItHasRepairedACorruptJournal() throws IOException {
+    ENTRIES.commit(site.open(client, 0), 100);
+    site.awaitRepair();
+    site.stopNode(0);
+    corruptSegments(site.getDirectory(0));
+    site.start(0);
+    site.stopAll();
+
+    site.start(0, 1);
+
+    ENTRIES.verify(site.open(client, 0), 100);
+  }
+
+  @Test
+  void copiesNoTrimmedEntriesFromAStalePeerAfterARestart() throws IOException {
+    BlockingWriter writer = site.open(client, 0);
+    NumberedEntries largeEntries = new NumberedEntries(1 << 20);
+    largeEntries.commit(writer, 60);
+    site.awaitRepair();
+    site.stopNode(0);
+    site.awaitReady(1, 2);
+    largeEntries.commit(writer, 15);
+    long progress = site.fetchStatus(1).progress();
+    writer.getWriter().trim(70);
+    // The node's next write is the trim point, before it frees its second segment.
+    await().atMost(TaskQueue.TIMEOUT).until(() -> site.fetchStatus(1).progress() > progress);
+    site.stopAll();
+    TestFiles.delete(site.getDirectory(2));
+
+    site.startAll();
+
+    // The new disk has only the 6 MiB that are retained, in its first segment of 32 MiB.
+    assertThat(site.fetchStatus(2).progress() - (32 << 20)).isLessThan(10 << 20);
+    assertThat(site.fetchStatus(1).progress() - progress).isLessThan(10 << 20);
   }
 
   @Test

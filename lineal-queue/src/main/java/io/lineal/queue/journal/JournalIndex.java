@@ -10,38 +10,49 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * The durable contents of the journal, in memory. A scan rebuilds it at each start, except for the
- * trim points: those are stored in ZooKeeper, and forgetting one only delays the reuse of files.
+ * The durable contents of the journal, which a scan rebuilds at each start. Only a trim point takes
+ * effect before it is durable; {@link SegmentReclaimer} stores it before it frees the entries.
  */
 final class JournalIndex {
+  private final IndexPages pages;
   private final NavigableMap<Long, LedgerIndex> ledgers = new TreeMap<>();
   private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
   private final Map<Integer, EntryAddress> trimPointByPartition = new HashMap<>();
   private final Map<Integer, Long> liveBytesBySegment = new HashMap<>();
+  private final Map<Integer, Long> corruptCountBySegment = new HashMap<>();
+
+  JournalIndex(IndexPages pages) {
+    this.pages = pages;
+  }
 
   /** Notes a durable record. A later copy of an entry replaces the earlier one. */
   synchronized void add(JournalRecord record, long location) {
     if (record.isFence()) {
       int partition = LedgerIds.getPartition(record.ledgerId());
       fencedLedgerIdByPartition.merge(partition, record.ledgerId(), Math::max);
+    } else if (!record.isEntry()) {
+      trim(record.getTrimPoint());
     } else if (!isTrimmed(record.getAddress())) {
       setLocation(record.getAddress(), location);
     }
   }
 
   private void setLocation(EntryAddress address, long location) {
-    LedgerIndex ledger = ledgers.computeIfAbsent(address.ledgerId(), _ -> new LedgerIndex());
+    LedgerIndex ledger = ledgers.computeIfAbsent(address.ledgerId(), _ -> new LedgerIndex(pages));
     addLiveBytes(ledger.getLocation(address.entryId()), -1);
     ledger.setLocation(address.entryId(), location);
     addLiveBytes(location, 1);
   }
 
   private void addLiveBytes(long location, long sign) {
+    int segmentNumber = Locations.getSegmentNumber(Locations.toReadable(location));
     if (Locations.isReadable(location)) {
-      liveBytesBySegment.merge(
-          Locations.getSegmentNumber(location), sign * Locations.getSize(location), Long::sum);
+      liveBytesBySegment.merge(segmentNumber, sign * Locations.getSize(location), Long::sum);
+    } else if (Locations.isCorrupt(location)) {
+      corruptCountBySegment.merge(segmentNumber, sign, Long::sum);
     }
   }
 
@@ -68,18 +79,33 @@ final class JournalIndex {
     return liveBytesBySegment.getOrDefault(segment.getNumber(), 0L);
   }
 
-  /** Returns false, and changes nothing, if the entry is no longer at {@code location}. */
-  synchronized boolean markCorrupt(EntryAddress address, long location) {
-    boolean isCurrent = getLocation(address) == location;
+  /**
+   * Returns true if the segment has no readable entry, and no corrupt one that awaits its repair.
+   * The bytes of such an entry are what tells the next start that this node has stored it (F5).
+   */
+  synchronized boolean isUnused(JournalSegment segment) {
+    return getLiveBytes(segment) == 0
+        && corruptCountBySegment.getOrDefault(segment.getNumber(), 0L) == 0;
+  }
+
+  /** Returns false, and changes nothing, if the entry is no longer at {@code expectedLocation}. */
+  synchronized boolean replaceLocation(EntryAddress address, long expectedLocation, long location) {
+    boolean isCurrent = getLocation(address) == expectedLocation;
     if (isCurrent) {
-      setLocation(address, Locations.CORRUPT);
+      setLocation(address, location);
     }
     return isCurrent;
   }
 
   synchronized void markSegmentCorrupt(JournalSegment segment) {
-    ledgers.values().forEach(ledger -> ledger.markSegmentCorrupt(segment.getNumber()));
-    liveBytesBySegment.remove(segment.getNumber());
+    for (LedgerIndex ledger : ledgers.values()) {
+      ledger.markSegmentCorrupt(
+          segment.getNumber(),
+          location -> {
+            addLiveBytes(location, -1);
+            addLiveBytes(Locations.toCorrupt(location), 1);
+          });
+    }
   }
 
   synchronized boolean isFenced(long ledgerId) {
@@ -96,28 +122,47 @@ final class JournalIndex {
     return trimPoint != null && address.isBefore(trimPoint);
   }
 
-  synchronized void trim(EntryAddress trimPoint) {
-    if (isTrimmed(trimPoint)) {
-      return;
+  synchronized List<EntryAddress> getTrimPoints() {
+    return List.copyOf(trimPointByPartition.values());
+  }
+
+  /** Releases the lock between steps, because a large trim reads many pages while writes wait. */
+  void trim(EntryAddress trimPoint) {
+    if (raiseTrimPoint(trimPoint)) {
+      while (removeFirstBefore(trimPoint)) {
+        LockSupport.parkNanos(1); // A monitor is not fair.
+      }
     }
-    int partition = LedgerIds.getPartition(trimPoint.ledgerId());
-    trimPointByPartition.put(partition, trimPoint);
-    Map<Long, LedgerIndex> earlier =
-        ledgers.subMap(LedgerIds.of(partition, 0), trimPoint.ledgerId());
-    for (LedgerIndex ledger : earlier.values()) {
-      ledger.removeBelow(Long.MAX_VALUE, location -> addLiveBytes(location, -1));
+  }
+
+  private synchronized boolean raiseTrimPoint(EntryAddress trimPoint) {
+    return !isTrimmed(trimPoint)
+        && !trimPoint.equals(
+            trimPointByPartition.put(LedgerIds.getPartition(trimPoint.ledgerId()), trimPoint));
+  }
+
+  /** Returns true if entries before {@code trimPoint} may remain. */
+  private synchronized boolean removeFirstBefore(EntryAddress trimPoint) {
+    Map.Entry<Long, LedgerIndex> first =
+        ledgers.ceilingEntry(LedgerIds.of(LedgerIds.getPartition(trimPoint.ledgerId()), 0));
+    if (first == null || first.getKey() > trimPoint.ledgerId()) {
+      return false;
     }
-    earlier.clear();
-    LedgerIndex first = ledgers.get(trimPoint.ledgerId());
-    if (first != null) {
-      first.removeBelow(trimPoint.entryId(), location -> addLiveBytes(location, -1));
+    boolean isEarlierLedger = first.getKey() < trimPoint.ledgerId();
+    long endEntryId = isEarlierLedger ? Long.MAX_VALUE : trimPoint.entryId();
+    if (first.getValue().removeFirstBelow(endEntryId, location -> addLiveBytes(location, -1))) {
+      return true;
     }
+    if (isEarlierLedger) {
+      ledgers.remove(first.getKey());
+    }
+    return isEarlierLedger;
   }
 
   synchronized Inventory getInventory() {
     List<EntryRange> entries = new ArrayList<>();
     ledgers.forEach((id, ledger) -> entries.addAll(toRanges(id, ledger.getReadableEntryIds())));
-    return new Inventory(getFencedLedgerIds(), List.copyOf(trimPointByPartition.values()), entries);
+    return new Inventory(getFencedLedgerIds(), getTrimPoints(), entries);
   }
 
   /** Returns the parts of {@code range} that are neither readable nor trimmed. */

@@ -4,6 +4,7 @@ import static io.lineal.queue.journal.SegmentFormat.BATCH_HEADER_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.BLOCK_BYTES;
 import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
+import com.google.common.primitives.Longs;
 import io.lineal.queue.journal.SegmentFormat.Header;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -32,6 +33,7 @@ final class JournalWriter {
 
   private final SegmentPool pool;
   private final JournalIndex index;
+  private final HintFile progressFile;
   private final Consumer<JournalSegment> onSealed;
   private final Queue<Request> queue = new ConcurrentLinkedQueue<>();
   private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_BYTES, true);
@@ -46,7 +48,12 @@ final class JournalWriter {
   private volatile long progress;
   private volatile long slowUntilNanos = System.nanoTime();
 
-  JournalWriter(SegmentPool pool, JournalIndex index, Consumer<JournalSegment> onSealed) {
+  JournalWriter(
+      SegmentPool pool,
+      JournalIndex index,
+      HintFile progressFile,
+      Consumer<JournalSegment> onSealed) {
+    this.progressFile = progressFile;
     this.pool = pool;
     this.index = index;
     this.onSealed = onSealed;
@@ -62,7 +69,21 @@ final class JournalWriter {
     if (offset == BLOCK_BYTES) {
       writeFences();
     }
-    progress = segment.getHeader().sequence() * SEGMENT_BYTES + offset;
+    progress = computeProgress(segment, offset);
+  }
+
+  static long computeProgress(JournalSegment segment, int offset) {
+    return segment.getHeader().sequence() * SEGMENT_BYTES + offset;
+  }
+
+  /** Returns a progress that the journal has durably reached in an earlier run, or 0. */
+  long loadRecordedProgress() {
+    byte[] value = progressFile.readValue();
+    return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  void recordProgress(long durableProgress) {
+    progressFile.writeValue(Longs.toByteArray(durableProgress));
   }
 
   /** Returns a number that grows with every write, across restarts. */
@@ -138,7 +159,7 @@ final class JournalWriter {
 
   /** Seals {@code segment} early, if it is the one that is being written. */
   synchronized void sealIfActive(JournalSegment segment) throws IOException, InterruptedException {
-    if (!failed && segment == active && pool.hasAllSpares()) {
+    if (!failed && segment == active) {
       failed = true;
       tryStartSegment();
       failed = false;
@@ -207,11 +228,16 @@ final class JournalWriter {
     return true;
   }
 
-  /** F7: every segment begins with all fences, so recycling the older ones loses none. */
+  /**
+   * F7: every segment begins with all fences and trim points, so recycling the older ones loses
+   * none.
+   */
   private void writeFences() throws IOException {
-    List<Long> ledgerIds = index.getFencedLedgerIds();
-    if (!ledgerIds.isEmpty()) {
-      writeBatch(ledgerIds.stream().map(JournalRecord::createFence).toList());
+    List<JournalRecord> records = new ArrayList<>();
+    index.getFencedLedgerIds().forEach(id -> records.add(JournalRecord.createFence(id)));
+    index.getTrimPoints().forEach(point -> records.add(JournalRecord.createTrimPoint(point)));
+    if (!records.isEmpty()) {
+      writeBatch(records);
     }
   }
 
@@ -238,7 +264,8 @@ final class JournalWriter {
     segment.visitRecords(records, offset, index::add);
     if (!records.isEmpty()) {
       offset += batchSize;
-      progress = segment.getHeader().sequence() * SEGMENT_BYTES + offset;
+      progress = computeProgress(segment, offset);
+      recordProgress(progress);
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.lineal.queue.journal;
 
+import static io.lineal.queue.journal.IndexPages.NO_SLOT;
+import static io.lineal.queue.journal.IndexPages.PAGE_LENGTH;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -8,22 +11,42 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
-/** The locations of one ledger's entries, at 8 bytes each. Not thread-safe. */
+/** The locations of one ledger's entries, in {@link IndexPages}. Not thread-safe. */
 final class LedgerIndex {
-  private static final int PAGE_LENGTH = 256;
+  /** The pages in a group. The heap has an array of their slots. */
+  private static final int GROUP_LENGTH = 64;
 
-  private final NavigableMap<Long, long[]> pages = new TreeMap<>();
+  private static final int GROUP_ENTRY_COUNT = GROUP_LENGTH * PAGE_LENGTH;
+
+  private final IndexPages pages;
+  private final NavigableMap<Long, int[]> slotsByGroup = new TreeMap<>();
   private final RangeSet<Long> readableEntryIds = TreeRangeSet.create();
   private long lastEntryId = -1;
 
+  LedgerIndex(IndexPages pages) {
+    this.pages = pages;
+  }
+
   long getLocation(long entryId) {
-    long[] page = pages.get(entryId / PAGE_LENGTH);
-    return page == null ? Locations.ABSENT : page[(int) (entryId % PAGE_LENGTH)];
+    int[] slots = slotsByGroup.get(entryId / GROUP_ENTRY_COUNT);
+    int slot = slots == null ? NO_SLOT : slots[getPageIndex(entryId)];
+    return slot == NO_SLOT
+        ? Locations.ABSENT
+        : pages.getLocation(slot, (int) (entryId % PAGE_LENGTH));
+  }
+
+  private static int getPageIndex(long entryId) {
+    return (int) (entryId % GROUP_ENTRY_COUNT) / PAGE_LENGTH;
   }
 
   void setLocation(long entryId, long location) {
-    long[] page = pages.computeIfAbsent(entryId / PAGE_LENGTH, _ -> new long[PAGE_LENGTH]);
-    page[(int) (entryId % PAGE_LENGTH)] = location;
+    int[] slots =
+        slotsByGroup.computeIfAbsent(entryId / GROUP_ENTRY_COUNT, _ -> new int[GROUP_LENGTH]);
+    int pageIndex = getPageIndex(entryId);
+    if (slots[pageIndex] == NO_SLOT) {
+      slots[pageIndex] = pages.allocatePage();
+    }
+    pages.setLocation(slots[pageIndex], (int) (entryId % PAGE_LENGTH), location);
     lastEntryId = Math.max(lastEntryId, entryId);
     if (Locations.isReadable(location)) {
       readableEntryIds.add(Range.closedOpen(entryId, entryId + 1));
@@ -42,31 +65,54 @@ final class LedgerIndex {
     return readableEntryIds;
   }
 
-  /** Drops the entries below {@code endEntryId}, and reports their locations. */
-  void removeBelow(long endEntryId, LongConsumer onRemoved) {
-    long endPageNumber = endEntryId / PAGE_LENGTH;
-    for (Map.Entry<Long, long[]> page : pages.headMap(endPageNumber, true).entrySet()) {
-      long[] locations = page.getValue();
-      long count = Math.min(PAGE_LENGTH, endEntryId - page.getKey() * PAGE_LENGTH);
-      for (int index = 0; index < count; index++) {
-        onRemoved.accept(locations[index]);
-        locations[index] = Locations.ABSENT;
-      }
-    }
-    pages.headMap(endPageNumber).clear();
+  /**
+   * Drops the first group's entries below {@code endEntryId}, and reports their locations. Returns
+   * true if later groups may have more.
+   */
+  boolean removeFirstBelow(long endEntryId, LongConsumer onRemoved) {
     readableEntryIds.remove(Range.lessThan(endEntryId));
     if (lastEntryId < endEntryId) {
       lastEntryId = -1;
     }
+    Map.Entry<Long, int[]> group = slotsByGroup.firstEntry();
+    if (group == null) {
+      return false;
+    }
+    int[] slots = group.getValue();
+    long remainingCount = endEntryId - group.getKey() * GROUP_ENTRY_COUNT;
+    for (int pageIndex = 0; pageIndex < GROUP_LENGTH; pageIndex++) {
+      int slot = slots[pageIndex];
+      for (int index = 0;
+          slot != NO_SLOT && index < Math.min(PAGE_LENGTH, remainingCount);
+          index++) {
+        onRemoved.accept(pages.getLocation(slot, index));
+        pages.setLocation(slot, index, Locations.ABSENT);
+      }
+      if (remainingCount < PAGE_LENGTH) {
+        return false;
+      }
+      if (slot != NO_SLOT) {
+        pages.freePage(slot);
+        slots[pageIndex] = NO_SLOT;
+      }
+      remainingCount -= PAGE_LENGTH;
+    }
+    slotsByGroup.pollFirstEntry();
+    return true;
   }
 
-  void markSegmentCorrupt(int segmentNumber) {
-    pages.forEach(
-        (pageNumber, locations) -> {
-          for (int index = 0; index < PAGE_LENGTH; index++) {
-            if (Locations.isReadable(locations[index])
-                && Locations.getSegmentNumber(locations[index]) == segmentNumber) {
-              setLocation(pageNumber * PAGE_LENGTH + index, Locations.CORRUPT);
+  /** Marks the segment's readable entries as corrupt, and reports their former locations. */
+  void markSegmentCorrupt(int segmentNumber, LongConsumer onMarked) {
+    slotsByGroup.forEach(
+        (groupNumber, slots) -> {
+          for (int offset = 0; offset < GROUP_ENTRY_COUNT; offset++) {
+            int slot = slots[offset / PAGE_LENGTH];
+            long location =
+                slot == NO_SLOT ? Locations.ABSENT : pages.getLocation(slot, offset % PAGE_LENGTH);
+            if (Locations.isReadable(location)
+                && Locations.getSegmentNumber(location) == segmentNumber) {
+              setLocation(groupNumber * GROUP_ENTRY_COUNT + offset, Locations.toCorrupt(location));
+              onMarked.accept(location);
             }
           }
         });

@@ -1,11 +1,15 @@
 package io.lineal.queue.journal;
 
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.spi.PartitionLog;
 import io.lineal.queue.journal.Inventory.EntryRange;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ public final class LedgerStore implements EntryStore, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStore.class);
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
 
-  /** Runs before the first damaged file changes, so that the caller can record the loss. */
+  /** Runs before the evidence of damage is overwritten, so that the caller can record the loss. */
   public interface DamageListener {
     void onDamage(String description) throws IOException;
   }
@@ -39,7 +43,10 @@ public final class LedgerStore implements EntryStore, Closeable {
     boolean run() throws IOException, InterruptedException;
   }
 
-  private final JournalIndex index = new JournalIndex();
+  private final Closer files = Closer.create();
+  private final JournalIndex index;
+  private final HintFile progressFile;
+  private final List<JournalSegment> unreadable = new ArrayList<>();
   private final Consumer<Throwable> onFailure;
   private final SegmentPool pool;
   private final SegmentReclaimer reclaimer;
@@ -50,6 +57,7 @@ public final class LedgerStore implements EntryStore, Closeable {
   private final Map<Integer, Long> fencedLedgerIdByPartition = new HashMap<>();
 
   private volatile boolean closed;
+  private boolean hasReadErrors;
 
   /**
    * Scans the journal in {@code directory} and starts its threads.
@@ -58,11 +66,25 @@ public final class LedgerStore implements EntryStore, Closeable {
    */
   public LedgerStore(Path directory, DamageListener damageListener, Consumer<Throwable> onFailure)
       throws IOException {
+    this(directory, FileChannel::open, damageListener, onFailure);
+  }
+
+  LedgerStore(
+      Path directory,
+      JournalSegment.ReadChannelOpener opener,
+      DamageListener damageListener,
+      Consumer<Throwable> onFailure)
+      throws IOException {
     this.onFailure = onFailure;
-    pool = new SegmentPool(directory);
+    pool = files.register(new SegmentPool(directory, opener));
+    List<JournalSegment> used = pool.load(unreadable);
+    index =
+        new JournalIndex(
+            files.register(new IndexPages(directory.resolve("index.tmp"), this::reportFailure)));
+    progressFile = files.register(new HintFile(directory.resolve("progress")));
     reclaimer = new SegmentReclaimer(pool, index);
-    writer = new JournalWriter(pool, index, reclaimer::addSealed);
-    loadSegments(damageListener);
+    writer = new JournalWriter(pool, index, progressFile, reclaimer::addSealed);
+    loadSegments(used, damageListener);
     index.getFencedLedgerIds().forEach(this::raiseFence);
     Step writeBatch =
         () -> {
@@ -75,27 +97,81 @@ public final class LedgerStore implements EntryStore, Closeable {
     startThread("journal-reclaimer", () -> reclaimer.reclaimSegments(writer));
   }
 
-  private void loadSegments(DamageListener damageListener) throws IOException {
-    List<JournalSegment> unreadable = new ArrayList<>();
-    List<JournalSegment> used = pool.load(unreadable);
+  private void loadSegments(List<JournalSegment> used, DamageListener damageListener)
+      throws IOException {
     for (JournalSegment segment : unreadable) {
-      damageListener.onDamage(segment + " is truncated or has a corrupt header");
-      pool.delete(segment);
-    }
-    for (JournalSegment segment : used) {
-      JournalSegment.Scan scan = segment.scan(index::add);
-      boolean isNewest = segment == used.getLast();
-      // Only the newest segment may end in a torn batch, which was never acknowledged.
-      if (scan.hasGap() || !(scan.sealed() || isNewest)) {
-        damageListener.onDamage(segment + " has a corrupt batch");
-        reclaimer.markDamaged(segment);
-      }
-      if (isNewest) {
-        writer.resume(segment, scan.endOffset());
+      if (segment.isHeaderUnreadable()) {
+        reportReadError(segment);
       } else {
-        reclaimer.addSealed(segment);
+        damageListener.onDamage(segment + " is truncated or has a corrupt header");
       }
     }
+    int endOffset = 0;
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = JournalSegment.allocateScanBuffer(arena);
+      for (JournalSegment segment : used) {
+        JournalSegment.Scan scan = segment.scan(buffer, index::add);
+        boolean isNewest = segment == used.getLast();
+        if (scan.hasReadErrors()) {
+          reportReadError(segment);
+          reclaimer.retainSegment(segment);
+        } else if (scan.hasGap() || !(scan.sealed() || isNewest)) {
+          // Only the newest segment may end in a torn batch, which was never acknowledged.
+          damageListener.onDamage(segment + " has a corrupt batch");
+          reclaimer.retainSegment(segment);
+        }
+        if (!isNewest) {
+          reclaimer.addSealed(segment);
+        }
+        // An unreadable block may have an intact batch, which no write may replace.
+        endOffset =
+            scan.unreadableEndOffset() > scan.endOffset()
+                ? SegmentFormat.SEGMENT_BYTES - SegmentFormat.BLOCK_BYTES
+                : scan.endOffset();
+      }
+    }
+    checkProgress(
+        used.isEmpty() ? 0 : JournalWriter.computeProgress(used.getLast(), endOffset),
+        damageListener);
+    if (!used.isEmpty()) {
+      writer.resume(used.getLast(), endOffset);
+    }
+  }
+
+  private void reportReadError(JournalSegment segment) {
+    LOG.warn(
+        "{} has unreadable blocks; its entries will be copied from other queue nodes", segment);
+    hasReadErrors = true;
+  }
+
+  /** Tells a torn last batch from the loss of batches that were durable, and maybe acknowledged. */
+  private void checkProgress(long progress, DamageListener damageListener) throws IOException {
+    long recordedProgress = writer.loadRecordedProgress();
+    if (progress < recordedProgress && !hasReadErrors) {
+      damageListener.onDamage(
+          "The journal ends at byte " + progress + ", but was synced up to " + recordedProgress);
+      writer.recordProgress(progress);
+      progressFile.syncValue();
+    }
+  }
+
+  /**
+   * Returns true if the start could not read a part of the journal. That is no proof of a loss, so
+   * the {@link DamageListener} is not told, and the files stay as they are for the next start.
+   */
+  public boolean hasReadErrors() {
+    return hasReadErrors;
+  }
+
+  /**
+   * Replaces the files that the start found damaged or unreadable, so that the next start finds
+   * none. The caller must have copied all that they may have held from the other nodes.
+   */
+  public void discardDamagedFiles() throws IOException, InterruptedException {
+    while (!unreadable.isEmpty()) {
+      pool.deleteDamaged(unreadable.removeLast());
+    }
+    reclaimer.discardRetained(writer);
   }
 
   private void startThread(String name, Step step) {
@@ -192,29 +268,38 @@ public final class LedgerStore implements EntryStore, Closeable {
   public @Nullable ByteBuffer read(EntryAddress address) throws IOException {
     while (true) {
       long location = index.getLocation(address);
-      if (location == Locations.CORRUPT || index.isTrimmed(address)) {
-        throw new IOException(address + " is trimmed, or corrupt and not yet repaired");
+      if (index.isTrimmed(address)) {
+        throw new IOException(address + " is trimmed");
       }
       if (location == Locations.ABSENT) {
         return null;
       }
-      JournalRecord record = tryReadRecord(location);
+      // A corrupt entry is read again too, because the disk's error may have been transient.
+      long readableLocation = Locations.toReadable(location);
+      JournalSegment segment = pool.findSegment(Locations.getSegmentNumber(readableLocation));
+      JournalRecord record = segment == null ? null : tryReadRecord(segment, readableLocation);
       if (record != null && record.getAddress().equals(address)) {
+        if (Locations.isCorrupt(location)) {
+          index.replaceLocation(address, location, readableLocation);
+        }
         return record.payload();
       }
       // The entry is corrupt, unless it was relocated or trimmed during the read.
-      if (index.markCorrupt(address, location)) {
-        LOG.warn("{} is corrupt and will be copied from another queue node", address);
+      if (index.replaceLocation(address, location, Locations.toCorrupt(location))) {
+        if (segment != null && Locations.isReadable(location)) {
+          LOG.warn("{} is corrupt and will be copied from another queue node", address);
+          reclaimer.markDamaged(segment);
+        }
+        throw new IOException(address + " is corrupt and not yet repaired");
       }
     }
   }
 
-  private @Nullable JournalRecord tryReadRecord(long location) {
-    JournalSegment segment = pool.findSegment(Locations.getSegmentNumber(location));
+  private static @Nullable JournalRecord tryReadRecord(JournalSegment segment, long location)
+      throws IOException {
     try {
-      return segment == null ? null : segment.readRecord(location);
-    } catch (IOException e) {
-      LOG.warn("Cannot read {}: {}", segment, e.toString());
+      return segment.readRecord(location);
+    } catch (ClosedChannelException deleted) {
       return null;
     }
   }
@@ -269,6 +354,6 @@ public final class LedgerStore implements EntryStore, Closeable {
     closed = true;
     threads.forEach(Thread::interrupt);
     threads.forEach(Uninterruptibles::joinUninterruptibly);
-    pool.close();
+    files.close();
   }
 }

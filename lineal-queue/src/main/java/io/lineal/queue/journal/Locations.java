@@ -5,9 +5,6 @@ final class Locations {
   /** The entry was never stored here. No record starts at offset 0, so no location is 0. */
   static final long ABSENT = 0;
 
-  /** The entry was stored here and failed its checksum. */
-  static final long CORRUPT = -1;
-
   private static final int FIELD_BITS = 22;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
@@ -21,6 +18,20 @@ final class Locations {
 
   static boolean isReadable(long location) {
     return location > ABSENT;
+  }
+
+  /** Returns true if the entry was stored here, and its last read failed. */
+  static boolean isCorrupt(long location) {
+    return location < ABSENT;
+  }
+
+  static long toCorrupt(long location) {
+    return -Math.abs(location);
+  }
+
+  /** Reverses {@link #toCorrupt}. The accessors below need the result. */
+  static long toReadable(long location) {
+    return Math.abs(location);
   }
 
   static int getSegmentNumber(long location) {

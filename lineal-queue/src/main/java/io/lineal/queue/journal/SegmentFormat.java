@@ -28,7 +28,11 @@ final class SegmentFormat {
   static final int RECORD_ALIGNMENT = 8;
   static final int BATCH_HEADER_BYTES = 8;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Version 1 differs only in having no trim points. */
+  private static final int MIN_VERSION = 1;
+
   private static final int HEADER_BYTES = 24;
   private static final int RECORD_HEADER_BYTES = 24;
 
@@ -51,7 +55,7 @@ final class SegmentFormat {
     if (block.getInt(0) != computeChecksum(0, block, 0, HEADER_BYTES)) {
       return null;
     }
-    if (block.getInt(4) != VERSION) {
+    if (block.getInt(4) < MIN_VERSION || block.getInt(4) > VERSION) {
       throw new IOException("segment format " + block.getInt(4) + " is not version " + VERSION);
     }
     return new Header(block.getLong(8), block.getLong(16));

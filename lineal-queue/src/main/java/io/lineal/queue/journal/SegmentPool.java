@@ -44,14 +44,16 @@ final class SegmentPool implements Closeable {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Path directory;
+  private final JournalSegment.ReadChannelOpener opener;
   private final Map<Integer, JournalSegment> segments = new ConcurrentHashMap<>();
   private final BlockingQueue<JournalSegment> spares = new LinkedBlockingQueue<>();
   private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean diskFull;
 
-  SegmentPool(Path directory) {
+  SegmentPool(Path directory, JournalSegment.ReadChannelOpener opener) {
     this.directory = directory;
+    this.opener = opener;
   }
 
   /** Returns the segments in use, oldest first, and adds unreadable ones to {@code unreadable}. */
@@ -60,7 +62,7 @@ final class SegmentPool implements Closeable {
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
         int number = Integer.parseInt(path.getFileName().toString().replace(SUFFIX, ""));
-        JournalSegment segment = new JournalSegment(number, path);
+        JournalSegment segment = new JournalSegment(number, path, opener);
         segments.put(number, segment);
         if (!segment.loadHeader()) {
           unreadable.add(segment);
@@ -111,6 +113,12 @@ final class SegmentPool implements Closeable {
     segment.delete();
     // Only now may the allocator's thread give a new spare the same number, and so the same path.
     segments.remove(segment.getNumber());
+  }
+
+  /** Deletes a file that must neither be reused, nor reappear after a power loss. */
+  void deleteDamaged(JournalSegment segment) throws IOException {
+    delete(segment);
+    DurableFiles.sync(directory);
   }
 
   /**
@@ -185,7 +193,7 @@ final class SegmentPool implements Closeable {
     }
     Path path = directory.resolve(number + SUFFIX);
     DurableFiles.move(temporary, path);
-    JournalSegment segment = new JournalSegment(number, path);
+    JournalSegment segment = new JournalSegment(number, path, opener);
     segment.loadHeader();
     segments.put(number, segment);
     return segment;

@@ -4,6 +4,7 @@ import static io.lineal.queue.journal.SegmentFormat.SEGMENT_BYTES;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,6 +31,8 @@ final class SegmentReclaimer {
   private final JournalIndex index;
   private final Set<JournalSegment> sealed = ConcurrentHashMap.newKeySet();
   private final Set<JournalSegment> damaged = ConcurrentHashMap.newKeySet();
+  private final Set<JournalSegment> retained = ConcurrentHashMap.newKeySet();
+  private List<EntryAddress> storedTrimPoints = List.of();
 
   SegmentReclaimer(SegmentPool pool, JournalIndex index) {
     this.pool = pool;
@@ -40,44 +43,110 @@ final class SegmentReclaimer {
     sealed.add(segment);
   }
 
-  /** Has the segment rewritten once it is sealed, so that later starts find no damage. */
+  /** Has the segment sealed, rewritten and deleted, so that later starts find no damage. */
   void markDamaged(JournalSegment segment) {
     damaged.add(segment);
   }
 
-  /** Recycles every empty segment, and empties at most one more. Returns true if it did so. */
-  boolean reclaimSegments(JournalWriter writer) throws IOException, InterruptedException {
-    for (JournalSegment segment : List.copyOf(sealed)) {
-      if (index.getLiveBytes(segment) == 0) {
-        sealed.remove(segment);
-        damaged.remove(segment);
-        pool.recycle(segment);
-      }
+  /** Keeps a segment whose lost entries are unknown, until {@link #discardRetained}. */
+  void retainSegment(JournalSegment segment) {
+    retained.add(segment);
+  }
+
+  /** Rewrites the retained segments. If the disk is full, later rounds do it. */
+  synchronized void discardRetained(JournalWriter writer) throws IOException, InterruptedException {
+    damaged.addAll(retained);
+    retained.clear();
+    while (rewriteDamaged(writer)) {
+      recycleUnused(writer);
     }
-    for (JournalSegment segment : damaged) {
-      if (sealed.contains(segment)) {
-        return relocateEntries(segment, writer);
-      }
+    recycleUnused(writer);
+  }
+
+  /** Recycles every empty segment, and empties at most one more. Returns true if it did so. */
+  synchronized boolean reclaimSegments(JournalWriter writer)
+      throws IOException, InterruptedException {
+    recycleUnused(writer);
+    if (rewriteDamaged(writer)) {
+      return true;
     }
     JournalSegment expired = pool.findExpired().orElse(null);
     if (expired != null) {
-      writer.sealIfActive(expired);
-      if (sealed.contains(expired)) {
+      if (pool.hasAllSpares()) {
+        writer.sealIfActive(expired);
+      }
+      if (isRelocatable(expired)) {
         return relocateEntries(expired, writer);
       }
     }
-    long liveBytes = sealed.stream().mapToLong(index::getLiveBytes).sum();
-    if ((long) sealed.size() * SEGMENT_BYTES <= 2 * liveBytes + TOLERATED_UNUSED_BYTES) {
+    List<JournalSegment> candidates = sealed.stream().filter(this::isRelocatable).toList();
+    long liveBytes = candidates.stream().mapToLong(index::getLiveBytes).sum();
+    if ((long) candidates.size() * SEGMENT_BYTES <= 2 * liveBytes + TOLERATED_UNUSED_BYTES) {
       return false;
     }
     return relocateEntries(
-        Collections.min(sealed, Comparator.comparingLong(index::getLiveBytes)), writer);
+        Collections.min(candidates, Comparator.comparingLong(index::getLiveBytes)), writer);
+  }
+
+  private void recycleUnused(JournalWriter writer) throws IOException {
+    List<JournalSegment> unused =
+        sealed.stream()
+            .filter(segment -> !retained.contains(segment) && index.isUnused(segment))
+            .toList();
+    if (!unused.isEmpty()) {
+      storeTrimPoints(writer);
+    }
+    for (JournalSegment segment : unused) {
+      sealed.remove(segment);
+      if (damaged.remove(segment)) {
+        pool.deleteDamaged(segment);
+      } else {
+        pool.recycle(segment);
+      }
+    }
+  }
+
+  /**
+   * Without its trim points, a restarted node would copy the freed entries back from a stale peer.
+   * If the disk is full, the segment that the recycling makes possible begins with them.
+   */
+  private void storeTrimPoints(JournalWriter writer) throws InterruptedIOException {
+    List<EntryAddress> trimPoints = index.getTrimPoints();
+    if (!trimPoints.equals(storedTrimPoints)) {
+      Relocation relocation = new Relocation(writer);
+      for (EntryAddress trimPoint : trimPoints) {
+        relocation.submitRecord(JournalRecord.createTrimPoint(trimPoint));
+      }
+      relocation.awaitWrites();
+      storedTrimPoints = relocation.diskFull ? List.of() : trimPoints;
+    }
+  }
+
+  /** Returns true if it has relocated the readable entries of a damaged segment. */
+  private boolean rewriteDamaged(JournalWriter writer) throws IOException, InterruptedException {
+    for (JournalSegment segment : damaged) {
+      if (!sealed.contains(segment)) {
+        writer.sealIfActive(segment);
+      }
+      if (isRelocatable(segment)) {
+        return relocateEntries(segment, writer);
+      }
+    }
+    return false;
+  }
+
+  private boolean isRelocatable(JournalSegment segment) {
+    return sealed.contains(segment)
+        && !retained.contains(segment)
+        && index.getLiveBytes(segment) > 0;
   }
 
   /** Returns false if the disk is full. */
   private boolean relocateEntries(JournalSegment segment, JournalWriter writer) throws IOException {
     Relocation relocation = new Relocation(writer);
-    segment.scan(relocation);
+    try (Arena arena = Arena.ofConfined()) {
+      segment.scan(JournalSegment.allocateScanBuffer(arena), relocation);
+    }
     relocation.awaitWrites();
     if (relocation.diskFull) {
       return false;
@@ -85,6 +154,7 @@ final class SegmentReclaimer {
     if (index.getLiveBytes(segment) > 0) {
       // The scan skipped these entries, so they are corrupt. Repair fetches them from a peer.
       index.markSegmentCorrupt(segment);
+      damaged.add(segment);
     }
     return true;
   }
@@ -102,16 +172,22 @@ final class SegmentReclaimer {
 
     @Override
     public void visit(JournalRecord record, long location) throws IOException {
-      if (diskFull || record.isFence() || index.getLocation(record.getAddress()) != location) {
+      if (diskFull
+          || !record.isEntry()
+          || Locations.toReadable(index.getLocation(record.getAddress())) != location) {
         return;
       }
       ByteBuffer copy = ByteBuffer.allocate(record.payload().remaining());
       copy.put(record.payload()).flip();
       pendingBytes += Locations.getSize(location);
-      writes.add(writer.submit(new JournalRecord(record.ledgerId(), record.entryId(), copy)));
+      submitRecord(new JournalRecord(record.ledgerId(), record.entryId(), copy));
       if (pendingBytes > MAX_RELOCATING_BYTES) {
         awaitWrites();
       }
+    }
+
+    void submitRecord(JournalRecord record) throws InterruptedIOException {
+      writes.add(writer.submit(record));
     }
 
     void awaitWrites() throws InterruptedIOException {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LedgerStoreTest {
   private static final long LEDGER = LedgerIds.of(0, 1);
@@ -30,11 +32,12 @@ final class LedgerStoreTest {
   @TempDir Path directory;
   private final List<String> damage = new ArrayList<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final FailingReads reads = new FailingReads();
   private LedgerStore store;
 
   @BeforeEach
   void openStore() throws IOException {
-    store = new LedgerStore(directory, damage::add, failures::add);
+    store = new LedgerStore(directory, reads, damage::add, failures::add);
   }
 
   @AfterEach
@@ -70,9 +73,14 @@ final class LedgerStoreTest {
 
   @Test
   void dropsATornLastBatchAndContinuesInItsPlace() throws IOException {
-    addThreeSmallEntries();
+    addEntry(LEDGER, 0, SMALL);
+    addEntry(LEDGER, 1, SMALL);
+    // A crash during a batch's write precedes the record of its progress.
+    byte[] progress = Files.readAllBytes(directory.resolve("progress"));
+    addEntry(LEDGER, 2, SMALL);
     closeStore();
     corruptSmallEntry(2);
+    Files.write(directory.resolve("progress"), progress);
 
     openStore();
     addEntry(LEDGER, 3, SMALL);
@@ -98,6 +106,153 @@ final class LedgerStoreTest {
   }
 
   @Test
+  void reportsACorruptLastBatchThatWasSyncedAsDamage() throws IOException {
+    addThreeSmallEntries();
+    closeStore();
+    corruptSmallEntry(2);
+
+    openStore();
+
+    assertThat(damage).singleElement().asString().contains("was synced up to");
+  }
+
+  @Test
+  void reportsARolledBackSegmentAsDamage() throws IOException {
+    addThreeSmallEntries();
+    byte[] earlierContents = Files.readAllBytes(directory.resolve("0.segment"));
+    addEntry(LEDGER, 3, SMALL);
+    closeStore();
+    Files.write(directory.resolve("0.segment"), earlierContents);
+
+    openStore();
+
+    assertThat(damage).singleElement().asString().contains("was synced up to");
+  }
+
+  @Test
+  void reportsNoDamageAfterTheCatchUpThatRepairedIt() throws Exception {
+    addThreeSmallEntries();
+    closeStore();
+    corruptSmallEntry(1);
+    openStore();
+    addEntry(LEDGER, 1, SMALL);
+    damage.clear();
+
+    store.discardDamagedFiles();
+    closeStore();
+    openStore();
+
+    assertThat(damage).isEmpty();
+    assertThat(store.getInventory().entries()).containsExactly(new EntryRange(LEDGER, 0, 3));
+  }
+
+  @Test
+  void reportsNoDamageAfterARepairWhileItRan() throws Exception {
+    addThreeSmallEntries();
+    corruptSmallEntry(1);
+    assertThatThrownBy(() -> store.read(new EntryAddress(LEDGER, 1)))
+        .hasMessageContaining("corrupt");
+    long progress = store.getProgress();
+
+    addEntry(LEDGER, 1, SMALL);
+    await().until(() -> store.getProgress() > progress + SegmentFormat.SEGMENT_BYTES / 2);
+    store.discardDamagedFiles();
+    closeStore();
+    openStore();
+
+    assertThat(damage).isEmpty();
+    assertThat(store.getInventory().entries()).containsExactly(new EntryRange(LEDGER, 0, 3));
+  }
+
+  @Test
+  void keepsTheEvidenceOfACorruptEntryUntilItIsRepaired() throws Exception {
+    addThreeSmallEntries();
+    corruptSmallEntry(2);
+    long startMillis = System.currentTimeMillis();
+
+    // The rewrite of the expired file finds the entry corrupt.
+    await()
+        .pollInterval(Duration.ofMillis(10))
+        .until(
+            () -> {
+              store.expireOldFile(Duration.ofMillis(System.currentTimeMillis() - startMillis));
+              return !store.findMissing(new EntryRange(LEDGER, 0, 3)).isEmpty();
+            });
+    store.discardDamagedFiles();
+    closeStore();
+    openStore();
+
+    assertThat(damage).singleElement().asString().contains("0.segment has a corrupt batch");
+  }
+
+  @Test
+  void remembersTheTrimPointOfFreedEntriesAfterARestart() throws Exception {
+    for (int entryId = 0; entryId < 9; entryId++) {
+      addEntry(LEDGER, entryId, LARGE);
+    }
+    store.trim(new EntryAddress(LEDGER, 8));
+    store.discardDamagedFiles();
+
+    closeStore();
+    openStore();
+
+    assertThat(store.findMissing(new EntryRange(LEDGER, 0, 9))).isEmpty();
+    assertThat(store.getInventory().trimPoints()).containsExactly(new EntryAddress(LEDGER, 8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void startsWithAnUnreadableBlockAndReplacesItsFile(int blockIndex) throws Exception {
+    addThreeSmallEntries();
+    closeStore();
+    reads.failBlock(directory.resolve("0.segment"), blockIndex);
+
+    openStore();
+    assertThat(store.hasReadErrors()).isTrue();
+    for (EntryRange missing : store.findMissing(new EntryRange(LEDGER, 0, 3))) {
+      for (long entryId = missing.firstEntryId(); entryId < missing.endEntryId(); entryId++) {
+        addEntry(LEDGER, entryId, SMALL);
+      }
+    }
+    store.discardDamagedFiles();
+    closeStore();
+    openStore();
+
+    assertThat(store.hasReadErrors()).isFalse();
+    assertThat(damage).isEmpty();
+    assertThat(store.getInventory().entries()).containsExactly(new EntryRange(LEDGER, 0, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3})
+  void losesNothingToATransientReadErrorAtItsStart(int blockIndex) throws Exception {
+    addThreeSmallEntries();
+    closeStore();
+    reads.failBlock(directory.resolve("0.segment"), blockIndex);
+    openStore();
+    closeStore();
+
+    reads.clearFailure();
+    openStore();
+
+    assertThat(damage).isEmpty();
+    assertThat(store.getInventory().entries()).containsExactly(new EntryRange(LEDGER, 0, 3));
+  }
+
+  @Test
+  void servesAnEntryAgainAfterATransientReadError() throws Exception {
+    addThreeSmallEntries();
+    EntryAddress address = new EntryAddress(LEDGER, 1);
+    reads.failBlock(directory.resolve("0.segment"), 2);
+    assertThatThrownBy(() -> store.read(address)).hasMessageContaining("corrupt");
+    store.discardDamagedFiles();
+
+    reads.clearFailure();
+
+    assertThat(store.read(address)).isEqualTo(createPayload(1, SMALL));
+  }
+
+  @Test
   void reportsATruncatedSegmentAsDamage() throws IOException {
     addThreeSmallEntries();
     closeStore();
@@ -105,7 +260,7 @@ final class LedgerStoreTest {
 
     openStore();
 
-    assertThat(damage).singleElement().asString().contains("0.segment is truncated");
+    assertThat(damage).first().asString().contains("0.segment is truncated");
   }
 
   @Test

@@ -1,0 +1,18 @@
+# 14. One unreadable sector stops a queue node at every start
+
+State: fixed
+
+The journal of 0.2.0 described it, and a model tester showed it on the real programs. This file is about the journal's segments.
+
+**How it showed.** With one bad sector in a segment, three starts in a row ended in `InternalError: a fault occurred in an unsafe memory access operation`.
+
+**Cause.** `JournalSegment.scan` mapped the file, so a read error was a signal. The reclaimer used the same scan on a running node, and an unreadable header
+threw too.
+
+**Fix.** The scan reads into a buffer, block by block where a large read fails. The node then counts as `INCOMPLETE`, copies from its peers, and
+[replaces the file](007-repaired-journal-counts-as-lost.md). A read error is no proof of a loss: until the catch-up ends the stamp and the file stay, and no write goes to or
+before an unreadable block. If the error was transient, on any number of nodes, a restart finds every entry.
+
+**Cost.** 32 MiB of native memory during a scan. A node that has to wait for its peers does not read the sector again until it is restarted.
+
+**Tests.** `LedgerStoreTest.startsWithAnUnreadableBlockAndReplacesItsFile` and `losesNothingToATransientReadErrorAtItsStart`, each for the header, a middle batch and the last one.
