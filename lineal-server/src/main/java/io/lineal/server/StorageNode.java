@@ -209,6 +209,7 @@ public final class StorageNode implements AutoCloseable {
     while (true) {
       try {
         UUID queueId = queue.joinCluster(identity, rememberedQueueId);
+        SiteGeneration.checkGeneration(queue, config.settings().generation());
         services.joinSite(queueId);
         return queueId;
       } catch (IOException e) {
