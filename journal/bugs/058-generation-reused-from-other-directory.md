@@ -1,0 +1,34 @@
+# 58. A generation was used twice from two backup directories
+
+State: partly fixed
+
+The documents stated this limit, and a model tester of the journal showed it.
+
+## How it showed
+
+`week-02` was restored into generation 1, and later `week-01` into generation 1 of another cluster. Version 1000000000001 then had two contents, and a
+condition on the first one committed.
+
+## Cause
+
+Only the notes in the restored directory counted, although the documents advise a new directory from time to time.
+
+## Fix
+
+`UsedGenerations` also reads the directories beside the backup's, and beside the target of its symbolic links. It counts those of the same lineage: a backup of the same
+cluster, or one that the notes connect to it through any number of restores. Backups of unrelated clusters do not count. The check is repeated after the note is written,
+so that of two simultaneous restores at least one sees the other.
+
+## What no fix can remove
+
+Take two copies of a backup on two machines, and two new clusters with `restore.generation = 1`. Each restore has exactly the inputs that it would have if it were the only one, so
+it cannot be refused without refusing the only one too. The clusters that could know of each other may both be gone. Only versions that the operator does not choose would
+help: a random or clock-based offset within the generation. That would break the promise that generation g starts at g × 10^12 + 1, and make a collision unlikely, not impossible.
+
+## Cost
+
+A drill that restores each week's directory into generation 1 now needs a new generation each time, as two drills from one directory already did.
+
+## Tests
+
+`UsedGenerationsTest`, whose last test is expected to fail for a directory elsewhere; `RestoreFaultTest`.
