@@ -1,6 +1,6 @@
 # 57. Overlapping restores revived deleted keys, and overlapping exports published a partial file
 
-State: partly fixed
+State: fixed
 
 A model tester of backups found both.
 
@@ -18,10 +18,12 @@ Neither command took a lock. A restore wrote a tombstone as an insert and a late
 A restore locks `restore-N.lock` in the backup's directory. That does not exclude a restore from a copy of the directory, so a restore's delete of a key that
 never existed now creates the tombstone in one write. Two runs then write the same records, in whatever order.
 
+An export locks `FILE.lineal-lock`, and deletes it at its end. `watch` had the same gap for its position file, and now locks it likewise.
+
 ## Cost
 
 A restored tombstone has the generation's first version instead of its second.
 
 ## Tests
 
-`RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`.
+`RestoreFaultTest.passesKeepMastersAndOpenOnlySitesThatHaveEveryRecord`, `BulkExporterTest.refusesSecondExportToAFileThatIsBeingWritten`.

@@ -108,6 +108,11 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   }
 
   @Override
+  public void onWarning(long lineNumber, String message) {
+    printMessage(fileName + ": line " + lineNumber + ": warning: " + escapeText(message));
+  }
+
+  @Override
   public void onProgress(BulkImporter.Progress progress) {
     printProgress(() -> formatProgress(progress));
   }

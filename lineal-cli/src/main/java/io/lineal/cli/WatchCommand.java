@@ -8,8 +8,10 @@ import io.lineal.client.ChangeFeed;
 import io.lineal.client.FeedPosition;
 import io.lineal.client.LinealClient;
 import io.lineal.files.DurableFiles;
+import io.lineal.files.LockFiles;
 import io.lineal.server.process.JvmOptions;
 import io.lineal.transfer.EventPrinter;
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -60,6 +62,16 @@ final class WatchCommand extends ClientCommand implements JvmOptionsProvider {
 
   @Override
   int runWith(LinealClient client) throws IOException, InterruptedException {
+    if (positionFile == null) {
+      return printEvents(client);
+    }
+    try (Closeable _ =
+        LockFiles.acquireBeside(positionFile, "another watch is using " + positionFile)) {
+      return printEvents(client);
+    }
+  }
+
+  private int printEvents(LinealClient client) throws IOException, InterruptedException {
     ChangeFeed feed = ChangeFeed.open(client, findStartPosition(client));
     savePosition(feed);
     endPartialLine();

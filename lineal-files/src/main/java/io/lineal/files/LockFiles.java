@@ -3,9 +3,12 @@ package io.lineal.files;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,26 @@ public final class LockFiles {
       throw new IOException(conflictMessage);
     }
     return channel;
+  }
+
+  /**
+   * Locks the user's {@code file} through another file beside it, which is deleted when the result
+   * is closed. Throws with {@code conflictMessage} if it is locked.
+   */
+  public static Closeable acquireBeside(Path file, String conflictMessage) throws IOException {
+    Path lockFile = Path.of(file + ".lineal-lock");
+    FileChannel channel = acquire(lockFile, conflictMessage);
+    if (channel.size() > 0) {
+      // Its holder deleted the file after this process had opened it, so it excludes nobody.
+      channel.close();
+      throw new IOException(conflictMessage);
+    }
+    return () -> {
+      try (channel) {
+        Files.deleteIfExists(lockFile);
+        channel.write(ByteBuffer.allocate(1));
+      }
+    };
   }
 
   /** Like {@link #acquire}, but returns null if {@code file} is locked. */

@@ -8,9 +8,11 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RecordPage;
 import io.lineal.client.VersionedRecord;
 import io.lineal.files.DurableFiles;
+import io.lineal.files.LockFiles;
 import io.lineal.protocol.ScanPosition;
 import io.lineal.protocol.Slots;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -80,6 +82,12 @@ public final class BulkExporter {
    */
   public long exportToFile(Path file, boolean resume) throws IOException {
     checkAccess();
+    try (Closeable _ = LockFiles.acquireBeside(file, "another export is writing to " + file)) {
+      return writeFile(file, resume);
+    }
+  }
+
+  private long writeFile(Path file, boolean resume) throws IOException {
     Path partialFile = Path.of(file + ".partial");
     Path checkpointFile = Path.of(file + ".checkpoint");
     if (!resume) {

@@ -35,6 +35,9 @@ public final class BulkImporter {
   public interface Listener {
     void onRejectedRow(long lineNumber, String cause);
 
+    /** Reports a row that is processed as usual, but that the user should check. */
+    void onWarning(long lineNumber, String message);
+
     void onProgress(Progress progress);
   }
 
@@ -82,6 +85,10 @@ public final class BulkImporter {
       Row row = reader.readRow();
       if (row != null && reader.getLineNumber() >= settings.startLine()) {
         submitRow(row, reader.getLineNumber());
+        String warning = reader.findWarning(row);
+        if (warning != null) {
+          listener.onWarning(reader.getLineNumber(), warning);
+        }
       }
       return row != null;
     } catch (IllegalArgumentException e) {
@@ -120,6 +127,11 @@ public final class BulkImporter {
       importedCount++;
     } else {
       skippedCount++;
+    }
+    if (result == WriteWindow.Result.UNKNOWN) {
+      listener.onWarning(
+          lineNumber,
+          "counted as skipped, but its first attempt timed out and may have imported it; the record could not be read to compare it");
     }
     resumeLine = rowsShareLines ? lineNumber : lineNumber + 1;
     listener.onProgress(getProgress());

@@ -23,7 +23,7 @@ public record CsvDialect(char delimiter, Quotes quotes, boolean padded) {
 
   /** What a double quote at the start of a cell means. */
   public enum Quotes {
-    /** Like {@link #ENCLOSE}, but a cell that may have absorbed other rows is an error. */
+    /** Like {@link #ENCLOSE}, but quotes that may be part of the values are an error. */
     AUTO,
     /** It encloses the cell, as in RFC 4180. */
     ENCLOSE,

@@ -16,11 +16,19 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV or TSV whose first row names the columns. An empty cell is an absent field. */
 public final class CsvReader implements RowReader {
   private static final int PREFIX_BYTES = 1 << 16;
+
+  /** For which a writer of TSV encloses a cell. Excel does so for a comma too. */
+  private static final Pattern NEEDS_QUOTES = Pattern.compile("[\t\r\n\",]");
+
+  private static final Pattern TOTALS_KEY =
+      Pattern.compile("((grand|sub)[ -]?)?totals?:?|sum:?|.+ totals?", Pattern.CASE_INSENSITIVE);
 
   private final CellReader cellReader;
   private final CsvDialect dialect;
@@ -31,11 +39,19 @@ public final class CsvReader implements RowReader {
   /** A file with an encoding column, such as an export, means every character as it stands. */
   private final boolean exact;
 
+  /** A writer that quotes the header also quotes cells that do not need it. */
+  private final boolean isHeaderQuoted;
+
+  private boolean hasEnclosingQuotes;
+  private boolean hasLiteralQuotes;
+  private @Nullable String quoteAmbiguity;
+
   private CsvReader(Reader input, CsvDialect dialect, String keyColumn) throws IOException {
     this.cellReader = new CellReader(input, dialect);
     this.dialect = dialect;
     this.keyColumn = keyColumn;
     this.headerCells = Objects.requireNonNull(cellReader.readCells());
+    this.isHeaderQuoted = IntStream.range(0, headerCells.size()).allMatch(cellReader::isQuoted);
     this.header = headerCells.stream().map(String::strip).toList();
     this.exact = header.stream().anyMatch(name -> Row.isSameColumn(name, Row.ENCODING));
     checkEncoding(header);
@@ -80,6 +96,7 @@ public final class CsvReader implements RowReader {
     }
     checkEncoding(cells);
     checkQuotes(cells);
+    checkNoAmbiguity();
     if (cells.size() != header.size()) {
       throw new IllegalArgumentException(
           "the row has " + cells.size() + " cells; the header has " + header.size());
@@ -99,6 +116,14 @@ public final class CsvReader implements RowReader {
       row.checkKeyIsTrimmed();
     }
     return row;
+  }
+
+  @Override
+  public @Nullable String findWarning(Row row) {
+    return !exact && TOTALS_KEY.matcher(row.key()).matches()
+        ? "the key '%s' suggests a spreadsheet's row of totals; it is imported like any other row"
+            .formatted(row.key())
+        : null;
   }
 
   @Override
@@ -135,6 +160,13 @@ public final class CsvReader implements RowReader {
     for (List<String> cells = readCellsOfPrefix(); cells != null; cells = readCellsOfPrefix()) {
       checkQuotes(cells);
     }
+    checkNoAmbiguity(); // Joined rows, which lose more than quotes, are reported first.
+  }
+
+  private void checkNoAmbiguity() throws IOException {
+    if (quoteAmbiguity != null) {
+      throw new IOException(quoteAmbiguity);
+    }
   }
 
   private @Nullable List<String> readCellsOfPrefix() {
@@ -145,15 +177,44 @@ public final class CsvReader implements RowReader {
     }
   }
 
+  private void checkQuotes(List<String> cells) throws IOException {
+    if (dialect.quotes() != Quotes.AUTO || exact) {
+      return;
+    }
+    checkJoinedRows(cells);
+    if (dialect.delimiter() == '\t' && quoteAmbiguity == null) {
+      quoteAmbiguity = findTsvAmbiguity(cells);
+    }
+  }
+
+  /**
+   * Returns a message if quotes may be part of a value, as in a database's dump. The signs are
+   * quotes around a cell that needs none, or a file that also has a quote in a cell that is not
+   * enclosed.
+   */
+  private @Nullable String findTsvAmbiguity(List<String> cells) {
+    for (int index = 0; index < cells.size(); index++) {
+      boolean isQuoted = cellReader.isQuoted(index);
+      hasEnclosingQuotes |= isQuoted;
+      hasLiteralQuotes |= !isQuoted && cells.get(index).indexOf('"') >= 0;
+      if ((hasEnclosingQuotes && hasLiteralQuotes)
+          || (isQuoted && !isHeaderQuoted && !NEEDS_QUOTES.matcher(cells.get(index)).find())) {
+        return String.format(
+            Locale.ROOT,
+            "line %d: column %d suggests that this file's quotes do not enclose cells; pass --quotes literal if quotes are part of the values, or else --quotes enclose",
+            getLineNumber(),
+            index + 1);
+      }
+    }
+    return null;
+  }
+
   /**
    * Throws if quotes may have joined rows. A value that starts with a quote and a later one that
    * ends with a quote make one valid cell of all rows between them. The sign is that the first and
    * the last line of that cell complete whole rows.
    */
-  private void checkQuotes(List<String> cells) throws IOException {
-    if (dialect.quotes() != Quotes.AUTO || exact) {
-      return;
-    }
+  private void checkJoinedRows(List<String> cells) throws IOException {
     for (int index = 0; index < cells.size(); index++) {
       String cell = cells.get(index);
       if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {

@@ -16,6 +16,11 @@ public interface RowReader {
   /** Returns the number, from 1, of the line on which the last row read, valid or not, starts. */
   long getLineNumber();
 
+  /** Returns why the valid {@code row} may not be meant as a record, or null. */
+  default @Nullable String findWarning(Row row) {
+    return null;
+  }
+
   /** Returns true if several rows may start on one line. */
   default boolean mayShareLines() {
     return false;

@@ -8,14 +8,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.lineal.client.ConditionFailedException;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
+import io.lineal.client.ReadOptions;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
+import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +53,7 @@ public final class WriteWindow {
   public enum Result {
     APPLIED,
     CONDITION_FAILED,
-    /** The condition failed after an attempt of unknown outcome, which may be the cause. */
+    /** The condition failed after an attempt of unknown outcome, and the record is unreadable. */
     UNKNOWN
   }
 
@@ -108,7 +112,9 @@ public final class WriteWindow {
             failure -> {
               Throwable cause = LinealException.unwrap(failure);
               if (cause instanceof ConditionFailedException) {
-                return completedFuture(mayBeApplied ? Result.UNKNOWN : Result.CONDITION_FAILED);
+                return mayBeApplied
+                    ? compareRecord(key, write)
+                    : completedFuture(Result.CONDITION_FAILED);
               }
               if (isTemporaryOverload(cause)) {
                 return retryWrite(key, write, retryCount, mayBeApplied, OVERLOAD_BACKOFF_MILLIS);
@@ -122,6 +128,24 @@ public final class WriteWindow {
                       mayBeApplied || cause instanceof UnknownOutcomeException,
                       FIRST_BACKOFF_MILLIS << retryCount);
             });
+  }
+
+  /** Tells whether the record that failed a replacement's condition is from its earlier attempt. */
+  private CompletableFuture<Result> compareRecord(Key key, Write write) {
+    byte[] fields = write.toRequest(0, key, 0, 0).fields();
+    return client
+        .getAsync(key, ReadOptions.LATEST)
+        .thenApply(record -> hasFields(record, fields) ? Result.APPLIED : Result.CONDITION_FAILED)
+        .exceptionally(_ -> Result.UNKNOWN);
+  }
+
+  private static boolean hasFields(VersionedRecord record, byte[] fields) {
+    if (!record.isPresent()) {
+      return false;
+    }
+    byte[] encoding = RecordFormat.withExpiry(record.getEncoding(), RecordFormat.NO_EXPIRY);
+    return Arrays.equals(
+        encoding, RecordFormat.HEADER_BYTES, encoding.length, fields, 0, fields.length);
   }
 
   private CompletableFuture<Result> retryWrite(

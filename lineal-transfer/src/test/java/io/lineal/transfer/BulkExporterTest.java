@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BulkExporterTest {
   private final InMemoryClient client = new InMemoryClient();
@@ -39,6 +41,26 @@ final class BulkExporterTest {
     client.refuseScansAfter(5);
     assertThat(createExporter("photo").exportToFile(file, true)).isEqualTo(30);
     assertThat(Arrays.mismatch(Files.readAllBytes(file), expected.toByteArray())).isEqualTo(-1);
+    assertThat(directory.toFile().list()).containsExactly("users.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesSecondExportToAFileThatIsBeingWritten(boolean resume) throws IOException {
+    client.replace("user", Map.of("name", "Ada"));
+    Path file = directory.resolve("users.csv");
+    BulkExporter first =
+        new BulkExporter(
+            client,
+            new CsvFormatter(List.of("name"), ','),
+            false,
+            _ ->
+                assertThatThrownBy(() -> createExporter("name").exportToFile(file, resume))
+                    .hasMessageContaining("another export"));
+
+    assertThat(first.exportToFile(file, false)).isOne();
+
+    assertThat(file).content().contains("Ada");
     assertThat(directory.toFile().list()).containsExactly("users.csv");
   }
 

@@ -23,10 +23,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class BulkImporterTest implements BulkImporter.Listener {
   private final InMemoryClient client = new InMemoryClient();
   private final Map<Long, String> rejections = new TreeMap<>();
+  private final Map<Long, String> warnings = new TreeMap<>();
 
   @Override
   public void onRejectedRow(long lineNumber, String cause) {
     rejections.put(lineNumber, cause);
+  }
+
+  @Override
+  public void onWarning(long lineNumber, String message) {
+    warnings.put(lineNumber, message);
   }
 
   @Override
@@ -150,6 +156,46 @@ final class BulkImporterTest implements BulkImporter.Listener {
         .isEqualTo(5);
     assertThat(client.get("t1").getString("nick")).isEqualTo("\"Ace\"");
     assertThat(client.get("t4").getString("nick")).isEqualTo("6ft 2\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"Ace\"\nb\tGrace", "\"Ace, Jr.\"\nb\tAl \"the Pal\" Smith"})
+  void quotesThatMayBeValuesOfTsvStopImportBeforeAnyWrite(String rows) throws IOException {
+    String text = "key\tnick\nfirst\tAda\na\t" + rows + "\n";
+
+    assertThatThrownBy(() -> importText(text, 1)).hasMessageContainingAll("column 2", "--quotes");
+
+    assertThat(importRows(openCsv(text.getBytes(UTF_8), Quotes.LITERAL), 1).importedCount())
+        .isEqualTo(3);
+    assertThat(client.get("a").getString("nick")).startsWith("\"Ace");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "key\tnick\tbio\na\t\"Ace, Jr.\"\t\"6ft 2\"\"\"\n",
+        "\"key\"\t\"nick\"\t\"bio\"\n\"a\"\t\"Ace, Jr.\"\t\"6ft 2\"\"\"\n"
+      })
+  void tsvFromAWriterThatQuotesCellsIsRead(String text) throws IOException {
+    importText(text, 1);
+
+    assertThat(client.get("a").toMap()).isEqualTo(Map.of("nick", "Ace, Jr.", "bio", "6ft 2\""));
+  }
+
+  @Test
+  void rowOfTotalsIsImportedWithAWarning() throws IOException {
+    assertThat(importText("key,logins\ntotally,1\nb,2\nGrand Total,3\n", 1).importedCount())
+        .isEqualTo(3);
+    assertThat(warnings).containsOnlyKeys(4L);
+  }
+
+  @Test
+  void rowWhoseReplyWasLostIsSkippedOnlyIfAnotherRecordHasItsKey() throws IOException {
+    client.replace("existing", Map.of("name", "client"));
+    client.loseNextReplies(2);
+
+    assertThat(importText("key,name\nnew,row\nexisting,row\n", 1))
+        .isEqualTo(new BulkImporter.Progress(1, 1, 0, 4));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.lineal.client.ReadOptions;
 import io.lineal.client.RecordPage;
 import io.lineal.client.RefusedException;
 import io.lineal.client.Session;
+import io.lineal.client.UnknownOutcomeException;
 import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
@@ -34,6 +35,7 @@ final class InMemoryClient implements LinealClient {
   private final NavigableMap<Key, VersionedRecord> records = new TreeMap<>();
   private int writesToRefuse;
   private int refusalsPerAcceptedWrite;
+  private int repliesToLose;
   private boolean restricted;
   private long scansToServe = Long.MAX_VALUE;
 
@@ -45,6 +47,11 @@ final class InMemoryClient implements LinealClient {
   synchronized void refuseBeforeEachWrite(int count) {
     writesToRefuse = count;
     refusalsPerAcceptedWrite = count;
+  }
+
+  /** Handles the next {@code count} writes, but reports their outcome as unknown. */
+  synchronized void loseNextReplies(int count) {
+    repliesToLose = count;
   }
 
   synchronized void setRestricted(boolean value) {
@@ -65,6 +72,15 @@ final class InMemoryClient implements LinealClient {
   @Override
   public synchronized CompletableFuture<WriteResult> writeAsync(
       Key key, Write write, @Nullable Session session) {
+    CompletableFuture<WriteResult> reply = applyWrite(key, write);
+    if (repliesToLose == 0) {
+      return reply;
+    }
+    repliesToLose--;
+    return failedFuture(new UnknownOutcomeException());
+  }
+
+  private CompletableFuture<WriteResult> applyWrite(Key key, Write write) {
     if (writesToRefuse > 0) {
       writesToRefuse--;
       return failedFuture(new RefusedException(Status.OVERLOADED));
