@@ -5,6 +5,10 @@ import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.Key;
+import io.lineal.protocol.ReadLevel;
+import io.lineal.protocol.ReadRequest;
+import io.lineal.protocol.Status;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +21,24 @@ class SlowDiskScenarioTest extends ScriptedScenario {
         /* importsByValue= */ false,
         /* retentionBytes= */ 1 << 20,
         new FaultRates(0, 0, 0, 0, /* storeDelay= */ 1, 0, 0));
+  }
+
+  @Test
+  void readAtAStandbyWhoseDiskHangsEndsAtItsDeadline() {
+    liveness.checkConvergence();
+    Node standby =
+        cluster.getNodes(0).stream().filter(node -> !node.isLeader()).findAny().orElseThrow();
+    var _ = standby.getDevice().startFault(DiskDevice.Fault.HUNG);
+    List<Status> statuses = new ArrayList<>();
+    long deadlineNanos = environment.loop.getNanos() + SECOND;
+
+    cluster.replyChecker.submitRead(
+        standby,
+        new ReadRequest(0, Key.of("uncached"), deadlineNanos, ReadLevel.ANY, 0),
+        reply -> statuses.add(reply.status()));
+    environment.loop.runFor(1100 * MILLISECOND);
+
+    assertThat(statuses).containsExactly(Status.DEADLINE_EXCEEDED);
   }
 
   @Test

@@ -196,8 +196,30 @@ final class CachedStore implements PartitionStore {
   @Override
   public void putDelta(Key key, byte[] source, int sourceOffset, int length) {
     checkKey(key);
+    if (isUnreadable(key)) {
+      cache.remove(cache.find(key));
+    }
     log.addDelta(key, source, sourceOffset, length);
     evictor.scheduleIfNeeded();
+  }
+
+  @Override
+  public boolean isUnreadable(Key key) {
+    long cell = loader.isPlaceholder(key) ? cache.find(key) : RecordCache.NONE;
+    if (cell == RecordCache.NONE
+        || cache.isDirty(cell)
+        || cache.getLength(cell) != RecordFormat.HEADER_BYTES) {
+      return false;
+    }
+    byte[] header = new byte[RecordFormat.HEADER_BYTES];
+    cache.read(cell, 0, header, 0, header.length);
+    IndexEntry entry = log.getIndex().find(key);
+    return RecordFormat.isDamaged(header, 0) && entry != null && !entry.isPlaceholder();
+  }
+
+  @Override
+  public boolean hasDeltaCapacity(Key key, int deltaLength) {
+    return log.hasDeltaCapacity(key, deltaLength, Integer.MAX_VALUE);
   }
 
   @Override

@@ -45,6 +45,15 @@ public record LostRange(
     output.putLong(lastSequence).putLong(endSequence).putLong(lastCommitMillis);
   }
 
+  /**
+   * Returns true if {@code sequence} may be a later incarnation's base, final or salvage sequence.
+   * Reissues share those, so they identify no single version of a record.
+   */
+  public static boolean mayBeReissue(long sequence) {
+    long incarnationLength = Member.getBaseSequence(1);
+    return sequence >= incarnationLength && sequence % incarnationLength <= 2;
+  }
+
   public boolean contains(int origin, long sequence) {
     return origin == site && sequence > lastSequence && sequence < endSequence;
   }

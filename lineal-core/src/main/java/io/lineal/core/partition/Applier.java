@@ -117,7 +117,7 @@ public final class Applier {
         if (!applyGroup(changes, batches.getFirst().ahead())) {
           Key key = changes.peek().getKey();
           prefetcher.handleMiss(key);
-          store.load(key, this::applyBatches);
+          records.loadForChange(key, this::applyBatches);
           return;
         }
       }

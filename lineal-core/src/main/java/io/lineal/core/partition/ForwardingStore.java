@@ -88,6 +88,16 @@ public abstract class ForwardingStore implements RecordStore {
   }
 
   @Override
+  public boolean isUnreadable(Key key) {
+    return store.isUnreadable(key);
+  }
+
+  @Override
+  public boolean hasDeltaCapacity(Key key, int deltaLength) {
+    return store.hasDeltaCapacity(key, deltaLength);
+  }
+
+  @Override
   public void load(Key key, Runnable onCached) {
     store.load(key, onCached);
   }

@@ -2,6 +2,7 @@ package io.lineal.core.partition;
 
 import io.lineal.core.format.Change;
 import io.lineal.core.format.LogEntry;
+import io.lineal.core.format.LostRange;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.Progress;
@@ -16,12 +17,16 @@ import io.lineal.protocol.Limits;
 import io.lineal.protocol.RecordFormat;
 import java.util.List;
 import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of a partition. It applies each committed change to the records, skips versions
  * that are already present (X5, S2), and tracks the cursor (B4) and the write IDs (B3).
  */
 public final class PartitionState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PartitionState.class);
+
   private final ReplicaRuntime runtime;
   private final Records records;
   private final LostRecordFilter lostRecords;
@@ -52,7 +57,7 @@ public final class PartitionState {
     this.records = records;
     this.lostRecords = lostRecords;
     this.recentWrites = new RecentWrites(runtime::getNanos);
-    this.writeExpiry = new WriteExpiry(runtime);
+    this.writeExpiry = new WriteExpiry(runtime, recentWrites);
     this.fenceTimer = new FenceTimer(runtime);
     this.cursorHistory = new CursorHistory(runtime);
     this.hotKeyLimiter = new HotKeyLimiter(runtime::getNanos);
@@ -231,8 +236,13 @@ public final class PartitionState {
       return false;
     }
     long currentVersion = records.getVersion(handle);
+    boolean isAltered = followsAlteredVersion(change, key, handle, currentVersion);
+    boolean isSuperseded = false;
     if (inSequence) {
-      checkVersion(change, key, currentVersion);
+      if (!isAltered && hasVersionGap(change, currentVersion)) {
+        checkSuperseded(change, key, handle);
+        isSuperseded = true;
+      }
       advanceCursor(change);
     } else if (!copied.covers(change.getOrigin(), change.getSequence())) {
       setCopiedSequence(change.getOrigin(), change.getSequence());
@@ -241,7 +251,8 @@ public final class PartitionState {
     if (getPosition() >= writeExpiry.getExpiredPosition()) {
       rememberWrites(change, key);
     }
-    if (change.getVersion() <= currentVersion && !isReissue(change, handle)) {
+    if (isSuperseded
+        || (change.getVersion() <= currentVersion && !isAltered && !isReissue(change, handle))) {
       return false; // C4, S2, S6: the record is ahead of the log.
     }
     records.apply(key, handle, change);
@@ -253,12 +264,47 @@ public final class PartitionState {
     appliedBytes += change.getLength();
     long gain = change.getVersion() - records.getVersion(handle);
     rememberWrites(change, key);
+    writeExpiry.handleWriteAhead();
+    if (followsAlteredVersion(change, key, handle, records.getVersion(handle))) {
+      records.apply(key, handle, change);
+      return true;
+    }
     if ((gain < 1 && !isReissue(change, handle))
         || isPurgedCopy(change, handle)
         || (gain > 1 && change.getKind() == Change.Kind.DELTA)) {
       return false;
     }
     records.apply(key, handle, change);
+    return true;
+  }
+
+  /**
+   * X3: returns true if the record is the one on which the master ordered {@code change}, although
+   * the two versions do not fit. Bad memory has then altered one of them. The change applies,
+   * because a refusal would stop a healthy replica, or drop an acknowledged write.
+   */
+  private boolean followsAlteredVersion(Change change, Key key, long handle, long currentVersion) {
+    if (change.getVersion() == currentVersion + 1
+        || !change.isMutation()
+        || Records.isAbsent(handle)
+        || change.getAfterSequence() == 0
+        || LostRange.mayBeReissue(change.getAfterSequence())
+        || (change.getVersion() > currentVersion && !hasVersionGap(change, currentVersion))) {
+      return false;
+    }
+    byte[] header = records.peekHeader(handle);
+    if (RecordFormat.getOrigin(header, 0) != change.getAfterOrigin()
+        || RecordFormat.getSequence(header, 0) != change.getAfterSequence()) {
+      return false;
+    }
+    LOGGER.error(
+        "Partition {}: site {} wrote version {} after a record in slot {} that has version {} here."
+            + " One of the two replicas has altered it; run 'lineal verify'",
+        runtime.settings().partition(),
+        change.getOrigin(),
+        change.getVersion(),
+        key.getSlot(),
+        currentVersion);
     return true;
   }
 
@@ -289,8 +335,21 @@ public final class PartitionState {
     }
   }
 
-  private void checkVersion(Change mutation, Key key, long currentVersion) {
-    if (mutation.getVersion() > currentVersion + 1 && !maySkipVersions(mutation, currentVersion)) {
+  private boolean hasVersionGap(Change mutation, long currentVersion) {
+    return mutation.getVersion() > currentVersion + 1 && !maySkipVersions(mutation, currentVersion);
+  }
+
+  /**
+   * Throws unless the record below a version gap has a later mutation of the same site. A replay
+   * finds that after {@link #followsAlteredVersion} has lowered the record's version.
+   */
+  private void checkSuperseded(Change mutation, Key key, long handle) {
+    byte[] header = records.peekHeader(handle);
+    long sequence = RecordFormat.getSequence(header, 0);
+    if (Records.isAbsent(handle)
+        || RecordFormat.getOrigin(header, 0) != mutation.getOrigin()
+        || LostRange.mayBeReissue(sequence)
+        || sequence <= mutation.getSequence()) {
       throw new IllegalStateException(
           String.format(
               Locale.ROOT,
@@ -299,7 +358,7 @@ public final class PartitionState {
               mutation.getOrigin(),
               mutation.getVersion(),
               key.getSlot(),
-              currentVersion));
+              RecordFormat.getVersion(header, 0)));
     }
   }
 
@@ -368,6 +427,7 @@ public final class PartitionState {
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     history.addEntry(getPosition(), entry.bytes());
     writeExpiry.handleCommit(getPosition());
+    writeExpiry.advanceLogTime(entry.createdMillis());
   }
 
   /** B7: adopts the progress of the local replica whose records have been copied. */

@@ -142,14 +142,30 @@ public final class RecentWrites {
     return restored;
   }
 
+  /** Returns a number above that of every write that was added so far. */
+  long getNextNumber() {
+    return next;
+  }
+
+  /** Forgets the writes that were added before {@link #getNextNumber} returned {@code number}. */
+  void removeBefore(long number) {
+    while (oldest < number) {
+      removeOldest();
+    }
+  }
+
   private void removeExpired(long nowNanos) {
     while (oldest < next && getField(oldest, EXPIRY_NANOS) - nowNanos < 0) {
-      if (getOffset(oldest + 1) == 0) {
-        sparePage = pages[getPageIndex(pages, oldest)];
-        pages[getPageIndex(pages, oldest)] = NO_PAGE;
-      }
-      oldest++;
+      removeOldest();
     }
+  }
+
+  private void removeOldest() {
+    if (getOffset(oldest + 1) == 0) {
+      sparePage = pages[getPageIndex(pages, oldest)];
+      pages[getPageIndex(pages, oldest)] = NO_PAGE;
+    }
+    oldest++;
   }
 
   private @Nullable RecentWrite getUnexpired(long number) {

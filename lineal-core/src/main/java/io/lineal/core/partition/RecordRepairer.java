@@ -33,6 +33,10 @@ public final class RecordRepairer {
 
   private static final int MAX_HELD_BYTES = 16 << 20;
 
+  /** A record that stays unreadable for this long counts as lost, so that the partition goes on. */
+  private static final long MAX_DELAY_ATTEMPT_COUNT =
+      Duration.ofMinutes(5).toNanos() / ATTEMPT_NANOS;
+
   private final ReplicaRuntime runtime;
   private final RecordStore store;
   private final Map<Key, Repair> repairs = new LinkedHashMap<>();
@@ -44,6 +48,7 @@ public final class RecordRepairer {
     private final List<Runnable> waiters = new ArrayList<>();
     private byte @Nullable [] heldRecord;
     private int attemptCount;
+    private boolean hasLaterCopy;
   }
 
   RecordRepairer(ReplicaRuntime runtime, RecordStore store) {
@@ -105,8 +110,25 @@ public final class RecordRepairer {
         RecordFormat.createDamaged(delta.getVersion(), delta.getOrigin(), delta.getSequence());
     Repair repair = repairs.get(key);
     byte[] held = repair == null ? null : repair.heldRecord;
-    byte[] record = held != null && compareMutations(held, placeholder) == 0 ? held : placeholder;
-    store.put(key, record, 0, record.length);
+    if (held != null && compareMutations(held, placeholder) == 0) {
+      store.put(key, held, 0, held.length);
+    } else if (store.isUnreadable(key) && store.hasDeltaCapacity(key, delta.getRecordLength())) {
+      store.putDelta(key, delta.bytes(), delta.getRecordOffset(), delta.getRecordLength());
+    } else {
+      store.put(key, placeholder, 0, placeholder.length);
+    }
+  }
+
+  /**
+   * Returns true while {@link #advancePlaceholder} would overwrite a record whose read error may be
+   * transient, and that no other replica is known to have.
+   */
+  boolean mustDelayDelta(Key key, Change delta) {
+    Repair repair = repairs.get(key);
+    return store.isUnreadable(key)
+        && !store.hasDeltaCapacity(key, delta.getRecordLength())
+        && (repair == null
+            || (!repair.hasLaterCopy && repair.attemptCount < MAX_DELAY_ATTEMPT_COUNT));
   }
 
   private Repair startRepair(Key key) {
@@ -152,6 +174,7 @@ public final class RecordRepairer {
     }
     byte[] placeholder = readHeader(handle);
     int order = compareMutations(record, placeholder);
+    repair.hasLaterCopy |= order > 0;
     if (order == 0) {
       store.put(key, record, 0, record.length);
       finishRepair(key, repair);

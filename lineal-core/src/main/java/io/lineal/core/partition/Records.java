@@ -186,9 +186,21 @@ public final class Records {
   long findForChange(Key key, Change change) {
     long handle = store.find(key);
     int deltaLength = change.getKind() == Change.Kind.DELTA ? change.getRecordLength() : 0;
+    if (deltaLength > 0 && repairer.isPlaceholder(handle) && repairer.mustDelayDelta(key, change)) {
+      return RecordStore.NOT_CACHED;
+    }
     return handle == RecordStore.NOT_CACHED && store.peekUncached(key, deltaLength, uncachedHeader)
         ? UNREAD
         : handle;
+  }
+
+  /** Runs {@code callback} once {@link #findForChange} is worth repeating. */
+  void loadForChange(Key key, Runnable callback) {
+    if (store.isUnreadable(key)) {
+      repairer.awaitAttempt(key, callback);
+    } else {
+      store.load(key, callback);
+    }
   }
 
   /** Stores the record that {@code change} produces. The caller has checked the versions. */

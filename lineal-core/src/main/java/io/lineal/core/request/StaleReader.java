@@ -9,14 +9,27 @@ import io.lineal.core.spi.WaitCause;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.ReadRequest;
 import io.lineal.protocol.Status;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** R1, R3: answers {@code ANY} reads at a readable replica that does not lead. */
 public final class StaleReader {
   private static final int MAX_PENDING_LOADS = 10_000;
 
+  private static final long DEADLINE_CHECK_NANOS = Duration.ofMillis(25).toNanos();
+
   private final ReplicaView replica;
+
+  /** The reads that await a load, by load number. A hung disk may never end one. */
+  private final Map<Long, WaitingRead> waitingReads = new LinkedHashMap<>();
+
+  private long loadCount;
   private int pendingLoadCount;
+  private boolean deadlineCheckScheduled;
+
+  private record WaitingRead(ReadRequest read, Responder responder, long startNanos) {}
 
   public StaleReader(ReplicaView replica) {
     this.replica = replica;
@@ -41,20 +54,54 @@ public final class StaleReader {
 
   private void loadRecord(ReadRequest read, Responder responder) {
     pendingLoadCount++;
-    long startNanos = replica.runtime().getNanos();
+    long loadNumber = loadCount++;
+    waitingReads.put(loadNumber, new WaitingRead(read, responder, replica.runtime().getNanos()));
+    scheduleDeadlineCheck();
     replica
         .store()
         .load(
             read.key(),
             () -> {
               pendingLoadCount--;
-              long loadNanos = replica.runtime().getNanos() - startNanos;
-              handleRead(
-                  read,
-                  loadNanos < SlowRequest.THRESHOLD_NANOS
-                      ? responder
-                      : reportSlowLoad(read, loadNanos, responder));
+              resumeRead(loadNumber);
             });
+  }
+
+  private void resumeRead(long loadNumber) {
+    WaitingRead waiting = waitingReads.remove(loadNumber);
+    if (waiting != null) {
+      handleRead(waiting.read(), selectResponder(waiting));
+    }
+  }
+
+  private void scheduleDeadlineCheck() {
+    if (!deadlineCheckScheduled && !waitingReads.isEmpty()) {
+      deadlineCheckScheduled = true;
+      replica.runtime().scheduler().schedule(DEADLINE_CHECK_NANOS, this::failExpiredReads);
+    }
+  }
+
+  private void failExpiredReads() {
+    deadlineCheckScheduled = false;
+    List<Map.Entry<Long, WaitingRead>> expired =
+        waitingReads.entrySet().stream()
+            .filter(entry -> replica.runtime().isExpired(entry.getValue().read().deadlineNanos()))
+            .map(Map.Entry::copyOf)
+            .toList();
+    for (Map.Entry<Long, WaitingRead> entry : expired) {
+      waitingReads.remove(entry.getKey());
+      selectResponder(entry.getValue())
+          .respond(
+              entry.getValue().read().requestId(), Status.DEADLINE_EXCEEDED, 0, Bytes.EMPTY, 0);
+    }
+    scheduleDeadlineCheck();
+  }
+
+  private Responder selectResponder(WaitingRead waiting) {
+    long loadNanos = replica.runtime().getNanos() - waiting.startNanos();
+    return loadNanos < SlowRequest.THRESHOLD_NANOS
+        ? waiting.responder()
+        : reportSlowLoad(waiting.read(), loadNanos, waiting.responder());
   }
 
   private Responder reportSlowLoad(ReadRequest read, long loadNanos, Responder responder) {

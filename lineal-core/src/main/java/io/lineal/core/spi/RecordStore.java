@@ -56,9 +56,22 @@ public interface RecordStore extends RecordReader {
 
   /**
    * Applies a record header and field changes to a present record, directly after {@link
-   * #peekUncached} has allowed that.
+   * #peekUncached} or {@link #hasDeltaCapacity} has allowed that.
    */
   void putDelta(Key key, byte[] source, int sourceOffset, int length);
+
+  /**
+   * Returns true if the key's cached placeholder stands in for a record that is still on the disk.
+   * A later read may succeed, unless a {@link #put} has replaced that record.
+   */
+  default boolean isUnreadable(Key key) {
+    return false;
+  }
+
+  /** Returns true if a record that {@link #isUnreadable} can take a {@link #putDelta}. */
+  default boolean hasDeltaCapacity(Key key, int deltaLength) {
+    return false;
+  }
 
   /**
    * Returns true while unflushed values fill the cache. The caller then postpones further changes,

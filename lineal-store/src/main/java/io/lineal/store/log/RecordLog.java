@@ -196,10 +196,15 @@ public final class RecordLog {
 
   /** Returns true if the key has a stored record that is larger than its deltas would become. */
   public boolean canAddDelta(Key key, IndexEntry entry, int length) {
+    return hasDeltaCapacity(key, length, entry.recordLength());
+  }
+
+  /** Returns true if the key's deltas would stay below {@code limitBytes} and their own limit. */
+  public boolean hasDeltaCapacity(Key key, int length, int limitBytes) {
     long cell = contents.deltas.find(key);
     int earlierLength = cell == RecordCache.NONE ? 0 : contents.deltas.getLength(cell);
     return earlierLength != RecordFormat.HEADER_BYTES // The placeholder of a damaged delta.
-        && earlierLength + length < Math.min(entry.recordLength(), DeltaTable.MAX_DELTA_BYTES);
+        && earlierLength + length < Math.min(limitBytes, DeltaTable.MAX_DELTA_BYTES);
   }
 
   /** Implements {@link io.lineal.core.spi.RecordStore#findOutline} for a key's current entry. */
@@ -217,7 +222,7 @@ public final class RecordLog {
     return outline;
   }
 
-  /** Changes a stored record without reading it. {@link #canAddDelta} must have returned true. */
+  /** Changes a stored record without reading it. It needs {@link #hasDeltaCapacity}. */
   public void addDelta(Key key, byte[] source, int offset, int length) {
     contents.addDelta(key, source, offset, length);
   }
