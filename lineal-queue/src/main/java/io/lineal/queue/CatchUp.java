@@ -1,6 +1,7 @@
 package io.lineal.queue;
 
-import io.lineal.queue.ZooKeeperFiles.History;
+import io.lineal.queue.journal.Inventory;
+import io.lineal.queue.journal.LedgerIds;
 import io.lineal.queue.journal.LedgerStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,8 +12,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,7 @@ final class CatchUp {
   private static final int ROUNDS_PER_WARNING = 50;
 
   private record Peer(
-      QueueNodeAddress address, SiteIdentity site, PeerStatus status, History history) {}
+      QueueNodeAddress address, SiteIdentity site, PeerStatus status, ZooKeeperHistory history) {}
 
   private final QueueNodeSettings settings;
   private final QueueDirectory directory;
@@ -35,9 +38,9 @@ final class CatchUp {
   private final LedgerStore store;
   private final ZooKeeperFiles zooKeeperFiles;
   private final long initialProgress;
-  private final History ownHistory;
   private final String bookieId;
   private final List<String> mismatches = new ArrayList<>();
+  private volatile ZooKeeperHistory ownHistory = ZooKeeperHistory.EMPTY;
   private volatile QueueMembership membership;
   private boolean hasRenewedDiskId;
 
@@ -60,11 +63,7 @@ final class CatchUp {
     if (disks.isDamaged() && directory.getState() == DiskState.ORIGINAL) {
       directory.markCopied();
     }
-    ownHistory = loadOwnHistory();
-    SiteIdentity storedSite = ownHistory.metadata().findCommittedSite();
-    if (storedSite != null) {
-      identity.saveSite(storedSite);
-    }
+    loadOwnHistory();
     bookieId = settings.getAddress().getBookieId();
     membership = selectMembership(ownHistory);
   }
@@ -74,35 +73,53 @@ final class CatchUp {
     return membership;
   }
 
-  private QueueMembership selectMembership(History history) {
+  private QueueMembership selectMembership(ZooKeeperHistory history) {
     return Objects.requireNonNullElseGet(
         history.metadata().membership(), () -> QueueMembership.createUnstored(settings.nodes()));
   }
 
-  private History loadOwnHistory() throws IOException {
-    ZooKeeperImage image = zooKeeperFiles.readImage();
+  /** Returns the verified history that this node has now, for a peer. Thread-safe. */
+  ZooKeeperHistory readHistory() throws IOException {
+    return directory.getState() == DiskState.CURRENT ? zooKeeperFiles.loadHistory() : ownHistory;
+  }
+
+  /** A failure changes no file, because a later attempt may be able to read them. */
+  private void loadOwnHistory() throws IOException {
+    boolean isFirstAttempt = !zooKeeperFiles.isSuspect();
     try {
-      return zooKeeperFiles.loadHistory(image);
+      ownHistory = zooKeeperFiles.loadHistory();
     } catch (IOException e) {
-      // A full disk fails this too, before the intact files are deleted.
-      History empty = zooKeeperFiles.loadHistory(new ZooKeeperImage(List.of()));
-      LOG.warn("The ZooKeeper files will be copied from other queue nodes: {}", e.toString());
-      directory.markIncomplete();
-      zooKeeperFiles.deleteAll();
-      return empty;
+      if (isFirstAttempt) {
+        LOG.warn("The ZooKeeper files will be copied from other queue nodes: {}", e.toString());
+      }
+    }
+    directory.setHistoryLost(zooKeeperFiles.isSuspect() || zooKeeperFiles.isEmpty());
+    SiteIdentity storedSite = ownHistory.metadata().findCommittedSite();
+    if (storedSite != null) {
+      // A directory of 0.1.0 names no node, so it may have been another's.
+      if (getSite().queueId() == null
+          && !zooKeeperFiles.hasCheckpoint()
+          && directory.getState() == DiskState.ORIGINAL) {
+        directory.markCopied();
+      }
+      identity.saveSite(storedSite);
     }
   }
 
   void run() throws IOException, InterruptedException {
     for (int round = 1; ; round++) {
+      if (zooKeeperFiles.isSuspect()) {
+        loadOwnHistory();
+      }
       List<Peer> answers = queryPeers();
       SiteIdentity site = selectSite(answers);
       List<Peer> peers = answers.stream().filter(peer -> peer.site().matches(site)).toList();
-      List<History> histories = new ArrayList<>(List.of(ownHistory));
+      List<ZooKeeperHistory> histories = new ArrayList<>(List.of(ownHistory));
       peers.forEach(peer -> histories.add(peer.history()));
-      History latest = Collections.max(histories, History.ORDER);
+      ZooKeeperHistory latest = Collections.max(histories, ZooKeeperHistory.ORDER);
       membership = selectMembership(latest);
       Map<String, DiskState> states = getDiskStates(peers);
+      Optional<Long> unknownLedgerId = findUnknownLedger(latest.metadata(), peers);
       // Q4: an empty node adopts a queue ID only if enough peers to serve with report it.
       if (!site.equals(getSite()) && mayServe(latest.metadata(), states)) {
         identity.saveSite(site);
@@ -114,18 +131,35 @@ final class CatchUp {
                 copyFromPeers(peers, latest.metadata()).stream()
                     .filter(this::hasCurrentDiskIds)
                     .toList());
-        if (!needsNewDiskId() && mayServe(latest.metadata(), states)) {
-          long acceptedEpoch = histories.stream().mapToLong(History::acceptedEpoch).max().orElse(0);
-          zooKeeperFiles.install(latest, acceptedEpoch);
+        if (unknownLedgerId.isEmpty() && !needsNewDiskId() && mayServe(latest.metadata(), states)) {
+          long acceptedEpoch =
+              histories.stream()
+                  .mapToLong(history -> history.checkpoint().acceptedEpoch())
+                  .max()
+                  .orElse(0);
+          zooKeeperFiles.install(latest.withAcceptedEpoch(acceptedEpoch));
           directory.markCurrent();
           return;
         }
       }
       if (round % ROUNDS_PER_WARNING == 0) {
-        logCause(states);
+        logCause(states, unknownLedgerId);
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);
     }
+  }
+
+  /**
+   * Returns a ledger that proves {@code latest} to be outdated. A quorum on that history would
+   * discard the later one of a node that is down.
+   */
+  private Optional<Long> findUnknownLedger(QueueMetadata latest, List<Peer> peers) {
+    Stream<Inventory> inventories =
+        Stream.concat(
+            Stream.of(store.getInventory()), peers.stream().map(peer -> peer.status().inventory()));
+    return inventories
+        .flatMap(inventory -> latest.findUnknownLedger(inventory).stream())
+        .findFirst();
   }
 
   /** Q5: learns the IDs that {@code peers} know, and registers this disk if it replaces another. */
@@ -213,6 +247,10 @@ final class CatchUp {
    * ensembles.
    */
   private boolean mayServe(QueueMetadata metadata, Map<String, DiskState> states) {
+    // The voters of a new site are only a guess, and any silent node may hold an existing queue.
+    if (metadata.site() == null && states.size() + 1 < membership.members().size()) {
+      return false;
+    }
     List<String> voters =
         membership.listVoters().stream().map(voter -> voter.address().getBookieId()).toList();
     Set<List<String>> groups = new HashSet<>(metadata.listEnsembles(bookieId));
@@ -234,12 +272,18 @@ final class CatchUp {
     return group.stream().filter(states::containsKey).map(states::get).toList();
   }
 
-  private void logCause(Map<String, DiskState> peerStates) {
+  private void logCause(Map<String, DiskState> peerStates, Optional<Long> unknownLedgerId) {
     mismatches.forEach(mismatch -> LOG.warn("Ignoring a queue node: {}", mismatch));
     if (membership.findMember(bookieId).isEmpty()) {
       LOG.warn("Not serving: {} is not a member of the site. Run 'lineal node add'.", bookieId);
       return;
     }
+    unknownLedgerId.ifPresent(
+        ledgerId ->
+            LOG.warn(
+                "The journals have epoch {} of partition {}, which the ZooKeeper files of the reachable queue nodes lack",
+                LedgerIds.getEpoch(ledgerId),
+                LedgerIds.getPartition(ledgerId)));
     LOG.warn(
         "Not serving: this node's disk is {} and those of the reachable queue nodes are {}. {}",
         directory.getState(),
@@ -278,7 +322,7 @@ final class CatchUp {
     SiteIdentity reportedSite = new RepairClient(address, getSite(), settings.tls()).fetchSite();
     RepairClient peer = new RepairClient(address, reportedSite, settings.tls());
     PeerStatus status = peer.fetchStatus();
-    History history = zooKeeperFiles.loadHistory(peer.fetchZooKeeperImage());
+    ZooKeeperHistory history = ZooKeeperVerifier.loadHistory(peer.fetchZooKeeperImage());
     // A peer learns of a new queue ID from its ZooKeeper, shortly before it reports it.
     SiteIdentity site =
         Objects.requireNonNullElse(history.metadata().findCommittedSite(), reportedSite);

@@ -2,23 +2,18 @@ package io.lineal.queue;
 
 import io.lineal.security.NodeTls;
 import java.io.Closeable;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -31,6 +26,8 @@ final class EmbeddedZooKeeper implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(EmbeddedZooKeeper.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+  private static final int ROUNDS_PER_PURGE = 120;
+  private static final int ROUNDS_PER_CHECKPOINT = 4;
   private static final int TICK_MILLIS = 100;
 
   /** A leader that is silent for this many ticks is replaced. */
@@ -72,11 +69,12 @@ final class EmbeddedZooKeeper implements Closeable {
           "zookeeper.cnxTimeout",
           "1000");
 
-  private record Run(QuorumPeer peer, ZKDatabase database, QueueMembership membership) {}
+  private record Run(QuorumPeer peer, ZooKeeperDatabase database, QueueMembership membership) {}
 
   private final QueueNodeSettings settings;
   private final Supplier<QueueNodeIdentity> identity;
-  private final Path directory;
+  private final ZooKeeperFiles files;
+  private final Consumer<Throwable> onFailure;
   private Map<String, Long> diskIds;
   private boolean closed;
   private long electionStartNanos = System.nanoTime();
@@ -94,17 +92,20 @@ final class EmbeddedZooKeeper implements Closeable {
         ZooKeeperClientCheck.class.getName());
   }
 
+  /** {@code onFailure} receives an I/O error after which the peer acknowledges nothing more. */
   EmbeddedZooKeeper(
       QueueNodeSettings settings,
       Supplier<QueueNodeIdentity> identity,
       Map<String, Long> diskIds,
-      Path directory,
-      QueueMembership membership)
+      ZooKeeperFiles files,
+      QueueMembership membership,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.settings = settings;
     this.identity = identity;
     this.diskIds = diskIds;
-    this.directory = directory;
+    this.files = files;
+    this.onFailure = onFailure;
     run = startPeer(membership);
   }
 
@@ -136,11 +137,36 @@ final class EmbeddedZooKeeper implements Closeable {
   }
 
   private void restartPeer(QueueMembership membership) throws IOException, InterruptedException {
-    run.peer().shutdown();
+    stopPeer();
     if (!run.peer().join(STOP_TIMEOUT)) {
       throw new IOException("the ZooKeeper peer did not stop within " + STOP_TIMEOUT);
     }
     run = startPeer(membership);
+  }
+
+  /** The files are verified first, while the history in memory can still repair them. */
+  private void stopPeer() throws IOException {
+    try {
+      run.database().verifyFiles();
+      run.database().saveCheckpoint();
+    } finally {
+      run.database().getStorage().ignoreFailures();
+      run.peer().shutdown();
+    }
+  }
+
+  /** Repairs, checkpoints and purges the files when due. {@code round} counts the calls. */
+  synchronized void maintainFiles(long round) throws IOException {
+    boolean isPurgeDue = round % ROUNDS_PER_PURGE == 0;
+    if (isPurgeDue) {
+      files.purgeOldFiles();
+    }
+    if (isPurgeDue || files.isSuspect()) {
+      run.database().verifyFiles();
+    }
+    if (round % ROUNDS_PER_CHECKPOINT == 0) {
+      run.database().saveCheckpoint();
+    }
   }
 
   private Run startPeer(QueueMembership membership) throws IOException {
@@ -159,12 +185,12 @@ final class EmbeddedZooKeeper implements Closeable {
           "cannot listen on " + settings.listenHost() + ":" + address.zooKeeperPort() + ": " + e,
           e);
     }
-    FileTxnSnapLog files = new SyncedSnapLog(directory.toFile());
-    ZKDatabase database = new ZooKeeperClientCheck.Database(files, identity);
-    QuorumPeer peer = new ZooKeeperPeer(identity, diskIds);
+    ZooKeeperStorage storage = new ZooKeeperStorage(files, onFailure);
+    ZooKeeperDatabase database = new ZooKeeperDatabase(storage, files, identity);
+    QuorumPeer peer = new ZooKeeperPeer(identity, diskIds, storage);
     peer.setMyid(getServerId(self));
     peer.setLearnerType(getLearnerType(self));
-    peer.setTxnFactory(files);
+    peer.setTxnFactory(storage);
     peer.setZKDatabase(database);
     peer.setCnxnFactory(connections);
     peer.setSslQuorum(secure);
@@ -281,19 +307,6 @@ final class EmbeddedZooKeeper implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    run.peer().shutdown();
-  }
-
-  /** ZooKeeper does not flush its first snapshot, and refuses to start if a power loss drops it. */
-  private static final class SyncedSnapLog extends FileTxnSnapLog {
-    SyncedSnapLog(File directory) throws IOException {
-      super(directory, directory);
-    }
-
-    @Override
-    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
-        throws IOException {
-      return super.save(tree, sessions, true);
-    }
+    stopPeer();
   }
 }

@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,7 @@ final class PartitionLedgers {
       if (Math.max(1, firstNeededPosition) < chain.firstPosition()) {
         throw new LogTrimmedException(firstNeededPosition, chain.firstPosition());
       }
+      checkNextEpochIsUnused(chain, deadline);
       chain = chain.withNextEpoch(recoverLastLedger(chain, deadline), token, getAssignedEnsemble());
       checkRecoveredEnd(chain, firstNeededPosition);
       if (!metadata.compareAndSet(path, stored.version(), chain.encode(), deadline)) {
@@ -68,6 +70,28 @@ final class PartitionLedgers {
       }
     }
     return chain;
+  }
+
+  /**
+   * Throws if the bookies know a later epoch than {@code chain}. A chain that ZooKeeper has rolled
+   * back would otherwise give a ledger a second writer, which overwrites committed entries.
+   */
+  private void checkNextEpochIsUnused(LedgerChain chain, Deadline deadline) throws IOException {
+    Ensemble ensemble = chain.getEpoch() == 0 ? getAssignedEnsemble() : chain.ensemble();
+    EntryAddress tail =
+        deadline.await(
+            client.submit(ledgers -> ledgers.probeTail(partition, ensemble.bookieIds())));
+    long usedEpoch = LedgerIds.getEpoch(tail.ledgerId());
+    if (usedEpoch > chain.getEpoch()) {
+      throw new IOException(
+          String.format(
+              Locale.ROOT,
+              "the queue nodes have epoch %d of partition %d, but its ledger chain ends at epoch %d:"
+                  + " another writer opened the log first, or ZooKeeper has lost changes",
+              usedEpoch,
+              partition,
+              chain.getEpoch()));
+    }
   }
 
   LoopClient getClient() {

@@ -3,10 +3,13 @@ package io.lineal.queue;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.queue.journal.EntryAddress;
+import io.lineal.queue.journal.Inventory;
+import io.lineal.queue.journal.LedgerIds;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -64,6 +67,23 @@ record QueueMetadata(
     } catch (KeeperException.NoNodeException noLogYet) {
       return List.of();
     }
+  }
+
+  /**
+   * Returns a ledger that {@code inventory} has an entry or a fence of, and whose epoch is later
+   * than its chain's. Both follow the commit of that epoch, so this metadata is then outdated.
+   */
+  Optional<Long> findUnknownLedger(Inventory inventory) {
+    return Stream.concat(
+            inventory.fencedLedgerIds().stream(),
+            inventory.entries().stream().map(Inventory.EntryRange::ledgerId))
+        .filter(
+            ledgerId ->
+                LedgerIds.getEpoch(ledgerId)
+                    > chains
+                        .getOrDefault(LedgerIds.getPartition(ledgerId), LedgerChain.EMPTY)
+                        .getEpoch())
+        .findFirst();
   }
 
   /** Returns each log's first entry. */

@@ -21,7 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class QueueNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueueNode.class);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
-  private static final int ROUNDS_PER_PURGE = 120;
 
   private interface Task {
     void run() throws IOException, InterruptedException;
@@ -90,8 +89,7 @@ public final class QueueNode implements AutoCloseable {
     PeerRepair repair = resources.register(new PeerRepair(settings, identity, disks, store));
     Supplier<PeerStatus> status = () -> getStatus(directory, disks, store, repair, catchUp);
     RepairServer repairServer =
-        new RepairServer(
-            identity, disks, store, zooKeeperFiles, status, this::isServing, settings.tls());
+        new RepairServer(identity, disks, store, catchUp, status, this::isServing, settings.tls());
     Thread acceptThread = createThread("queue-repair-server", () -> repairServer.serve(listener));
     // The kernel keeps the port of a closed listener until a blocked accept has returned.
     resources.register(() -> stopThread(acceptThread));
@@ -101,7 +99,8 @@ public final class QueueNode implements AutoCloseable {
     store.discardDamagedFiles();
 
     EmbeddedZooKeeper zooKeeper =
-        resources.register(startZooKeeper(directory, disks, identity, catchUp.getMembership()));
+        resources.register(
+            startZooKeeper(zooKeeperFiles, disks, identity, catchUp.getMembership()));
     resources.register(startLedgerServer(store, disks, zooKeeper));
     servingZooKeeper = zooKeeper;
     LOG.info("Queue node {} has caught up and is serving", settings.nodeIndex());
@@ -110,15 +109,13 @@ public final class QueueNode implements AutoCloseable {
         resources.register(new Maintenance(settings, identity, store, zooKeeper, repair, status));
     for (long round = 0; !termination.isDone(); round++) {
       maintenance.runRound();
-      if (round % ROUNDS_PER_PURGE == 0) {
-        zooKeeperFiles.purgeOldFiles();
-      }
+      zooKeeper.maintainFiles(round);
       Thread.sleep(MAINTENANCE_INTERVAL);
     }
   }
 
   private EmbeddedZooKeeper startZooKeeper(
-      QueueDirectory directory,
+      ZooKeeperFiles files,
       DiskRegistry disks,
       QueueIdentityFile identity,
       QueueMembership membership)
@@ -130,8 +127,9 @@ public final class QueueNode implements AutoCloseable {
               settings,
               identity::getIdentity,
               disks.getDiskIds(),
-              directory.getZooKeeperDirectory(),
-              membership);
+              files,
+              membership,
+              termination::completeExceptionally);
       disks.setListener(
           diskIds -> {
             try {

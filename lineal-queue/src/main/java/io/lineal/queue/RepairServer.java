@@ -49,7 +49,7 @@ final class RepairServer {
   private final QueueIdentityFile identity;
   private final DiskRegistry disks;
   private final LedgerStore store;
-  private final ZooKeeperFiles zooKeeperFiles;
+  private final CatchUp catchUp;
   private final Supplier<PeerStatus> status;
   private final BooleanSupplier ready;
   private final @Nullable NodeTls tls;
@@ -60,14 +60,14 @@ final class RepairServer {
       QueueIdentityFile identity,
       DiskRegistry disks,
       LedgerStore store,
-      ZooKeeperFiles zooKeeperFiles,
+      CatchUp catchUp,
       Supplier<PeerStatus> status,
       BooleanSupplier ready,
       @Nullable NodeTls tls) {
     this.identity = identity;
     this.disks = disks;
     this.store = store;
-    this.zooKeeperFiles = zooKeeperFiles;
+    this.catchUp = catchUp;
     this.status = status;
     this.ready = ready;
     this.tls = tls;
@@ -119,7 +119,7 @@ final class RepairServer {
       case HEALTH_REQUEST ->
           new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
       case STATUS_REQUEST -> status.get().write(output);
-      case ZOOKEEPER_IMAGE_REQUEST -> zooKeeperFiles.readImage().write(output);
+      case ZOOKEEPER_IMAGE_REQUEST -> catchUp.readHistory().createImage().write(output);
       case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);
       case REGISTRATION_REQUEST -> registerDisk(input);
       default -> throw new IOException("request type " + type + " is unknown");

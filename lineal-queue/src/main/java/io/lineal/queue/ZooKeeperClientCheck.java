@@ -18,7 +18,7 @@ public final class ZooKeeperClientCheck extends ServerAuthenticationProvider {
   static final String SCHEME = "lineal";
 
   /** Carries a node's identity to the check, of which a process has only one instance. */
-  static final class Database extends ZKDatabase {
+  static class Database extends ZKDatabase {
     private final Supplier<QueueNodeIdentity> identity;
 
     Database(FileTxnSnapLog files, Supplier<QueueNodeIdentity> identity) {

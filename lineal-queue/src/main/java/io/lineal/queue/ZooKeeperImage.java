@@ -3,10 +3,11 @@ package io.lineal.queue;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** A copy of a ZooKeeper peer's files, including proposals that it logged but has not applied. */
 record ZooKeeperImage(List<ImageFile> files) {
@@ -15,24 +16,35 @@ record ZooKeeperImage(List<ImageFile> files) {
 
   private static final int MAX_FILE_BYTES = 32 << 20;
 
-  record ImageFile(String name, byte[] contents) {}
+  record ImageFile(String name, byte[] contents) {
+    /** Returns the zxid in the name of a log or a snapshot. */
+    long getZxid() {
+      return Long.parseLong(name.substring(name.indexOf('.') + 1), 16);
+    }
 
-  /** Returns the epoch of the last leader whose history the peer took over. */
-  long getCurrentEpoch() {
-    return getEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
+    boolean isSameAs(ImageFile other) {
+      return name.equals(other.name) && Arrays.equals(contents, other.contents);
+    }
   }
 
-  /** Returns the epoch below which the peer has promised to follow no leader. */
-  long getAcceptedEpoch() {
-    return getEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+  /** Returns the logs or the snapshots, by ascending zxid. */
+  List<ImageFile> listFiles(String prefix) {
+    return files.stream()
+        .filter(file -> file.name().startsWith(prefix))
+        .sorted(Comparator.comparingLong(ImageFile::getZxid))
+        .toList();
   }
 
-  private long getEpoch(String name) {
+  Optional<byte[]> findContents(String name) {
     return files.stream()
         .filter(file -> file.name().equals(name))
-        .mapToLong(file -> Long.parseLong(new String(file.contents(), StandardCharsets.UTF_8)))
-        .findFirst()
-        .orElse(0);
+        .map(ImageFile::contents)
+        .findAny();
+  }
+
+  boolean hasSameFiles(ZooKeeperImage other) {
+    return files.size() == other.files.size()
+        && files.stream().allMatch(file -> other.files.stream().anyMatch(file::isSameAs));
   }
 
   void write(DataOutput output) throws IOException {

@@ -30,11 +30,26 @@ final class ZooKeeperPeer extends AuthenticatedQuorumPeer {
 
   private final Supplier<QueueNodeIdentity> identity;
   private final Map<String, Long> diskIds;
+  private final ZooKeeperStorage storage;
 
-  ZooKeeperPeer(Supplier<QueueNodeIdentity> identity, Map<String, Long> diskIds)
+  ZooKeeperPeer(
+      Supplier<QueueNodeIdentity> identity, Map<String, Long> diskIds, ZooKeeperStorage storage)
       throws IOException {
     this.identity = identity;
     this.diskIds = diskIds;
+    this.storage = storage;
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    storage.saveEpoch(
+        checkpoint -> checkpoint.withCurrentEpoch(epoch), () -> super.setCurrentEpoch(epoch));
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    storage.saveEpoch(
+        checkpoint -> checkpoint.withAcceptedEpoch(epoch), () -> super.setAcceptedEpoch(epoch));
   }
 
   @Override

@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Q5: node 0 has two disks. */
 @Timeout(60)
@@ -90,6 +92,32 @@ final class DiskReplacementTest {
     site.stopNode(1);
     site.awaitReady(0, 2);
     assertThat(site.open(site.joinClient(), 0).readTexts()).containsExactly("a");
+  }
+
+  /** A new stamp makes the copy look original, as a block-level clone does. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 86: two clones of a disk have one disk ID",
+      withExceptions = AssertionError.class)
+  void twoClonesOfADiskGetDifferentIds() throws IOException {
+    site.stopNode(0);
+    Path clone = directory.resolve("clone");
+    TestFiles.copy(site.getDirectory(0), clone);
+    new DiskStamp(
+            clone.resolve("stamp"), List.of(clone.resolve("journal"), clone.resolve("zookeeper")))
+        .renew(false);
+    String bookieId = site.getAddresses().getFirst().getBookieId();
+
+    try (QueueNode _ = startAtAnotherAddress(clone)) {
+      site.startNode(0);
+      await()
+          .atMost(TaskQueue.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(() -> site.fetchStatus(0).diskState() == DiskState.CURRENT);
+
+      assertThat(new DiskRegistry(clone, bookieId).getOwnId())
+          .isNotEqualTo(site.fetchStatus(0).getDiskId(bookieId));
+    }
   }
 
   private QueueNode startAtAnotherAddress(Path dataDirectory) throws IOException {

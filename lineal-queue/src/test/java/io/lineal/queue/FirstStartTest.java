@@ -19,7 +19,11 @@ final class FirstStartTest {
   @Test
   void majorityOfAnEnsembleServesAlthoughItStartsAfterAStorageNode() throws IOException {
     try (TestSite site = new TestSite(directory, 6)) {
-      site.start(0, 1, 2, 3);
+      site.startAll();
+      for (int index = 4; index < 6; index++) {
+        site.stopNode(index);
+        TestFiles.delete(site.getDirectory(index));
+      }
       QueueClient earlyClient = site.createClient();
       String lateNodeId = site.getAddresses().get(4).getBookieId();
       // An attempt that meets a ZooKeeper election fails for another cause, and is repeated.
@@ -37,6 +41,24 @@ final class FirstStartTest {
       BlockingWriter writer = site.open(site.joinClient(), PARTITION);
       writer.commit("a");
       assertThat(writer.readTexts()).containsExactly("a");
+    }
+  }
+
+  /** The other three may hold the site's queue, if the first three are being added to it. */
+  @Test
+  void emptyNodesFormNoQuorumWhileAListedNodeIsSilent() throws IOException {
+    try (TestSite site = new TestSite(directory, 6)) {
+      for (int index = 0; index < 3; index++) {
+        site.startNode(index);
+      }
+
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(TaskQueue.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .until(() -> site.fetchStatus(0).diskState() == DiskState.INCOMPLETE);
+      site.start(3, 4, 5);
+      site.awaitReady(0, 1, 2);
     }
   }
 

@@ -125,8 +125,9 @@ class IdentityTest {
         settings,
         () -> identity,
         Map.of(),
-        site.getDirectory(index),
-        QueueMembership.createUnstored(site.getAddresses()));
+        new ZooKeeperFiles(site.getDirectory(index)),
+        QueueMembership.createUnstored(site.getAddresses()),
+        Throwable::printStackTrace);
   }
 
   /** Returns once every node has recorded the site's queue ID. */

@@ -127,7 +127,13 @@ class TestSite implements AutoCloseable {
    * does not take the word of a node that was frozen and has yet to notice that it lost its quorum.
    */
   void awaitQuorumOfAll() {
-    for (QueueNodeAddress address : addresses) {
+    awaitQuorum(IntStream.range(0, addresses.size()).toArray());
+  }
+
+  /** Like {@link #awaitQuorumOfAll}, for the nodes at {@code indexes}. */
+  void awaitQuorum(int... indexes) {
+    for (int index : indexes) {
+      QueueNodeAddress address = addresses.get(index);
       await()
           .pollDelay(Duration.ZERO)
           .atMost(TaskQueue.TIMEOUT)

@@ -37,6 +37,9 @@ public interface EntryStore {
   /** Returns the highest entry ID that is stored for {@code ledgerId}, or -1. */
   long getLastEntryId(long ledgerId);
 
-  /** Returns the highest address that is stored for {@code partition}, or entry -1 of epoch 0. */
+  /**
+   * Returns the highest address that is stored for {@code partition}. A fence counts as entry -1 of
+   * its ledger, and an empty log has entry -1 of epoch 0.
+   */
   EntryAddress getLastEntry(int partition);
 }

@@ -67,7 +67,7 @@ final class JournalIndex {
   }
 
   synchronized EntryAddress getLastEntry(int partition) {
-    long ledgerId = LedgerIds.of(partition, 0);
+    long ledgerId = fencedLedgerIdByPartition.getOrDefault(partition, LedgerIds.of(partition, 0));
     Map.Entry<Long, LedgerIndex> last =
         ledgers.subMap(ledgerId, true, LedgerIds.of(partition + 1, 0), false).lastEntry();
     return last == null
