@@ -23,6 +23,7 @@ The timeout counts from a lower bound on the request's arrival at the host.
   another thread, and while Netty ends read loops at its limit of 16 messages. On a server socket the messages are connections, and each inherits the bound.
 - After a pause of over 1 s, the clock stands for 150 ms more. A sender still has what did not fit into the receive buffer, and delivers it at once.
 - A request is charged for the longest wait of any of its bytes, and not for the time that its client took to send them. A slow upload still works.
+- The write passes its deadline to the node's client as a time (`Write.withDeadline`). A remaining duration would start anew after a pause between its computation and the call.
 - An expired Redis write gets `REFUSED`, and never `MOVED` or `TRYAGAIN`. A stock client would repeat those at the new leader, after its own later writes
   ([bug 29](029-redis-retry-overwrites-later-write.md)).
 
@@ -45,4 +46,4 @@ For 150 ms after a pause, new writes are charged for the pause too.
 ## Test
 
 `RequestDeadlineTest.refusesWritesThatArrivedDuringAPause` (open and queued connections), `redirectsNoWriteThatArrivedDuringAPause` and, against false refusals,
-`chargesNoRequestForAnIdleConnectionOrASlowSender`. The case on real processes now undoes 0 of 16.
+`chargesNoRequestForAnIdleConnectionOrASlowSender`. `ClientPauseTest.attemptHasExpiredIfAPausePrecededTheCallOfAWriteWithADeadline`. The case on real processes now undoes 0 of 16.

@@ -29,6 +29,7 @@ public final class Write {
   private final int masterSite;
   private final ExpiryChange expiry;
   private final @Nullable Duration timeout;
+  private final @Nullable Long deadlineNanos;
 
   private Write(
       Operation operation,
@@ -37,7 +38,8 @@ public final class Write {
       int siteCount,
       int masterSite,
       ExpiryChange expiry,
-      @Nullable Duration timeout) {
+      @Nullable Duration timeout,
+      @Nullable Long deadlineNanos) {
     this.operation = operation;
     this.fields = fields;
     this.condition = condition;
@@ -45,6 +47,7 @@ public final class Write {
     this.masterSite = masterSite;
     this.expiry = expiry;
     this.timeout = timeout;
+    this.deadlineNanos = deadlineNanos;
   }
 
   private Write(Operation operation, byte[] fields) {
@@ -55,6 +58,7 @@ public final class Write {
         WriteRequest.DEFAULT_SITE_COUNT,
         WriteRequest.AUTOMATIC_MASTER,
         ExpiryChange.DEFAULT,
+        null,
         null);
   }
 
@@ -74,6 +78,15 @@ public final class Write {
   public static Write update(byte[] encodedChanges) {
     FieldsFormat.validate(encodedChanges, true);
     return new Write(Operation.UPDATE, encodedChanges);
+  }
+
+  /**
+   * For Redis's {@code HDEL}: like {@link #update(byte[])}, but deletes the record with its last
+   * field.
+   */
+  public static Write updateOrDelete(byte[] encodedChanges) {
+    FieldsFormat.validate(encodedChanges, true);
+    return new Write(Operation.UPDATE_OR_DELETE, encodedChanges);
   }
 
   /** Replaces all fields of the record, and creates it if it is absent. */
@@ -142,6 +155,11 @@ public final class Write {
     return withCondition(WriteRequest.IF_PRESENT);
   }
 
+  /** For Redis's {@code INCR}: an increment requires that the record has no other field. */
+  public Write ifNoOtherField() {
+    return withCondition(WriteRequest.IF_NO_OTHER_FIELD);
+  }
+
   /** For {@code lineal restore}: the only writes that a cluster accepts during a restore. */
   public Write ifRestoring() {
     return withCondition(WriteRequest.IF_RESTORING);
@@ -166,13 +184,14 @@ public final class Write {
    */
   public Write withSiteCount(int count) {
     Limits.checkRange("siteCount", count, 1, Limits.MAX_SITE_COUNT);
-    return new Write(operation, fields, condition, count, masterSite, expiry, timeout);
+    return new Write(
+        operation, fields, condition, count, masterSite, expiry, timeout, deadlineNanos);
   }
 
   /** Names the site that masters the record after this write. */
   public Write withMasterSite(int site) {
     Limits.checkRange("masterSite", site, 0, Limits.MAX_SITE_COUNT - 1);
-    return new Write(operation, fields, condition, siteCount, site, expiry, timeout);
+    return new Write(operation, fields, condition, siteCount, site, expiry, timeout, deadlineNanos);
   }
 
   /**
@@ -181,7 +200,8 @@ public final class Write {
    */
   public Write withExpiry(ExpiryChange change) {
     change.checkOperation(operation);
-    return new Write(operation, fields, condition, siteCount, masterSite, change, timeout);
+    return new Write(
+        operation, fields, condition, siteCount, masterSite, change, timeout, deadlineNanos);
   }
 
   /**
@@ -200,7 +220,20 @@ public final class Write {
         siteCount,
         masterSite,
         expiry,
-        Arguments.checkTimeout(newTimeout));
+        Arguments.checkTimeout(newTimeout),
+        deadlineNanos);
+  }
+
+  /**
+   * For a front end: the write cannot commit after {@code nanos} on this process's {@link
+   * io.lineal.protocol.DeadlineClock}, even if a pause delays the start of its timeout.
+   */
+  public Write withDeadline(long nanos) {
+    return new Write(operation, fields, condition, siteCount, masterSite, expiry, timeout, nanos);
+  }
+
+  @Nullable Long getDeadlineNanos() {
+    return deadlineNanos;
   }
 
   public boolean isIncrement() {
@@ -243,7 +276,8 @@ public final class Write {
       throw new IllegalArgumentException(
           "a write takes one condition of ifVersion, ifAbsent and ifPresent, and already has one");
     }
-    return new Write(operation, fields, newCondition, siteCount, masterSite, expiry, timeout);
+    return new Write(
+        operation, fields, newCondition, siteCount, masterSite, expiry, timeout, deadlineNanos);
   }
 
   private static byte[] encodeFields(Map<String, String> fields, Collection<String> removedNames) {

@@ -62,8 +62,13 @@ final class WriteCall extends ClientCall<WriteResult> {
     if (unresolvedAttemptCount > 0 && clock.hasJumpedSince(startNanos)) {
       return clock.toServerNanos(startNanos); // The master may have forgotten the write ID (T1).
     }
-    long missedNanos = deadlineClock.getOffsetNanos() - startOffsetNanos;
-    return clock.toServerNanos(deadlineNanos - missedNanos);
+    long offsetNanos = deadlineClock.getOffsetNanos();
+    long endNanos = deadlineNanos - (offsetNanos - startOffsetNanos);
+    Long limitNanos = write.getDeadlineNanos();
+    if (limitNanos != null && limitNanos - offsetNanos - endNanos < 0) {
+      endNanos = limitNanos - offsetNanos;
+    }
+    return clock.toServerNanos(endNanos);
   }
 
   @Override

@@ -47,6 +47,19 @@ final class ClientPauseTest extends ScriptedSite {
   }
 
   @Test
+  void attemptHasExpiredIfAPausePrecededTheCallOfAWriteWithADeadline() throws Exception {
+    long deadlineNanos = DeadlineClock.SYSTEM.getNanos() - PAUSE.toNanos();
+    CompletableFuture<WriteResult> write =
+        client.writeAsync(KEY, UPDATE.withDeadline(deadlineNanos));
+
+    Attempt attempt = leader.takeAttempt();
+
+    assertThat(attempt.getWrite().deadlineNanos() - leader.readClock()).isNegative();
+    attempt.reply(Status.DEADLINE_EXCEEDED);
+    awaitFailure(write, RefusedException.class);
+  }
+
+  @Test
   void attemptHasExpiredIfTheWallClockCountedThePause() {
     AtomicLong wallMillis = new AtomicLong();
     DeadlineClock deadlineClock = new DeadlineClock(() -> 0, wallMillis::get);

@@ -120,6 +120,12 @@ public final class InMemorySite implements LinealClient {
     }
     return switch (write.operation()) {
       case UPDATE -> commitChanges(write, encoding, write.fields());
+      case UPDATE_OR_DELETE -> {
+        FieldMerger merger = new FieldMerger(encoding, write.fields(), 0);
+        yield merger.hasEffect() && merger.getFieldCount() == 0
+            ? commitWrite(write, current, new byte[HEADER_BYTES], merger.getAffectedCount())
+            : commitChanges(write, encoding, write.fields());
+      }
       case SET_IF_ABSENT ->
           current.getBytes(FieldCursor.atOnlyField(write.fields(), 0).copyName()) == null
               ? commitChanges(write, encoding, write.fields())

@@ -13,11 +13,13 @@ public enum Operation {
   /** Adds to one {@linkplain Counters counter}, which is 0 if it is absent. */
   INCREMENT,
   /** Sets one field, unless the record has it. */
-  SET_IF_ABSENT;
+  SET_IF_ABSENT,
+  /** Like {@link #UPDATE}, but deletes the record if that would leave it without a field. */
+  UPDATE_OR_DELETE;
 
   /** Returns true if the write changes some fields, and keeps the others. */
   public boolean isPartial() {
-    return this == UPDATE || readsField();
+    return this == UPDATE || this == UPDATE_OR_DELETE || readsField();
   }
 
   /** Returns true if the write's effect and its reply depend on the current value of its field. */

@@ -42,6 +42,9 @@ public record WriteRequest(
   /** Like {@link #IF_NEW_IMPORT}, but an imported record meets it too. */
   public static final long IF_NEW_OR_IMPORTED = -7;
 
+  /** For an increment: the record has no other field. The header alone always meets it. */
+  public static final long IF_NO_OTHER_FIELD = -8;
+
   public static final int AUTOMATIC_MASTER = -1;
 
   /** Stands for the default of the identity or the cluster, which the receiving node fills in. */
@@ -78,6 +81,7 @@ public record WriteRequest(
         || condition == (present ? IF_PRESENT : IF_ABSENT)
         || (condition == IF_RESTORING && present == (operation == Operation.DELETE))
         || condition == IF_RESTORING_CHANGES
+        || condition == IF_NO_OTHER_FIELD
         || (isImport() && version == 0);
   }
 
@@ -133,12 +137,13 @@ public record WriteRequest(
    * @throws IllegalArgumentException if it is malformed or exceeds a limit
    */
   public void validate(int clusterSiteCount) {
-    checkRange("condition", condition, IF_NEW_OR_IMPORTED, Long.MAX_VALUE);
+    long minCondition = operation == Operation.INCREMENT ? IF_NO_OTHER_FIELD : IF_NEW_OR_IMPORTED;
+    checkRange("condition", condition, minCondition, Long.MAX_VALUE);
     checkRange("siteCount", siteCount, 0, clusterSiteCount);
     int minMasterSite = operation == Operation.MOVE ? 0 : AUTOMATIC_MASTER;
     checkRange("masterSite", masterSite, minMasterSite, clusterSiteCount - 1);
     switch (operation) {
-      case UPDATE -> FieldsFormat.validate(fields, /* allowRemovals= */ true);
+      case UPDATE, UPDATE_OR_DELETE -> FieldsFormat.validate(fields, /* allowRemovals= */ true);
       case REPLACE, INCREMENT, SET_IF_ABSENT ->
           FieldsFormat.validate(fields, /* allowRemovals= */ false);
       case DELETE, MOVE -> checkRange("the length of the fields", fields.length, 0, 0);

@@ -51,6 +51,7 @@ import redis.clients.jedis.commands.ProtocolCommand;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class FrontendClusterTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final ProtocolCommand RECORD_GET = () -> "RECORD.GET".getBytes(US_ASCII);
   private static final ProtocolCommand RECORD_SET = () -> "RECORD.SET".getBytes(US_ASCII);
 
   @AutoClose
@@ -94,6 +95,42 @@ final class FrontendClusterTest {
       killLeader("jedis");
       assertThat(jedis.hset("jedis", "c", "3")).isEqualTo(1);
       assertThat(jedis.hgetAll("jedis")).isEqualTo(Map.of("a", "5", "b", "2", "c", "3"));
+    }
+  }
+
+  /** With a second write, another command could find the key without fields, but present. */
+  @Test
+  void removalOfTheLastFieldDeletesTheKeyInOneWrite() throws Exception {
+    try (redis.clients.jedis.RedisClusterClient jedis = connectJedis(0, "rooms");
+        redis.clients.jedis.RedisClusterClient remote = connectJedis(1, "rooms")) {
+      for (String key : List.of("lasting", "expiring")) {
+        jedis.hset(key, Map.of("a", "1", "b", "2"));
+        if (key.equals("expiring")) {
+          jedis.expire(key, 1000);
+        }
+        long version = moveRecord(key, 1);
+
+        assertThat(jedis.hdel(key, "a")).isEqualTo(1);
+        assertThat(jedis.hdel(key, "b", "c")).isEqualTo(1);
+
+        assertThat(remote.executeCommand(new CommandArguments(RECORD_GET).key(key)))
+            .isEqualTo(List.of(version + 2, List.of()));
+        assertThat(remote.del(key)).isZero();
+        assertThat(remote.hset(key, "a", "3")).isEqualTo(1);
+        assertThat(jedis.ttl(key)).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void stringIncrementChangesNoHash() throws Exception {
+    try (redis.clients.jedis.RedisClusterClient jedis = connectJedis(0, "counters")) {
+      jedis.hset("hash", "a", "1");
+      moveRecord("hash", 1);
+
+      assertThatThrownBy(() -> jedis.incr("hash")).hasMessageStartingWith("WRONGTYPE");
+      assertThat(jedis.hgetAll("hash")).isEqualTo(Map.of("a", "1"));
+      assertThat(List.of(jedis.incr("string"), jedis.incr("string"))).containsExactly(1L, 2L);
     }
   }
 

@@ -44,6 +44,7 @@ final class IdentityConsistencyTest {
     try (LinealClient client = secured.createBuilder(secured.readAdminToken()).connect()) {
       client.write("remote", UPDATE.withMasterSite(1).withSiteCount(2));
       client.write("local", UPDATE.withMasterSite(0));
+      client.write("string", UPDATE.withMasterSite(0));
     }
     try (LinealClient client = secured.createBuilder(durable).connect()) {
       client.write("local", UPDATE);
@@ -130,6 +131,14 @@ final class IdentityConsistencyTest {
     assertThat(sendHttp(plain, "PUT /v1/records/local")).isEqualTo(200);
     assertThat(sendRedis(durable, "HMSET local a 1")).startsWith("-TRYAGAIN");
     assertThat(sendRedis(plain, "HMSET local a 1")).isEqualTo("+OK");
+  }
+
+  /** The key's value is at one site only, so a repeat must not report it as safe. */
+  @Test
+  void defaultSiteCountAppliesToARedisWriteThatOnlyReads() throws IOException {
+    assertThat(sendRedis(plain, "SET string 1")).isEqualTo("+OK");
+
+    assertThat(sendRedis(durable, "SET string 1 NX GET")).matches("-(TRYAGAIN|REFUSED) .*");
   }
 
   @Test

@@ -19,6 +19,10 @@ import io.lineal.protocol.wire.ErrorFrame;
 import io.lineal.protocol.wire.Frame;
 import io.lineal.protocol.wire.Frames;
 import io.lineal.protocol.wire.HelloFrame;
+import io.lineal.protocol.wire.PingFrame;
+import io.lineal.protocol.wire.PongFrame;
+import io.lineal.protocol.wire.Topology;
+import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WelcomeFrame;
 import io.lineal.queue.ledger.LedgerMessage;
 import io.lineal.queue.ledger.LedgerMessageCodec;
@@ -294,22 +298,57 @@ final class SecuredPortsTest {
     }
   }
 
+  @Test
+  void removedIdentityGetsNoTopologyOnAnOpenConnection() throws IOException {
+    String token = secured.addIdentity("departing", "--rights", "read");
+    try (Socket socket =
+        startTls(secured.createContext(null), connectPlain(secured.getNode().nativePort()))) {
+      sendFrame(socket, HelloFrame.forClient(0, token));
+      assertThat(receivesTopology(socket)).isTrue();
+
+      secured.runCommand("identity", "remove", "departing").assertSuccess();
+
+      await().atMost(SecuredCluster.TIMEOUT).until(() -> !receivesTopology(socket));
+    }
+  }
+
   private String getClusterIdentity() {
     return NodeIdentity.of(secured.getCluster().getConfig(), secured.getNode()).cluster();
   }
 
   private Frame sendHello(SSLContext context, HelloFrame hello) throws IOException {
     try (Socket socket = startTls(context, connectPlain(secured.getNode().nativePort()))) {
-      ByteBuf request = Unpooled.buffer();
-      Frames.write(request, hello);
-      socket.getOutputStream().write(ByteBufUtil.getBytes(request));
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      int length = Integer.reverseBytes(input.readInt());
-      return requireNonNull(
-          Frames.read(
-              Unpooled.buffer().writeIntLE(length).writeBytes(input.readNBytes(length)),
-              Frames.MAX_LENGTH));
+      sendFrame(socket, hello);
+      return receiveFrame(socket);
     }
+  }
+
+  private static void sendFrame(Socket socket, Frame frame) throws IOException {
+    ByteBuf request = Unpooled.buffer();
+    Frames.write(request, frame);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(request));
+  }
+
+  private static Frame receiveFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    int length = Integer.reverseBytes(input.readInt());
+    return requireNonNull(
+        Frames.read(
+            Unpooled.buffer().writeIntLE(length).writeBytes(input.readNBytes(length)),
+            Frames.MAX_LENGTH));
+  }
+
+  /** Asks for the topology, and returns true if it arrives before the answer to a ping. */
+  private static boolean receivesTopology(Socket socket) throws IOException {
+    sendFrame(socket, new TopologyRequestFrame());
+    sendFrame(socket, new PingFrame(1));
+    boolean received = false;
+    for (Frame frame = receiveFrame(socket);
+        !(frame instanceof PongFrame);
+        frame = receiveFrame(socket)) {
+      received |= frame instanceof Topology;
+    }
+    return received;
   }
 
   private boolean isServedByBookie(SSLContext context) throws IOException {

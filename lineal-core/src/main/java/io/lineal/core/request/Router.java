@@ -244,6 +244,7 @@ public final class Router {
         || isForwarded(call)
         || write.operation() == Operation.MOVE
         || write.operation().readsField()
+        || write.operation() == Operation.UPDATE_OR_DELETE
         || write.condition() == WriteRequest.IF_NEW_OR_IMPORTED // An outline lacks the mark.
         || !write.expiry().isDefault()
         || write.masterSite() != WriteRequest.AUTOMATIC_MASTER

@@ -401,6 +401,7 @@ final class Sequencer {
     boolean isDelta =
         write.operation().isPartial()
             && RecordFormat.isPresent(previous, 0)
+            && effect.isPresent()
             && RecordFormat.getMasterSite(record, 0) == runtime.getSite()
             && RecordFormat.getMasterSite(previous, 0) == runtime.getSite()
             && !RecordFormat.hasExpiry(previous, 0)

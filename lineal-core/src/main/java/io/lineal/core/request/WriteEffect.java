@@ -70,6 +70,7 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
     }
     return switch (write.operation()) {
       case UPDATE -> evaluateUpdate(write.fields(), previous);
+      case UPDATE_OR_DELETE -> evaluateUpdate(write.fields(), previous).deleteIfEmpty();
       case REPLACE -> createReplacement(write);
       case DELETE ->
           // W7: a restore creates a tombstone in one write, so that its key is never present.
@@ -80,7 +81,10 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
           version == 0 || write.masterSite() == RecordFormat.getMasterSite(previous, 0)
               ? createRejection(Status.UNCHANGED)
               : new WriteEffect(Status.OK, previous.clone(), Bytes.EMPTY, 0);
-      case INCREMENT -> evaluateIncrement(write.fields(), previous);
+      case INCREMENT ->
+          write.condition() == WriteRequest.IF_NO_OTHER_FIELD && hasOtherField(previous, write)
+              ? createRejection(Status.CONDITION_FAILED)
+              : evaluateIncrement(write.fields(), previous);
       case SET_IF_ABSENT ->
           findField(previous, FieldCursor.atOnlyField(write.fields(), 0)) == null
               ? evaluateUpdate(write.fields(), previous)
@@ -116,6 +120,18 @@ record WriteEffect(Status status, byte[] record, byte[] changes, long result) {
       return createRejection(Status.TOO_LARGE);
     }
     return new WriteEffect(Status.OK, merger.createRecord(), changes, merger.getAffectedCount());
+  }
+
+  private WriteEffect deleteIfEmpty() {
+    return isPresent() && FieldsFormat.getCount(record, HEADER_BYTES) == 0
+        ? new WriteEffect(Status.OK, new byte[HEADER_BYTES], Bytes.EMPTY, result)
+        : this;
+  }
+
+  private static boolean hasOtherField(byte[] record, WriteRequest write) {
+    int namedCount = findField(record, FieldCursor.atOnlyField(write.fields(), 0)) == null ? 0 : 1;
+    return RecordFormat.isPresent(record, 0)
+        && FieldsFormat.getCount(record, HEADER_BYTES) > namedCount;
   }
 
   /** The effect is that of an update to the sum, which is all that other replicas see. */

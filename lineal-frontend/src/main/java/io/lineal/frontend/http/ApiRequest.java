@@ -22,7 +22,7 @@ record ApiRequest(
     Executor worker) {
   /** Returns false if {@link #session} is a new one, because the request has no token. */
   boolean hasToken() {
-    return !message.head().headers().get(EndpointDispatcher.SESSION_HEADER, "").isEmpty();
+    return !message.getSessionTokens().isEmpty();
   }
 
   Key getKey() {

@@ -60,7 +60,7 @@ record BatchEndpoints(NodeContext node, RecordService records) {
               .thenApply(record -> admitRecord(record, resultBytes))
               .thenApplyAsync(
                   record -> formatRecord(record, json, request.caller()), request.worker())
-              .exceptionally(failure -> formatFailure(key, failure)));
+              .exceptionally(failure -> formatFailure(key, failure, request.caller())));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(
@@ -119,14 +119,18 @@ record BatchEndpoints(NodeContext node, RecordService records) {
     return text;
   }
 
-  private static byte[] formatFailure(Key key, Throwable failure) {
-    return Json.writeObject(
-        generator -> {
-          RecordJson.writeKey(generator, key);
-          generator.writeObjectFieldStart("error");
-          Problem.from(failure).writeMembers(generator);
-          generator.writeEndObject();
-        });
+  /** Charges for the text, as for a record. Beyond the budget, the whole request is refused. */
+  private static byte[] formatFailure(Key key, Throwable failure, Caller caller) {
+    byte[] text =
+        Json.writeObject(
+            generator -> {
+              RecordJson.writeKey(generator, key);
+              generator.writeObjectFieldStart("error");
+              Problem.from(failure).writeMembers(generator);
+              generator.writeEndObject();
+            });
+    caller.results().reserveBytes(text.length);
+    return text;
   }
 
   private CompletableFuture<Response> scanRecords(ApiRequest request) {

@@ -68,7 +68,7 @@ final class EndpointDispatcher {
       ReceivedRequest message,
       HttpConnection connection,
       Function<AccessPolicy, Caller> callerFactory) {
-    String token = message.head().headers().get(SESSION_HEADER, "");
+    String token = message.getSessionTokens();
     if (message.failure() != null && token.isEmpty()) {
       // The token may be in the part that was not read, and an empty one would replace it.
       return completedFuture(message.failure().toResponse());

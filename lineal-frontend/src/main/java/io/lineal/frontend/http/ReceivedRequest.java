@@ -2,6 +2,7 @@ package io.lineal.frontend.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param failure why it could not be received, in which case it is the connection's last
  */
 record ReceivedRequest(HttpRequest head, byte[] body, @Nullable Problem failure) {
+  /** Returns the tokens of all session headers, separated by commas. */
+  String getSessionTokens() {
+    return head.headers().getAll(EndpointDispatcher.SESSION_HEADER).stream()
+        .filter(value -> !value.isEmpty())
+        .collect(Collectors.joining(","));
+  }
+
   boolean isLast() {
     return failure != null || !HttpUtil.isKeepAlive(head);
   }

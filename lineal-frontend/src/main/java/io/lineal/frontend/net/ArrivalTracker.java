@@ -98,6 +98,11 @@ final class ArrivalTracker extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Returns true if the socket may hold input that an earlier read loop left there. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
   /** Notes that the bytes of the current read belong to the request that is being received. */
   void recordRequestBytes() {
     maxDelayNanos = Math.max(maxDelayNanos, readNanos - earliestNanos);

@@ -87,6 +87,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
   /** Runs when the reply to request {@code sequence} is handed to the socket. */
   protected void handleReplySent(long sequence, Arrival arrival) {}
 
+  /** Runs when every request that has arrived has its reply. */
+  protected void handleIdle() {}
+
   /** Returns false if the next request must wait for a reply, although the window has room. */
   protected boolean mayStartRequest() {
     return true;
@@ -236,6 +239,9 @@ public abstract class PipeliningHandler<Q, R> extends SimpleChannelInboundHandle
     if (sent) {
       guard.recordProgress();
       context.flush();
+      if (running.isEmpty() && waiting.isEmpty() && !guard.getArrivals().hasBacklog()) {
+        handleIdle();
+      }
     }
     if (!context.channel().isActive()) {
       return;

@@ -70,8 +70,10 @@ final class PendingRetries {
 
   /** Notes a write that was not refused. */
   synchronized void recordAcceptedWrite(Invocation call, long arrivalNanos) {
-    for (Entry entry : findEntries(call.keys(), arrivalNanos)) {
-      entry.overtaken |= entry.commandHash != computeHash(call.words());
+    Set<Entry> entries = findEntries(call.keys(), arrivalNanos);
+    if (!entries.isEmpty()) {
+      long commandHash = computeHash(call.words());
+      entries.forEach(entry -> entry.overtaken |= entry.commandHash != commandHash);
     }
   }
 

@@ -36,7 +36,7 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
   private static final int MAX_RUNNING_READ_COUNT = 128;
 
   private static final int REQUEST_BYTES = 192;
-  private static final int WORD_BYTES = 24;
+  static final int WORD_BYTES = 24;
 
   private static final RedisRequest SHED_REQUEST =
       new RedisRequest.Rejected(
@@ -178,6 +178,11 @@ final class RedisHandler extends PipeliningHandler<RedisRequest, RedisHandler.Re
     if (!runningReadSequences.isEmpty() && runningReadSequences.element() == sequence) {
       runningReadSequences.remove();
     }
+  }
+
+  @Override
+  protected void handleIdle() {
+    writeGate.handleIdle();
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class RedisProtocol implements Listener.Protocol {
     ConnectionState state =
         new ConnectionState(lastConnectionId.incrementAndGet(), readsLatest, authenticator);
     pipeline.addLast(
-        new RespDecoder(guard::releaseInput),
+        new RespDecoder(guard::releaseInput, () -> guard.chargeInput(RedisHandler.WORD_BYTES)),
         new RedisHandler(guard, commands, records, slots, state, pipeline.channel().eventLoop()));
   }
 }

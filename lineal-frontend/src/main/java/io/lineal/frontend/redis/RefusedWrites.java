@@ -72,6 +72,14 @@ final class RefusedWrites {
     return null;
   }
 
+  /** Forgets all refusals, once every command that has arrived has its reply. */
+  synchronized void clear() {
+    if (!sentEntries.isEmpty()) {
+      sentEntries.clear();
+      entriesByKey.clear();
+    }
+  }
+
   private void addEntry(long sequence, Entry entry) {
     entry.keys.forEach(key -> entriesByKey.put(key, entry));
     unsentEntries.put(sequence, entry);

@@ -11,6 +11,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * Decodes commands, as arrays of bulk strings or inline. Memory follows the bytes received, never a
@@ -19,15 +20,23 @@ import java.util.Locale;
  */
 final class RespDecoder extends ByteToMessageDecoder {
   static final int MAX_WORD_COUNT = 2 * Limits.MAX_FIELD_COUNT + 16;
+
+  /**
+   * For the commands of {@link #MULTI_KEY_COMMANDS}, to which a session store passes all its keys.
+   */
+  static final int MAX_KEY_COUNT = 32_768;
+
   static final int MAX_COMMAND_BYTES = 2 * Limits.MAX_RECORD_BYTES;
   static final int MAX_INLINE_BYTES = 64 << 10;
 
+  private static final Set<String> MULTI_KEY_COMMANDS = Set.of("DEL", "UNLINK", "EXISTS", "MGET");
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final int MAX_HEADER_BYTES = 1 + MAX_LENGTH_DIGITS + 2;
   private static final int INCOMPLETE = -1;
   private static final short CRLF = '\r' << 8 | '\n';
 
   private final Runnable onInputSkipped;
+  private final Runnable onExtraWord;
   private List<byte[]> words = new ArrayList<>();
   private int remainingWordCount;
   private int wordLength = INCOMPLETE;
@@ -37,11 +46,15 @@ final class RespDecoder extends ByteToMessageDecoder {
   private boolean failed;
 
   RespDecoder() {
-    this(() -> {});
+    this(() -> {}, () -> {});
   }
 
-  /** {@code onInputSkipped} runs when the decoder holds nothing of the current command. */
-  RespDecoder(Runnable onInputSkipped) {
+  /**
+   * {@code onInputSkipped} runs when the decoder holds nothing of the current command, and {@code
+   * onExtraWord} for each word that it holds beyond {@link #MAX_WORD_COUNT}.
+   */
+  RespDecoder(Runnable onInputSkipped, Runnable onExtraWord) {
+    this.onExtraWord = onExtraWord;
     this.onInputSkipped = onInputSkipped;
   }
 
@@ -68,7 +81,7 @@ final class RespDecoder extends ByteToMessageDecoder {
 
   private void decodeArrayHeader(ByteBuf input) {
     remainingWordCount = Math.max(readHeader(input, '*'), 0);
-    oversized = remainingWordCount > MAX_WORD_COUNT;
+    oversized = remainingWordCount > 1 + MAX_KEY_COUNT;
     commandBytes = 0;
   }
 
@@ -77,6 +90,11 @@ final class RespDecoder extends ByteToMessageDecoder {
       if (!decodeWord(input)) {
         return;
       }
+      if (words.size() == 1 && remainingWordCount > MAX_WORD_COUNT) {
+        oversized = !MULTI_KEY_COMMANDS.contains(Invocation.toKeyword(words.getFirst()));
+      } else if (words.size() > MAX_WORD_COUNT) {
+        onExtraWord.run();
+      }
       remainingWordCount--;
     }
     output.add(
@@ -84,8 +102,9 @@ final class RespDecoder extends ByteToMessageDecoder {
             ? new RedisRequest.Rejected(
                 String.format(
                     Locale.ROOT,
-                    "ERR command exceeds the limit of %d arguments or %d bytes",
+                    "ERR command exceeds the limit of %d arguments, %d keys or %d bytes",
                     MAX_WORD_COUNT,
+                    MAX_KEY_COUNT,
                     MAX_COMMAND_BYTES),
                 false)
             : new RedisRequest.Command(words));

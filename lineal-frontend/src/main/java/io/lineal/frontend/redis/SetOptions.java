@@ -1,7 +1,6 @@
 package io.lineal.frontend.redis;
 
 import io.lineal.client.VersionedRecord;
-import io.lineal.client.Write;
 import io.lineal.protocol.ExpiryChange;
 
 /** The options of {@code SET}. */
@@ -34,14 +33,7 @@ record SetOptions(
   }
 
   boolean isConditionMet(VersionedRecord record) {
-    return record.isPresent() ? !ifAbsent : !ifPresent;
-  }
-
-  Write addCondition(Write write) {
-    if (ifAbsent) {
-      return write.ifAbsent();
-    }
-    return ifPresent ? write.ifPresent() : write;
+    return ReadCommands.hasFields(record) ? !ifAbsent : !ifPresent;
   }
 
   private static ExpiryChange selectOnlyExpiry(ExpiryChange earlier, ExpiryChange later) {

@@ -16,7 +16,10 @@ import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldsBuilder;
 import io.lineal.protocol.Status;
+import io.lineal.security.AccessPolicy;
+import io.lineal.security.Right;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -24,6 +27,7 @@ import java.util.function.Predicate;
 record StringCommands(RecordService records) {
   private static final byte[] FIELD_NAME = "_string".getBytes(UTF_8);
   private static final int MAX_EXCHANGE_ATTEMPT_COUNT = 5;
+  private static final Write EMPTY_UPDATE = Write.update(Map.of());
   private static final Reply WRONG_TYPE =
       Reply.error("WRONGTYPE the key holds a hash; expected a string");
 
@@ -36,17 +40,14 @@ record StringCommands(RecordService records) {
     table.addWrite("SETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.EX));
     table.addWrite("PSETEX", 4, FIRST, call -> setExpiring(call, ExpiryOption.PX));
     table.addWrite(
-        "SETNX",
-        3,
-        FIRST,
-        call -> tryWrite(call, createWrite(call, 2).ifAbsent()).thenApply(Reply::flag));
+        "SETNX", 3, FIRST, call -> tryCreate(call, createWrite(call, 2)).thenApply(Reply::flag));
     table.addWrite(
         "GETSET", 3, FIRST, call -> exchangeValue(call, createWrite(call, 2), _ -> true, 1));
     table.addWrite(
         "GETDEL",
         2,
         FIRST,
-        call -> exchangeValue(call, Write.delete(), VersionedRecord::isPresent, 1));
+        call -> exchangeValue(call, Write.delete(), ReadCommands::hasFields, 1));
     table.addWrite("GETEX", -2, FIRST, this::getAndExpire);
     table.addWrite("INCR", 2, FIRST, call -> incrementValue(call, 1));
     table.addWrite("DECR", 2, FIRST, call -> incrementValue(call, -1));
@@ -76,10 +77,42 @@ record StringCommands(RecordService records) {
   private CompletableFuture<Reply> setValue(Invocation call) {
     SetOptions options = SetOptions.parse(call);
     Write write = createWrite(call, 2).withExpiry(options.expiry());
-    return options.returnsPrevious()
-        ? exchangeValue(call, write, options::isConditionMet, 1)
-        : tryWrite(call, options.addCondition(write))
-            .thenApply(written -> written ? Reply.OK : Reply.NULL);
+    if (options.returnsPrevious()) {
+      return exchangeValue(call, write, options::isConditionMet, 1);
+    }
+    return (options.ifAbsent()
+            ? tryCreate(call, write)
+            : tryWrite(call, options.ifPresent() ? write.ifPresent() : write))
+        .thenApply(written -> written ? Reply.OK : Reply.NULL);
+  }
+
+  /**
+   * Writes unless the key exists. A record without fields, which another interface can leave, is
+   * present at its master, but reads as absent here.
+   */
+  private CompletableFuture<Boolean> tryCreate(Invocation call, Write write) {
+    AccessPolicy policy = call.caller().policy();
+    if (!policy.hasRight(Right.READ) || policy.hasExcludedFields()) {
+      return tryWrite(call, write.ifAbsent());
+    }
+    return records
+        .write(call.caller(), call.getKey(), write.ifAbsent(), null)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                LinealException.unwrap(failure) instanceof ConditionFailedException mismatch
+                    ? tryReplaceEmpty(call, write, mismatch.getVersion())
+                    : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> tryReplaceEmpty(Invocation call, Write write, long version) {
+    return records
+        .read(call.caller(), call.getKey(), ReadOptions.MONOTONIC.withMinVersion(version), null)
+        .thenCompose(
+            record ->
+                ReadCommands.hasFields(record)
+                    ? completedFuture(false)
+                    : tryWrite(call, write.ifVersion(record.getVersion())));
   }
 
   private CompletableFuture<Reply> setExpiring(Invocation call, ExpiryOption option) {
@@ -99,7 +132,7 @@ record StringCommands(RecordService records) {
         persists
             ? ExpiryChange.NEVER
             : ExpiryOption.parseName(call.getKeyword(2)).parsePositive(call, 3);
-    return exchangeValue(call, Write.expire(change), VersionedRecord::isPresent, 1);
+    return exchangeValue(call, Write.expire(change), ReadCommands::hasFields, 1);
   }
 
   /** Returns the value that {@code write} replaces, so that only one GETDEL gets a reset token. */
@@ -117,10 +150,13 @@ record StringCommands(RecordService records) {
         .thenCompose(
             record -> {
               CompletableFuture<Reply> value = completedFuture(formatValue(record));
-              if (isHash(record) || !needsWrite.test(record)) {
+              boolean writes = needsWrite.test(record);
+              if (isHash(record)
+                  || (!writes && records.selectSiteCount(call.caller(), write) == 1)) {
                 return value;
               }
-              return tryWrite(call, write.ifVersion(record.getVersion()))
+              // T5: a write without effect waits until enough sites have the version that was read.
+              return tryWrite(call, (writes ? write : EMPTY_UPDATE).ifVersion(record.getVersion()))
                   .thenCompose(
                       written ->
                           written
@@ -139,14 +175,20 @@ record StringCommands(RecordService records) {
 
   private CompletableFuture<Reply> incrementValue(Invocation call, long amount) {
     return records
-        .write(call.caller(), call.getKey(), Write.increment(FIELD_NAME, amount), null)
+        .write(
+            call.caller(),
+            call.getKey(),
+            Write.increment(FIELD_NAME, amount).ifNoOtherField(),
+            null)
         .thenApply(result -> Reply.integer(result.value()))
         .exceptionally(
             failure ->
-                LinealException.unwrap(failure) instanceof RefusedException refusal
-                        && refusal.getStatus() == Status.NOT_AN_INTEGER
-                    ? Reply.error("ERR value is not an integer or out of range")
-                    : Errors.toReply(failure));
+                switch (LinealException.unwrap(failure)) {
+                  case ConditionFailedException _ -> WRONG_TYPE;
+                  case RefusedException refusal when refusal.getStatus() == Status.NOT_AN_INTEGER ->
+                      Reply.error("ERR value is not an integer or out of range");
+                  default -> Errors.toReply(failure);
+                });
   }
 
   /** The result is false if the condition of {@code write} failed. */

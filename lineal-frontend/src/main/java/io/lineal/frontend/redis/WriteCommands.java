@@ -2,15 +2,11 @@ package io.lineal.frontend.redis;
 
 import static io.lineal.frontend.redis.CommandTable.Keys.ALL;
 import static io.lineal.frontend.redis.CommandTable.Keys.FIRST;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.lineal.client.ReadOptions;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.frontend.service.RecordService;
 import io.lineal.protocol.FieldsBuilder;
-import io.lineal.protocol.Key;
-import io.lineal.security.Right;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -108,29 +104,8 @@ record WriteCommands(RecordService records, IntSupplier siteCounter) {
     FieldsBuilder fields = new FieldsBuilder();
     call.getWordsFrom(2).forEach(fields::remove);
     return records
-        .write(call.caller(), call.getKey(), Write.update(fields.build()), null)
-        .thenCompose(
-            result -> {
-              Reply reply = Reply.integer(result.affectedCount());
-              return result.affectedCount() == 0 || !call.caller().policy().hasRight(Right.READ)
-                  ? completedFuture(reply)
-                  : deleteIfEmpty(call, result.version()).handle((_, _) -> reply);
-            });
-  }
-
-  /**
-   * Redis deletes a hash with its last field. If this fails, the empty record remains, which the
-   * read commands treat as absent too.
-   */
-  private CompletableFuture<?> deleteIfEmpty(Invocation call, long version) {
-    Key key = call.getKey();
-    return records
-        .read(call.caller(), key, ReadOptions.MONOTONIC.withMinVersion(version), null)
-        .thenCompose(
-            record ->
-                record.getVersion() == version && !ReadCommands.hasFields(record)
-                    ? records.write(call.caller(), key, Write.delete().ifVersion(version), null)
-                    : completedFuture(null));
+        .write(call.caller(), call.getKey(), Write.updateOrDelete(fields.build()), null)
+        .thenApply(result -> Reply.integer(result.affectedCount()));
   }
 
   /** Records are independent, so a failure of one delete says nothing about the others. */

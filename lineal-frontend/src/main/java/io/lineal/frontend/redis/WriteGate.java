@@ -50,6 +50,10 @@ final class WriteGate {
     refusedWrites.handleReplySent(sequence, arrival);
   }
 
+  void handleIdle() {
+    refusedWrites.clear();
+  }
+
   private Reply selectReply(Invocation call, Arrival arrival, Reply.Refusal refusal) {
     long nowNanos = DeadlineClock.SYSTEM.getNanos();
     long arrivalNanos = arrival.earliestNanos();

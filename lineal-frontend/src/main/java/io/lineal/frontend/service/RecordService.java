@@ -52,7 +52,8 @@ public final class RecordService {
   public CompletableFuture<VersionedRecord> read(
       Caller caller, Key key, ReadOptions requested, @Nullable Session session) {
     caller.policy().checkRead(key);
-    Duration timeout = findRemainingTimeout(caller.readStartNanos(), requested.timeout());
+    Duration timeout =
+        findRemainingTimeout(computeDeadline(caller.readStartNanos(), requested.timeout()));
     long now = System.nanoTime();
     if (timeout == null) {
       return timers.measureRead(now, failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED)));
@@ -111,23 +112,39 @@ public final class RecordService {
       Caller caller, Key key, Write write, @Nullable Session session) {
     caller.policy().checkWrite(write.toRequest(0, key, 0, 0));
     Session writer = session == null ? node.client().createSession() : session;
-    int siteCount = getConsistency(caller).selectSiteCount(write.getSiteCount());
-    Duration timeout = findRemainingTimeout(caller.writeStartNanos(), write.getTimeout());
+    int siteCount = selectSiteCount(caller, write);
+    long deadlineNanos = computeDeadline(caller.writeStartNanos(), write.getTimeout());
+    Duration timeout = findRemainingTimeout(deadlineNanos);
     return timers.measure(
         Operation.WRITE,
         System.nanoTime(),
         timeout == null
             ? failedFuture(new RefusedException(Status.DEADLINE_EXCEEDED))
-            : writer.writeAsync(key, write.withSiteCount(siteCount).withTimeout(timeout)));
+            : writer.writeAsync(
+                key,
+                write.withSiteCount(siteCount).withTimeout(timeout).withDeadline(deadlineNanos)));
   }
 
-  /** Returns what is left of a timeout that began at {@code startNanos}, or null if nothing is. */
-  private static @Nullable Duration findRemainingTimeout(
-      long startNanos, @Nullable Duration timeout) {
+  /** Returns how many sites must have {@code write} before it is acknowledged. */
+  public int selectSiteCount(Caller caller, Write write) {
+    return getConsistency(caller).selectSiteCount(write.getSiteCount());
+  }
+
+  /** Returns the end of a timeout that began at {@code startNanos}, on the deadline clock. */
+  private static long computeDeadline(long startNanos, @Nullable Duration timeout) {
     long timeoutNanos = requireNonNullElse(timeout, Limits.DEFAULT_TIMEOUT).toNanos();
-    long deadlineNanos = startNanos + Math.max(timeoutNanos, MIN_ARRIVAL_TIMEOUT_NANOS);
-    long remainingNanos = Math.min(timeoutNanos, deadlineNanos - DeadlineClock.SYSTEM.getNanos());
-    return remainingNanos < MIN_TIMEOUT.toNanos() ? null : Duration.ofNanos(remainingNanos);
+    long nowNanos = DeadlineClock.SYSTEM.getNanos();
+    long remainingNanos =
+        Math.max(timeoutNanos, MIN_ARRIVAL_TIMEOUT_NANOS) - (nowNanos - startNanos);
+    return nowNanos + Math.min(timeoutNanos, remainingNanos);
+  }
+
+  /** Returns null if {@code deadlineNanos} has passed. */
+  private static @Nullable Duration findRemainingTimeout(long deadlineNanos) {
+    long remainingNanos = deadlineNanos - DeadlineClock.SYSTEM.getNanos();
+    return remainingNanos <= 0
+        ? null
+        : Duration.ofNanos(Math.max(remainingNanos, MIN_TIMEOUT.toNanos()));
   }
 
   public CompletableFuture<RecordPage> scan(Caller caller, ScanPosition position, int limit) {

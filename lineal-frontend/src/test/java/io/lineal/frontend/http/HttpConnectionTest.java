@@ -2,8 +2,10 @@ package io.lineal.frontend.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.client.Session;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
+import io.lineal.protocol.Key;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -75,6 +77,17 @@ final class HttpConnectionTest {
     assertThat(exchangeText(formatPut(utf16))).startsWith("HTTP/1.1 400 ");
     assertThat(exchangeText(formatPut("\u00ef\u00bb\u00bf{\"a\":\"1\"}")))
         .startsWith("HTTP/1.1 200 ");
+  }
+
+  @Test
+  void honoursTheTokenOfEverySessionHeader() throws IOException {
+    Session session = node.getSite().createSession();
+    String oldLine = "Lineal-Session: " + session.getToken().encode() + "\r\n";
+    session.observeVersion(Key.of("k"), 7, session.getToken());
+    String newLine = "Lineal-Session: " + session.getToken().encode() + "\r\n";
+
+    assertThat(exchangeText("GET /v1/records/k HTTP/1.1\r\n" + oldLine + newLine + "\r\n"))
+        .contains("version_not_found");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.lineal.frontend.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,10 +10,14 @@ import io.lineal.frontend.TestSocket;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -155,6 +160,21 @@ final class ConnectionLimitsTest {
   }
 
   @Test
+  void deletesMoreKeysInOneCommandThanAHashHasWords() throws IOException {
+    List<String> keys = IntStream.range(0, 5000).mapToObj(index -> "{s}" + index).toList();
+    try (TestNode node = new TestNode();
+        TestSocket socket = connectToRedis(node)) {
+      node.getSite().update(keys.getLast(), Map.of("f", "1"));
+
+      socket.send(
+          TestSocket.encodeCommand(
+              Stream.concat(Stream.of("del"), keys.stream()).toArray(String[]::new)));
+
+      assertThat(socket.readReply()).isEqualTo(":1");
+    }
+  }
+
+  @Test
   void chargesShortRequestsForTheirObjects() throws IOException {
     try (TestNode node = startNode(8, 0, LONG_TIMEOUT, LONG_TIMEOUT);
         TestSocket socket = connectToRedis(node)) {
@@ -177,6 +197,25 @@ final class ConnectionLimitsTest {
           "POST /v1/multi-get HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
       assertThat(http.readToEnd()).containsOnlyOnce("overloaded").hasSizeBetween(800_000, 900_000);
       await().until(() -> getBufferedBytes(node) == 0);
+    }
+  }
+
+  /** The request has 400 KB, and its failures would have 1.8 MB. */
+  @Test
+  void chargesTheFailuresOfAMultiGetToTheBudget() throws IOException {
+    String key =
+        '"' + Base64.getEncoder().encodeToString("\u0001".repeat(1000).getBytes(UTF_8)) + '"';
+    String body = "{\"keys\":[" + String.join(",", Collections.nCopies(300, key)) + "]}";
+    try (TestNode node = startNode(8, 1 << 20, LONG_TIMEOUT, LONG_TIMEOUT);
+        TestSocket http = new TestSocket(node.getConfig(0).httpPort())) {
+      node.getSite().stallReads();
+      http.send(
+          "POST /v1/multi-get?name_encoding=base64&timeout_ms=10 HTTP/1.0\r\nContent-Length: "
+              + body.length()
+              + "\r\n\r\n"
+              + body);
+
+      assertThat(http.readLine()).startsWith("HTTP/1.1 503 ");
     }
   }
 

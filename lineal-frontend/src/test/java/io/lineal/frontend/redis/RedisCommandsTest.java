@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
+import io.lineal.client.Write;
 import io.lineal.frontend.TestNode;
 import io.lineal.frontend.TestSocket;
 import io.lineal.protocol.Key;
@@ -95,6 +96,23 @@ final class RedisCommandsTest {
         DEL a      => :0
         """);
     assertThat(node.getSite().get("a").isPresent()).isFalse();
+  }
+
+  @Test
+  void createsAStringOverARecordWithoutFields() throws IOException {
+    for (String key : List.of("a", "b", "c")) {
+      node.getSite().write(key, Write.replace(Map.of()));
+    }
+    assertTranscript(
+        """
+        EXISTS a       => :0
+        SETNX a 1      => :1
+        SETNX a 2      => :0
+        SET b 1 NX GET => $-1
+        GET b          => 1
+        SET c 1 XX GET => $-1
+        EXISTS c       => :0
+        """);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that repeats refused writes must not reorder the writes to a key. */
 final class RedisRetryTest {
@@ -79,6 +80,22 @@ final class RedisRetryTest {
     assertThat(replies)
         .allMatch(reply -> reply.matches(REFUSAL))
         .anyMatch(reply -> reply.startsWith("-REFUSED"));
+  }
+
+  /**
+   * Nothing tells the resend from a new command: journal/bugs/087-redis-resend-and-incr-on-hash.md.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 87: a resend after a lost connection is a second write",
+      withExceptions = AssertionError.class)
+  void appliesAResendAfterALostConnectionOnce() throws IOException {
+    try (TestSocket lost = new TestSocket(node.getConfig(0).respPort())) {
+      lost.send("HINCRBY a n 1\r\n");
+      await().until(() -> node.getSite().get("a").isPresent());
+    }
+
+    assertThat(socket.call("HINCRBY a n 1")).isEqualTo(":1");
   }
 
   @Test

@@ -62,7 +62,7 @@ final class Documents {
           update.append("$set", new BsonDocument(FIELDS, encodeFields("", request.fields())));
       case DELETE -> update.append("$unset", new BsonDocument(FIELDS, BsonNull.VALUE));
       case MOVE -> throw new IllegalArgumentException("a document's primary cannot move");
-      case INCREMENT, SET_IF_ABSENT ->
+      case INCREMENT, SET_IF_ABSENT, UPDATE_OR_DELETE ->
           throw new IllegalArgumentException("the adapter does not support " + request.operation());
     };
   }

@@ -14,7 +14,7 @@ import io.netty.buffer.ByteBuf;
  */
 public record HelloFrame(int shard, int node, String clusterIdentity, String token)
     implements Frame {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** The oldest version that a server accepts: that of the Java client 0.1.0. */
   public static final int MIN_VERSION = 2;

@@ -163,9 +163,9 @@ class FramesTest {
     assertThat(Arrays.toString(ReadFrame.Mode.values())).startsWith("[NAMED, DEFAULT, REPLICA");
     assertThat(Arrays.toString(ReadLevel.values())).startsWith("[ANY, MONOTONIC, LATEST");
     assertThat(Arrays.toString(Operation.values()))
-        .startsWith("[UPDATE, REPLACE, DELETE, MOVE, INCREMENT, SET_IF_ABSENT");
+        .startsWith("[UPDATE, REPLACE, DELETE, MOVE, INCREMENT, SET_IF_ABSENT, UPDATE_OR_DELETE");
     assertThat(ByteBufUtil.hexDump(encodeFrame(HelloFrame.forClient(2))))
-        .isEqualTo("15000000004c494e4c04000200ffffffff0000000000000000");
+        .isEqualTo("15000000004c494e4c05000200ffffffff0000000000000000");
   }
 
   @Test
@@ -186,10 +186,10 @@ class FramesTest {
   @Test
   void otherVersionIsRefusedByNumber() {
     ByteBuf hello =
-        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 5);
+        encodeFrame(HelloFrame.forClient(0)).setShortLE(Frames.HEADER_BYTES + Integer.BYTES, 6);
     assertThatThrownBy(() -> Frames.read(hello, Frames.MAX_LENGTH))
         .isInstanceOf(MalformedFrameException.class)
-        .hasMessageContaining("protocol version is 5; expected 2 to 4");
+        .hasMessageContaining("protocol version is 6; expected 2 to 5");
   }
 
   @Property(seed = "1", tries = 3000)

@@ -20,6 +20,7 @@ import io.lineal.protocol.wire.ScanPageFrame;
 import io.lineal.protocol.wire.StatusRequestFrame;
 import io.lineal.protocol.wire.TopologyRequestFrame;
 import io.lineal.protocol.wire.WriteFrame;
+import io.lineal.security.AuthenticationException;
 import io.lineal.security.Principal;
 import io.lineal.server.net.AcceptedConnection;
 import io.lineal.server.net.NodeIdentity;
@@ -39,6 +40,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   private static final long MAX_HAND_OFF_BYTES = 16 << 20;
 
   private final ClientService service;
+  private final Principal principal;
   private final ClientConnections connections;
   private final RecordRequests recordRequests;
   private final PageRequests pageRequests;
@@ -60,6 +62,7 @@ final class ClientConnection extends AcceptedConnection implements Responder {
       ClientConnections connections) {
     super(shard, SILENCE_TIMEOUT, identity);
     this.service = service;
+    this.principal = principal;
     this.connections = connections;
     this.recordRequests = new RecordRequests(service, principal, this::submitRequest);
     this.pageRequests =
@@ -196,8 +199,18 @@ final class ClientConnection extends AcceptedConnection implements Responder {
   }
 
   void pushTopology() {
-    if (subscribedToTopology) {
+    if (subscribedToTopology && isAuthenticated()) {
       sendFrame(service.getTopology());
+    }
+  }
+
+  /** Returns false once the connection's identity has been removed or has expired. */
+  private boolean isAuthenticated() {
+    try {
+      var _ = principal.getPolicy();
+      return true;
+    } catch (AuthenticationException _) {
+      return false;
     }
   }
 
