@@ -45,6 +45,7 @@ public final class QueueClient implements LogProvider, AutoCloseable {
   private final List<QueueNodeAddress> configuredNodes;
   private final SharedValue<QueueMembership> membership;
   private volatile @Nullable SiteRecord site;
+  private volatile @Nullable QueueNodeList offeredNodes;
 
   /**
    * Does not wait for the queue nodes, which may start later. A null {@code tls} means plaintext.
@@ -144,9 +145,22 @@ public final class QueueClient implements LogProvider, AutoCloseable {
    * Learns of new queue nodes and of logs that are to be relocated. Blocks; the caller repeats it.
    */
   public QueueMembership refreshMembership() throws IOException {
+    QueueNodeList offered = offeredNodes;
+    if (offered != null && offered.version() > membership.getCached().version()) {
+      metadata.setNodes(offered.addresses());
+    }
     QueueMembership current = membership.refresh();
     metadata.setNodes(current.listAddresses());
     return current;
+  }
+
+  /**
+   * Has {@link #refreshMembership} ask {@code nodes} if they are newer than the known members,
+   * which may all have been replaced. The sessions still verify the queue's identity. Does not
+   * block.
+   */
+  public void offerNodes(QueueNodeList nodes) {
+    offeredNodes = nodes;
   }
 
   /** Returns the members as they were last read. Does not block. */

@@ -32,6 +32,7 @@ final class MembershipTest {
       site.startAll();
       QueueClient client = site.joinClient();
       QueueClient staleClient = site.joinClient();
+      QueueClient pausedClient = site.joinClient();
       commitToAllLogs(site, client);
       assertThatThrownBy(
               () -> client.updateMembership(current -> current.drainNode(getBookieId(site, 0))))
@@ -59,6 +60,15 @@ final class MembershipTest {
       site.stopNode(2);
       site.awaitReady(3, 4);
       assertLogsAreComplete(site, client);
+
+      // None of the nodes that this client knows is left.
+      QueueMembership current = client.refreshMembership();
+      pausedClient.offerNodes(QueueNodeList.of(current));
+      await()
+          .atMost(TaskQueue.TIMEOUT)
+          .ignoreException(IOException.class)
+          .until(() -> pausedClient.refreshMembership().version() >= current.version());
+      assertThat(openLog(site, pausedClient, 0).readTexts()).isEqualTo(committed);
     }
   }
 

@@ -4,6 +4,7 @@ import io.lineal.config.SitePlacement;
 import io.lineal.protocol.wire.MalformedFrameException;
 import io.lineal.protocol.wire.PeerFrame;
 import io.lineal.queue.MetadataEncoding;
+import io.lineal.queue.QueueNodeList;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -24,6 +25,9 @@ public sealed interface NodeMessage {
 
   /** A site's placement, sent by one of its nodes to other sites. */
   record RemotePlacement(SitePlacement placement, SiteRank rank) implements NodeMessage {}
+
+  /** The site's queue nodes, sent by its coordinator to the site's other nodes. */
+  record QueueNodes(QueueNodeList nodes) implements NodeMessage {}
 
   default PeerFrame toFrame() {
     try {
@@ -57,6 +61,10 @@ public sealed interface NodeMessage {
         PlacementFormat.SITE.encoder().write(output, remote.placement());
         output.writeUTF(remote.rank().name());
       }
+      case QueueNodes queue -> {
+        output.writeByte(3);
+        queue.nodes().write(output);
+      }
     }
   }
 
@@ -68,6 +76,7 @@ public sealed interface NodeMessage {
       case 2 ->
           new RemotePlacement(
               PlacementFormat.SITE.decoder().read(input), SiteRank.valueOf(input.readUTF()));
+      case 3 -> new QueueNodes(QueueNodeList.read(input));
       default -> throw new IOException("type " + type + " is unknown");
     };
   }

@@ -9,6 +9,7 @@ import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.SiteNames;
 import io.lineal.queue.QueueClient;
+import io.lineal.queue.QueueNodeList;
 import io.lineal.queue.SharedValue;
 import io.lineal.security.NodeTls;
 import io.lineal.server.net.Shard;
@@ -126,6 +127,7 @@ public final class PlacementService {
               .filter(load -> load.partition() < config.partitionCount())
               .forEach(loadMeter::addSample);
       case NodeMessage.RemotePlacement remote -> exchange.handleMessage(node, remote);
+      case NodeMessage.QueueNodes(QueueNodeList nodes) -> queue.offerNodes(nodes);
     }
   }
 
@@ -174,7 +176,7 @@ public final class PlacementService {
 
   private void runRound() throws IOException, InterruptedException {
     applyPlacement(monitor.getView());
-    var _ = queue.refreshMembership();
+    QueueNodeList queueNodes = QueueNodeList.of(queue.refreshMembership());
     Placement placement = claimOwnAddresses(stored.refresh());
     if (!mergeReceived(placement).equals(placement)) {
       placement = stored.update(this::mergeReceived);
@@ -185,6 +187,9 @@ public final class PlacementService {
     if (roundCount % ROUNDS_PER_REPORT == 0) {
       List<ReplicaReport> reports = collectReports();
       reportLoads(coordinator, reports);
+      if (coordinator == self.id()) {
+        sendQueueNodes(view, queueNodes);
+      }
       if (findSender(view, coordinator) == self.id()) {
         exchange.sendPlacement(placement, computeRank(reports));
       }
@@ -285,6 +290,13 @@ public final class PlacementService {
             assignment.leavingNode());
       }
     }
+  }
+
+  /** A node that was paused or cut off while all queue nodes were replaced has no other source. */
+  private void sendQueueNodes(SiteView view, QueueNodeList queueNodes) {
+    view.getLocalPlacement().nodes().stream()
+        .filter(node -> node.id() != self.id())
+        .forEach(node -> sendMessage(node.id(), new NodeMessage.QueueNodes(queueNodes)));
   }
 
   private void sendMessage(int node, NodeMessage message) {
