@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-The journal described these three cases, from reading. None was shown on separate processes.
+The journal described these three cases, from reading. A model tester of the operator's tools then showed the clones on separate processes.
 
 ## Swapped disks of 0.1.0: fixed
 
@@ -11,11 +11,18 @@ acknowledged. It now counts as `COPIED` at its first start, so the node copies f
 upgrade from 0.1.0 needs every queue node running. `MetadataFaultTest.swappedDisksWithoutAnIdentityCountAsCopies` tests it. Giving a
 majority of one ensemble the disks of another ensemble is still not detected.
 
-## Two block-level clones: open
+## Two block-level clones: fixed where the device has an ID
 
-Clones of a disk have the same stamp and disk ID. If both start before a peer has seen either write, both vote as one node.
+A queue node's disk image was copied, and the site started in two groups that could not reach each other, each with one of the images.
+Both acknowledged version 2 of a record, with different passwords. The stamp's inode numbers and change times survive a block copy.
 
-No complete fix exists while a majority must serve. Let clone A reach only B, and clone A' only C. Each pair sees exactly what it would
+The stamp now also names the disks that it is on, by the WWID, serial number or backing file that Linux reports (`BlockDevices`). A clone
+is on another, so it counts as `COPIED` and needs both peers. So should a cloud volume that was created from a snapshot. Only loop devices were
+run; `DiskStampTest` covers the other kinds with a constructed sysfs. The cost: a disk whose ID changes needs all its peers at its next
+start. The device number was rejected, because a reboot can change it, and a cloned virtual machine keeps it.
+
+The bug stays open where there is no such ID (Btrfs, ZFS, NFS, virtual disks without a serial number) or the clone keeps it. No fix within
+the queue exists while a majority must serve. Let clone A reach only B, and clone A' only C. Each pair sees exactly what it would
 see if the third node were dead and there were no clone, and it must then commit. A new disk ID at every start would separate the
 clones wherever B and C are connected. It was not built, because each registration restarts all ZooKeeper peers of the site, so every
 restart of a queue node would delay failovers. `DiskReplacementTest.twoClonesOfADiskGetDifferentIds` is marked as expected to fail.
@@ -24,5 +31,5 @@ restart of a queue node would delay failovers. `DiskReplacementTest.twoClonesOfA
 
 Copied files count as `COPIED`, and wait for the remaining node. File system snapshots leave no local evidence. If a majority is rolled
 back in that way while the other nodes are down, the queue sees exactly the state that it had at the time of the snapshots, from which
-it must resume. Only a witness outside that majority can tell: a replica that has applied later entries stops with `the queue has lost
-committed entries`, and a queue node that is up has seen the later writes.
+it must resume. Only a witness outside that majority can tell: a replica that has applied later entries refuses the log, and a queue
+node that is up has seen the later writes (bug 10).

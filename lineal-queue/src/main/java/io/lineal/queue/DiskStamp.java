@@ -10,7 +10,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tells the files that a node wrote from copies of them. The node replaces a marker file in each
@@ -20,15 +22,20 @@ import java.util.List;
  * copy that is written back in place. At other times the birth time suffices, because the markers
  * are replaced before the node serves again. Unlike the change time, it survives a rename and
  * {@code chown}.
+ *
+ * <p>A block-level copy keeps all of those, so the stamp also names the disks that it is on.
  */
 final class DiskStamp {
   private static final String HEADER = "version 1";
   private static final String MARKER_NAME = "marker";
+  private static final String DEVICE_PREFIX = "device ";
 
   private final Path file;
   private final List<Path> markers;
+  private final List<String> deviceLines;
 
-  DiskStamp(Path file, List<Path> markedDirectories) {
+  DiskStamp(Path file, List<Path> markedDirectories, Set<String> deviceIds) {
+    deviceLines = deviceIds.stream().map(id -> DEVICE_PREFIX + id).sorted().toList();
     this.file = file;
     markers = markedDirectories.stream().map(directory -> directory.resolve(MARKER_NAME)).toList();
   }
@@ -43,7 +50,14 @@ final class DiskStamp {
         return DiskState.COPIED;
       }
     }
-    return DiskState.ORIGINAL;
+    return isOnOtherDevice(lines) ? DiskState.COPIED : DiskState.ORIGINAL;
+  }
+
+  /** One common disk suffices, because an array or a volume can gain and lose members. */
+  private boolean isOnOtherDevice(List<String> lines) {
+    return !deviceLines.isEmpty()
+        && lines.stream().anyMatch(line -> line.startsWith(DEVICE_PREFIX))
+        && Collections.disjoint(lines, deviceLines);
   }
 
   /** Makes {@link #readState} return {@code INCOMPLETE}. */
@@ -59,7 +73,7 @@ final class DiskStamp {
 
   /** Replaces the markers. The stamp matches after a crash at any step, if it did before. */
   void renew(boolean isServing) throws IOException {
-    List<String> oldAndNewLines = new ArrayList<>();
+    List<String> oldAndNewLines = new ArrayList<>(deviceLines);
     for (Path marker : markers) {
       if (!Files.notExists(marker)) {
         oldAndNewLines.add(describeChange(marker));
@@ -67,7 +81,7 @@ final class DiskStamp {
       oldAndNewLines.add(describeBirth(createSuccessor(marker)));
     }
     writeLines(oldAndNewLines);
-    List<String> newLines = new ArrayList<>();
+    List<String> newLines = new ArrayList<>(deviceLines);
     for (Path marker : markers) {
       DurableFiles.move(getSuccessor(marker), marker);
       newLines.add(isServing ? describeChange(marker) : describeBirth(marker));
@@ -90,7 +104,7 @@ final class DiskStamp {
   private void writeLines(List<String> lines) throws IOException {
     StringBuilder contents = new StringBuilder(HEADER).append('\n');
     lines.forEach(line -> contents.append(line).append('\n'));
-    DurableFiles.writeString(file, contents.toString());
+    DurableFiles.write(file, contents.toString().getBytes(ISO_8859_1));
   }
 
   private static String describeChange(Path marker) throws IOException {

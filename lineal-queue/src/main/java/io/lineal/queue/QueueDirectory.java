@@ -20,8 +20,12 @@ final class QueueDirectory implements Closeable {
   QueueDirectory(Path root) throws IOException {
     journalDirectory = root.resolve("journal");
     zooKeeperDirectory = root.resolve("zookeeper");
-    stamp = new DiskStamp(root.resolve("stamp"), List.of(journalDirectory, zooKeeperDirectory));
     Files.createDirectories(root);
+    stamp =
+        new DiskStamp(
+            root.resolve("stamp"),
+            List.of(journalDirectory, zooKeeperDirectory),
+            BlockDevices.findDiskIds(root));
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {

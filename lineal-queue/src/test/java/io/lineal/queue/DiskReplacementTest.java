@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,17 +95,19 @@ final class DiskReplacementTest {
     assertThat(site.open(site.joinClient(), 0).readTexts()).containsExactly("a");
   }
 
-  /** A new stamp makes the copy look original, as a block-level clone does. */
+  /** A new stamp makes the copy look original, as a block-level clone without a device ID does. */
   @Test
   @ExpectedToFail(
-      value = "Bug 86: two clones of a disk have one disk ID",
+      value = "Bug 86: two clones without device IDs count as one node",
       withExceptions = AssertionError.class)
   void twoClonesOfADiskGetDifferentIds() throws IOException {
     site.stopNode(0);
     Path clone = directory.resolve("clone");
     TestFiles.copy(site.getDirectory(0), clone);
     new DiskStamp(
-            clone.resolve("stamp"), List.of(clone.resolve("journal"), clone.resolve("zookeeper")))
+            clone.resolve("stamp"),
+            List.of(clone.resolve("journal"), clone.resolve("zookeeper")),
+            Set.of())
         .renew(false);
     String bookieId = site.getAddresses().getFirst().getBookieId();
 
