@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lineal.config.ConsistencyRules;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -53,6 +54,7 @@ public final class AccessPolicy {
   private final boolean readsLatest;
   private final ConsistencyRules consistency;
   private final AtomicLong bulkAuditNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong bulkRefusalAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong backupAuditNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong restoreAuditNanos = new AtomicLong(System.nanoTime());
 
@@ -133,6 +135,21 @@ public final class AccessPolicy {
     if (write.isRestore()) {
       checkRestore();
     }
+    if (write.masterSite() == WriteRequest.AUTOMATIC_MASTER) {
+      checkRecordChange(write);
+      return;
+    }
+    boolean isAllowed = false;
+    try {
+      checkRecordChange(write);
+      checkRight(Right.ADMIN);
+      isAllowed = true;
+    } finally {
+      auditMasterChange(write, isAllowed);
+    }
+  }
+
+  private void checkRecordChange(WriteRequest write) {
     checkKey(write.key());
     if (write.operation() != Operation.MOVE) {
       checkRight(Right.WRITE);
@@ -143,10 +160,6 @@ public final class AccessPolicy {
     if (write.operation().readsField()) {
       checkRight(Right.READ);
     }
-    if (write.masterSite() != WriteRequest.AUTOMATIC_MASTER) {
-      auditMasterChange(write);
-      checkRight(Right.ADMIN);
-    }
   }
 
   /** A backup without the excluded fields or keys would lose them unnoticed, so it is refused. */
@@ -155,8 +168,9 @@ public final class AccessPolicy {
       AUDIT.info(
           "identity={} operation=BACKUP allowed={}",
           name,
-          hasRight(Right.ADMIN) && !isRestricted());
+          hasRight(Right.ADMIN) && hasRight(Right.READ) && !isRestricted());
     }
+    checkRight(Right.READ);
     checkRight(Right.ADMIN);
     if (isRestricted()) {
       throw createRefusal("cannot take a backup, which would lack its excluded fields or keys");
@@ -211,6 +225,9 @@ public final class AccessPolicy {
     if (write.expiry().setsTime() && !createsOnly) {
       throw createRefusal("cannot let a record expire, which would erase excluded fields");
     }
+    if (write.expiry().kind() == ExpiryChange.Kind.NEVER && !createsOnly) {
+      throw createRefusal("cannot remove an expiry time, which would prolong excluded fields");
+    }
     for (FieldCursor field = new FieldCursor(write.fields(), 0); field.next(); ) {
       if (isExcluded(field)) {
         throw createRefusal("cannot change the field " + new String(field.copyName(), UTF_8));
@@ -227,8 +244,9 @@ public final class AccessPolicy {
     return false;
   }
 
-  private void auditMasterChange(WriteRequest write) {
-    if (write.operation() != Operation.MOVE && !isAuditDue(bulkAuditNanos)) {
+  private void auditMasterChange(WriteRequest write, boolean isAllowed) {
+    if (write.operation() != Operation.MOVE
+        && !isAuditDue(isAllowed ? bulkAuditNanos : bulkRefusalAuditNanos)) {
       return;
     }
     AUDIT.info(
@@ -237,7 +255,7 @@ public final class AccessPolicy {
         write.operation(),
         URLEncoder.encode(new String(write.key().getBytes(), ISO_8859_1), ISO_8859_1),
         write.masterSite(),
-        hasRight(Right.ADMIN));
+        isAllowed);
   }
 
   private static boolean isAuditDue(AtomicLong dueNanos) {

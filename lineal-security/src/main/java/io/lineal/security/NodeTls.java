@@ -104,9 +104,16 @@ public final class NodeTls {
 
   /** Returns true if the peer of {@code channel} has proved in its handshake that it is a node. */
   public static boolean isNode(Channel channel) {
+    return isNode(channel, Instant.now());
+  }
+
+  /** A resumed session skips the validation, and BoringSSL's TLS 1.3 tickets last for two days. */
+  static boolean isNode(Channel channel, Instant now) {
     SslHandler handler = channel.pipeline().get(SslHandler.class);
     try {
-      return handler != null && handler.engine().getSession().getPeerCertificates().length > 0;
+      return handler != null
+          && handler.engine().getSession().getPeerCertificates()[0] instanceof X509Certificate peer
+          && !now.isAfter(peer.getNotAfter().toInstant());
     } catch (SSLPeerUnverifiedException _) {
       return false;
     }

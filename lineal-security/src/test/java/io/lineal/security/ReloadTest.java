@@ -3,12 +3,16 @@ package io.lineal.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.config.Address;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509KeyManager;
 import javax.security.auth.x500.X500Principal;
 import org.junit.jupiter.api.Test;
@@ -56,16 +60,9 @@ final class ReloadTest {
 
   @Test
   void refusesToStartWithOrSwitchToAnExpiredCertificate() throws IOException {
-    SecurityDirectory directory = new SecurityDirectory(root);
     Instant future = Instant.now().plusSeconds(3600);
-    CertificateAuthority authority =
-        CertificateAuthority.create(new X500Principal("CN=test"), future);
-    SecurityDirectory.writePublic(
-        directory.getTrustFile(),
-        Pem.formatCertificates(List.of(authority.credential().certificate())));
-    SecurityDirectory.writeSecret(
-        directory.getNodeFile("a"),
-        Pem.formatCredential(authority.issueCredential("a", "a.example", future)));
+    CertificateAuthority authority = createAuthority(future);
+    SecurityDirectory directory = createNodeFiles(authority, future);
     NodeTls tls = new NodeTls(directory, "a");
     X509KeyManager previous = tls.getKeyManager();
 
@@ -79,6 +76,49 @@ final class ReloadTest {
     assertThatThrownBy(() -> new NodeTls(directory, "a")).hasMessageContaining("has expired");
     assertThat(Files.getPosixFilePermissions(directory.getNodeFile("a")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void sessionProvesNoNodeOnceItsCertificateHasExpired() throws IOException {
+    Instant expiry = Instant.now().plusSeconds(3600);
+    NodeTls tls = new NodeTls(createNodeFiles(createAuthority(expiry), expiry), "a");
+    SSLEngine serverEngine = tls.getContext().createSSLEngine();
+    serverEngine.setUseClientMode(false);
+    serverEngine.setNeedClientAuth(true);
+    SslHandler handler = new SslHandler(serverEngine);
+    EmbeddedChannel server = new EmbeddedChannel(handler);
+    EmbeddedChannel client =
+        new EmbeddedChannel(tls.createClientHandler(new Address("a.example", 1)));
+    while (!handler.handshakeFuture().isDone()) {
+      transferMessages(client, server);
+      transferMessages(server, client);
+    }
+
+    assertThat(NodeTls.isNode(server, Instant.now())).isTrue();
+    assertThat(NodeTls.isNode(server, expiry.plusSeconds(1))).isFalse();
+  }
+
+  private static void transferMessages(EmbeddedChannel source, EmbeddedChannel target) {
+    source.runPendingTasks();
+    for (Object message = source.readOutbound(); message != null; message = source.readOutbound()) {
+      target.writeInbound(message);
+    }
+  }
+
+  private static CertificateAuthority createAuthority(Instant expiry) throws IOException {
+    return CertificateAuthority.create(new X500Principal("CN=test"), expiry);
+  }
+
+  private SecurityDirectory createNodeFiles(CertificateAuthority authority, Instant expiry)
+      throws IOException {
+    SecurityDirectory directory = new SecurityDirectory(root);
+    SecurityDirectory.writePublic(
+        directory.getTrustFile(),
+        Pem.formatCertificates(List.of(authority.credential().certificate())));
+    SecurityDirectory.writeSecret(
+        directory.getNodeFile("a"),
+        Pem.formatCredential(authority.issueCredential("a", "a.example", expiry)));
+    return directory;
   }
 
   private Path writeIdentity(String extraLines) throws IOException {

@@ -171,6 +171,9 @@ public final class LedgerServer implements Closeable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, LedgerMessage message)
         throws IOException {
+      if (message instanceof Hello && tls != null && !NodeTls.isNode(channel)) {
+        throw new IOException("the certificate of the resumed TLS session has expired");
+      }
       session.handleMessage(message);
       if (message instanceof LedgerMessage.Add) {
         scheduleSync();

@@ -53,10 +53,10 @@ record RequestAuthorizer(Principal principal) {
 
   /** Like {@link #authorizeScan}, for a pull. */
   Consumer<Frame> authorizePull(PullRequest pull, int partitionCount, Consumer<Frame> target) {
-    AccessPolicy policy = getReadPolicy();
     if (pull.forBackup()) {
-      policy.checkBackup();
+      principal.getPolicy().checkBackup();
     }
+    AccessPolicy policy = getReadPolicy();
     if (!policy.isRestricted()) {
       return target;
     }
