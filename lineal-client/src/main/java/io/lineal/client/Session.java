@@ -41,9 +41,9 @@ public final class Session implements RecordOperations {
 
   /**
    * Returns why no operation may use the token, or null. A session can start before its client
-   * knows the cluster's ID, so each operation asks again.
+   * knows the cluster's ID, so a {@link LinealClient} asks again before each operation.
    */
-  @Nullable RuntimeException findRefusal() {
+  public @Nullable RuntimeException findRefusal() {
     long issuerId = token.getClusterId();
     long clusterId = client.getClusterId();
     if (issuerId == 0 || issuerId == clusterId) {

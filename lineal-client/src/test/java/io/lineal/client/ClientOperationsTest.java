@@ -265,6 +265,16 @@ final class ClientOperationsTest extends ScriptedSite {
   }
 
   @Test
+  void fieldsBuilderIsUnaffectedByAReusedBuffer() {
+    byte[] buffer = {'a'};
+    FieldsBuilder builder = new FieldsBuilder().set(buffer, buffer);
+    buffer[0] = 'b';
+
+    assertThat(builder.set(buffer, buffer).build())
+        .isEqualTo(Write.replace(Map.of("a", "a", "b", "b")).toRequest(0, KEY, 0, 0).fields());
+  }
+
+  @Test
   void fieldNamesCountTowardsTheBytesInFlight() {
     ReadOptions options = ReadOptions.ANY.withFields(Collections.nCopies(1000, new byte[200]));
     leader.setHandler(attempt -> attempt.reply(Status.OK, 1));

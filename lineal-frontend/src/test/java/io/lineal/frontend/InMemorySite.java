@@ -16,6 +16,7 @@ import io.lineal.client.VersionedRecord;
 import io.lineal.client.Write;
 import io.lineal.client.WriteResult;
 import io.lineal.protocol.Counters;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.FieldCursor;
 import io.lineal.protocol.FieldMerger;
 import io.lineal.protocol.Key;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class InMemorySite implements LinealClient {
   private final NavigableMap<Key, byte[]> records = new ConcurrentSkipListMap<>();
   private final Queue<CompletableFuture<Boolean>> writeGates = new ConcurrentLinkedQueue<>();
+  private volatile long clusterId = 42;
   private volatile boolean stallsReads;
   private volatile ReadOptions lastReadOptions = ReadOptions.MONOTONIC;
 
@@ -178,7 +180,9 @@ public final class InMemorySite implements LinealClient {
     }
     int master = write.masterSite() < 0 ? current.getMasterSite() : write.masterSite();
     RecordFormat.setState(next, current.getVersion() + 1, master, next.length > HEADER_BYTES);
-    records.put(write.key(), next);
+    boolean expires = write.expiry().kind() == ExpiryChange.Kind.AT;
+    records.put(
+        write.key(), expires ? RecordFormat.withExpiry(next, write.expiry().millis()) : next);
     return new WriteResult(current.getVersion() + 1, master, true, affectedCount);
   }
 
@@ -209,7 +213,11 @@ public final class InMemorySite implements LinealClient {
 
   @Override
   public long getClusterId() {
-    return 42;
+    return clusterId;
+  }
+
+  public void setClusterId(long value) {
+    clusterId = value;
   }
 
   @Override

@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes fields given in any order. The last change to a name wins. */
+/** Encodes fields given in any order. The last change to a name wins. Arguments are copied. */
 public final class FieldsBuilder {
   private final Map<byte[], byte @Nullable []> fields = new TreeMap<>(Arrays::compareUnsigned);
 
   public FieldsBuilder set(byte[] name, byte[] value) {
-    return putField(name, value);
+    return putField(name, value.clone());
   }
 
   public FieldsBuilder remove(byte[] name) {
@@ -19,7 +19,7 @@ public final class FieldsBuilder {
 
   private FieldsBuilder putField(byte[] name, byte @Nullable [] value) {
     FieldsFormat.checkNameLength(name.length);
-    fields.put(name, value);
+    fields.put(name.clone(), value);
     return this;
   }
 

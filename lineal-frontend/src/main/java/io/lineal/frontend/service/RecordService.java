@@ -83,6 +83,10 @@ public final class RecordService {
 
   private CompletableFuture<VersionedRecord> startSessionRead(
       Caller caller, Key key, ReadOptions options, Session session, long nowNanos) {
+    RuntimeException refusal = session.findRefusal();
+    if (refusal != null) {
+      return failedFuture(refusal);
+    }
     SessionToken token = session.getToken();
     ReadOptions constrained = token.constrainRead(key, options);
     if (options.level() == ReadLevel.MONOTONIC && constrained.level() == ReadLevel.LATEST) {

@@ -189,6 +189,15 @@ final class HttpApiTest {
   }
 
   @Test
+  void refusesATokenThatItCannotCheckYet() throws Exception {
+    sendRequest("PUT", PATH, "{}");
+    node.getSite().setClusterId(0);
+    String token = SessionToken.createEmpty(7).withVersion(Key.of("k"), 1).encode();
+
+    assertProblem(sendGet(PATH, "Lineal-Session", token), 503, "cannot be checked");
+  }
+
+  @Test
   void answersForAKeyThatAnotherNodeLeads() throws Exception {
     sendRequest("PUT", PATH, "{'a':'1'}");
     node.setLeader(0, 1);
