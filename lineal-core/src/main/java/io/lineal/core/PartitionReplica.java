@@ -7,6 +7,7 @@ import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.health.ReplicaHealth;
 import io.lineal.core.health.RunClock;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.ExpiryClock;
@@ -218,6 +219,11 @@ public final class PartitionReplica implements Replica {
         describeProblems(condition),
         condition,
         leader == null ? List.of() : leader.getSiteLifecycle().describePrefixes());
+  }
+
+  @Override
+  public ClockReading readClocks() {
+    return runtime.expiryClock().createReading();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.lineal.core;
 
 import io.lineal.core.feed.FeedSource;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.spi.Responder;
 import io.lineal.protocol.Request;
@@ -60,6 +61,8 @@ public interface Replica {
    * F9: returns the ID of the cluster, or 0 if it is not known yet. A readable replica knows it.
    */
   long getClusterId();
+
+  ClockReading readClocks();
 
   /**
    * Hands leadership to a current standby, if it has both, then stops, tries to checkpoint within a

@@ -27,6 +27,9 @@ public interface NodeView {
   /** Collects the state of this node's replicas from their threads. */
   CompletableFuture<NodeStatus> collectStatus();
 
+  /** Returns the time by which records expire, which a wrong wall clock does not change. */
+  long getExpiryMillis();
+
   ReplicaLatencies getLatencies();
 
   RequestDiagnostics getDiagnostics();

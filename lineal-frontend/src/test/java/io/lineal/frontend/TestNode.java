@@ -48,6 +48,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /** The front ends of node 0 of site "eu", over an {@link InMemorySite} with two partitions. */
 public final class TestNode implements NodeView, AutoCloseable {
+  public static final long EXPIRY_CLOCK_MILLIS = 1_000_000;
+
   private final InMemorySite site = new InMemorySite();
   private final AtomicIntegerArray leaders = new AtomicIntegerArray(2);
   private final EventLoopGroup group =
@@ -259,6 +261,11 @@ public final class TestNode implements NodeView, AutoCloseable {
             List.of(),
             List.of(),
             null));
+  }
+
+  @Override
+  public long getExpiryMillis() {
+    return EXPIRY_CLOCK_MILLIS;
   }
 
   @Override

@@ -36,6 +36,7 @@ import io.lineal.server.peer.PeerLinks;
 import io.lineal.server.peer.PeerNetwork;
 import io.lineal.server.placement.SiteMonitor;
 import io.lineal.server.replica.DataDirectory;
+import io.lineal.server.replica.NodeExpiryClock;
 import io.lineal.server.replica.ReplicaEnvironment;
 import io.lineal.server.replica.ReplicaManager;
 import io.lineal.server.replica.ReplicaRunner;
@@ -113,6 +114,7 @@ final class NodeRouter implements NativeListener.Acceptor, PeerNetwork.Receiver,
                 self.site(),
                 site -> SiteNames.getName(monitor.getView().placement().siteNames(), site)),
             directory.getMonitoringEvents(),
+            new NodeExpiryClock(),
             NodeLimits.forThisProcess().getReplicaMemoryBytes());
     this.replicas = new ReplicaManager(environment, directory);
     long bufferBytes = NodeLimits.forThisProcess().getShardBufferBytes(shards.size());

@@ -182,6 +182,11 @@ final class NodeServices implements NodeRouter.Control, NodeView {
   }
 
   @Override
+  public long getExpiryMillis() {
+    return router.getEnvironment().expiryClock().getMillis();
+  }
+
+  @Override
   public ReplicaLatencies getLatencies() {
     return latencies;
   }

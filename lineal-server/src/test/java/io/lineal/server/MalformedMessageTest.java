@@ -11,6 +11,7 @@ import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.spi.FilePosition;
@@ -75,7 +76,7 @@ class MalformedMessageTest {
         named("length of 2 GiB", oversized),
         named("vector of 17 sites", encodeCopyRequest(17, 0)),
         named("negative slot", encodeCopyRequest(1, -1)),
-        named("site 16", MessageCodec.encode(new Message.Pong(16, 0, 0))),
+        named("site 16", MessageCodec.encode(new Message.Pong(16, 0, new ClockReading(0, 0, 0)))),
         named(
             "truncated log entry", MessageCodec.encode(new Message.Push(1, 1, 0, new byte[] {3}))),
         named(
@@ -109,7 +110,7 @@ class MalformedMessageTest {
     Membership membership = Membership.createInitial(0, SiteSet.ofFirst(UNUSED_SITE + 1));
     List<Message> messages =
         List.of(
-            new Message.Pong(UNUSED_SITE, 0, 0),
+            new Message.Pong(UNUSED_SITE, 0, new ClockReading(0, 0, 0)),
             new Message.StreamBatch(UNUSED_SITE, epoch, 0, 1, Bytes.EMPTY),
             new Message.MembershipReply(0, membership),
             new Message.EndReply(

@@ -11,8 +11,10 @@ import io.lineal.protocol.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R2, T1 and T2 with a monotonic clock that stops, and a wall clock that is stepped. */
 class ClockScenarioTest extends ScriptedScenario {
@@ -32,6 +34,18 @@ class ClockScenarioTest extends ScriptedScenario {
 
   @Test
   void suspendedLeaderLosesItsLease() {
+    checkReadAtResumedLeader(SimulatedProcess::resume);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 20: a lease cannot end while both clocks stand still",
+      withExceptions = Violation.class)
+  void leaderLosesItsLeaseInASuspensionThatNoClockCounts() {
+    checkReadAtResumedLeader(SimulatedProcess::resumeWithStoppedWallClock);
+  }
+
+  private void checkReadAtResumedLeader(Consumer<SimulatedProcess> resumption) {
     Node leader = cluster.selectLeader(0);
     submitRead(leader);
     waitUntil(() -> !replies.isEmpty());
@@ -46,7 +60,7 @@ class ClockScenarioTest extends ScriptedScenario {
     waitUntil(() -> !replies.isEmpty());
     assertThat(replies.removeFirst().status()).isEqualTo(Status.OK);
 
-    leader.getProcess().resume();
+    resumption.accept(leader.getProcess());
     submitRead(leader);
 
     waitUntil(() -> !replies.isEmpty());

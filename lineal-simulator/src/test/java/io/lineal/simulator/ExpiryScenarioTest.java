@@ -3,6 +3,7 @@ package io.lineal.simulator;
 import static io.lineal.simulator.EventLoop.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.format.LogEntry;
 import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Operation;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** E1 to E5 with a master that is cut off, and with clocks that are wrong by a year. */
 class ExpiryScenarioTest extends ScriptedScenario {
@@ -124,6 +126,190 @@ class ExpiryScenarioTest extends ScriptedScenario {
     assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isTrue();
     runSeconds(6);
     assertThat(cluster.timelines.getLatest(OTHER_KEY).isPresent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+  void siteThatStartsWithWrongClocksAdoptsTheTimeOfTheOthers(long errorMillis) {
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    restartNodes(cluster.getNodes(0), errorMillis);
+    runSeconds(5);
+
+    checkRecordsExpireOnTime();
+  }
+
+  @Test
+  void timeToLiveDoesNotStartOnALoneClockThatIsBehindTheLog() {
+    cluster.timelines.expiryChecker.setStepTolerance(4000);
+    var _ = startAlone(-YEAR_MILLIS);
+
+    insertExpiring(KEY, TTL_SECONDS);
+
+    assertThat(cluster.timelines.getLatest(KEY).expiryMillis())
+        .isGreaterThan(environment.getTrueMillis() + (TTL_SECONDS - 5) * 1000);
+  }
+
+  @Test
+  void restartAfterAStepOfAllClocksExpiresNothingAtOnce() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    cluster.nodes.forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    runSeconds(5);
+    Node preferred = cluster.selectLeader(0);
+    restartNodes(List.of(preferred), YEAR_MILLIS);
+    runSeconds(5);
+    waitUntil(preferred::isLeader);
+
+    assertThat(RecordFormat.isPresent(readAt(preferred, ReadLevel.LATEST).record(), 0)).isTrue();
+  }
+
+  @Test
+  void loneMasterWithAClockThatIsAheadDeletesNothing() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    Node node = startAlone(YEAR_MILLIS);
+    runSeconds(35);
+
+    assertThat(readAt(node, ReadLevel.LATEST).status()).isEqualTo(Status.DEADLINE_EXCEEDED);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+  }
+
+  @Test
+  void recordsOutlastAStartOfAllNodesWithClocksThatAreAhead() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      restartNodes(cluster.nodes, YEAR_MILLIS);
+      runSeconds(10);
+      awaitVersion(update(0, OTHER_KEY, "name"));
+    }
+    cluster.nodes.forEach(node -> node.setExpiryClockError(0));
+    runSeconds(1);
+
+    Reply reply = readAt(cluster.selectLeader(0), ReadLevel.LATEST);
+    assertThat(RecordFormat.isPresent(reply.record(), 0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 47: clocks that are all ahead at a start look like a long outage",
+      withExceptions = AssertionError.class)
+  void readDeletesNothingAfterAStartOfAllNodesWithClocksThatAreAhead() {
+    cluster.timelines.expiryChecker.setStepTolerance(YEAR_MILLIS);
+    restartNodes(cluster.nodes, YEAR_MILLIS);
+    runSeconds(10);
+
+    readAt(cluster.selectLeader(0), ReadLevel.LATEST);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isTrue();
+  }
+
+  @Test
+  void recordThatExpiredDuringAnOutageIsHiddenAtOnceAndDeletedWithoutARequest() {
+    cluster.nodes.forEach(Node::crash);
+    runSeconds(TTL_SECONDS);
+    cluster.nodes.forEach(Node::start);
+    runSeconds(10);
+    Reply reply = readAt(cluster.selectLeader(0), ReadLevel.ANY);
+    assertThat(RecordFormat.isPresent(reply.record(), 0)).isFalse();
+
+    runSeconds(TTL_SECONDS / 2);
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void loneMasterWritesAKeyThatHasJustExpired() {
+    insertExpiring(KEY, 3);
+    var _ = startAlone(/* errorMillis= */ 0);
+
+    assertThat(awaitVersion(update(0, KEY, "name"))).isEqualTo(4);
+  }
+
+  @Test
+  void masterCatchesUpAtOnceAfterASuspension() {
+    Node preferred = cluster.selectLeader(0);
+    preferred.getProcess().suspend();
+    runSeconds(100);
+    preferred.getProcess().resume();
+    runSeconds(5);
+    waitUntil(preferred::isLeader);
+
+    insertExpiring(KEY, 3);
+    runSeconds(5);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void restartedNodeIgnoresTheWallClockThatItsOnlyPeerIgnores() {
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    var _ = cluster.network.isolateSite(0);
+    runSeconds(40);
+    Node preferred = cluster.selectLeader(0);
+    cluster.getNodes(0).getLast().setExpiryClockError(YEAR_MILLIS);
+    restartNodes(List.of(preferred), /* errorMillis= */ 0);
+    runSeconds(5);
+    waitUntil(preferred::isLeader);
+
+    insertExpiring(KEY, 5);
+    runSeconds(7);
+
+    assertThat(cluster.timelines.getLatest(KEY).isPresent()).isFalse();
+  }
+
+  @Test
+  void stepOfTheLeadersClockTrimsNoFeed() {
+    for (Node node : cluster.nodes) {
+      awaitVersion(update(0, KEY, "name"));
+      node.stop(node::start);
+      runSeconds(5);
+    }
+    long trimPosition = cluster.getLog(0).getTrimPosition();
+    Node leader = cluster.selectLeader(0);
+
+    leader.setExpiryClockError(YEAR_MILLIS);
+    leader.getProcess().setReportedClockError(YEAR_MILLIS);
+    runSeconds(10);
+
+    assertThat(cluster.getLog(0).getTrimPosition()).isEqualTo(trimPosition);
+  }
+
+  @Test
+  void entryHasTheTimeOfTheExpiryClock() {
+    Node leader = cluster.selectLeader(0);
+    leader.setExpiryClockError(YEAR_MILLIS);
+    leader.getProcess().setReportedClockError(YEAR_MILLIS);
+
+    readAt(leader, ReadLevel.LATEST);
+
+    assertThat(LogEntry.parse(cluster.getLog(0).getRetainedEntries().getLast()).createdMillis())
+        .isBetween(environment.getTrueMillis() - 1000, environment.getTrueMillis());
+  }
+
+  @Test
+  void stepOfOneOfTwoSitesChangesNoExpiry() {
+    var _ = cluster.network.isolateSite(2);
+    runSeconds(40);
+    cluster.timelines.expiryChecker.setStepTolerance(1000);
+    cluster.getNodes(0).forEach(node -> node.setExpiryClockError(YEAR_MILLIS));
+    runSeconds(1);
+
+    checkRecordsExpireOnTime();
+  }
+
+  /** Restarts only the leader of site 0, which is cut off, and waits until it leads. */
+  private Node startAlone(long errorMillis) {
+    Node node = cluster.selectLeader(0);
+    cluster.getNodes(0).forEach(Node::crash);
+    var _ = cluster.network.isolateSite(0);
+    node.setExpiryClockError(errorMillis);
+    node.start();
+    waitUntil(node::isLeader);
+    runSeconds(4);
+    return node;
+  }
+
+  private static void restartNodes(List<Node> nodes, long errorMillis) {
+    nodes.forEach(Node::crash);
+    nodes.forEach(node -> node.setExpiryClockError(errorMillis));
+    nodes.forEach(Node::start);
   }
 
   /** {@link ExpiryChecker} fails if a record expires early or gets a wrong expiry time. */

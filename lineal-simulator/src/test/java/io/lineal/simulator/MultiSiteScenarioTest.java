@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.Status;
 import io.lineal.protocol.WriteRequest;
 import java.util.ArrayList;
@@ -14,8 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** T5: a write for two sites that takes no version reports only a version that two sites have. */
+/** T5: what a write for two sites reports when it is repeated, or takes no version. */
 class MultiSiteScenarioTest extends ScriptedScenario {
   private final List<Status> statuses = new ArrayList<>();
 
@@ -73,6 +75,28 @@ class MultiSiteScenarioTest extends ScriptedScenario {
     }
 
     assertThat(statuses).containsExactly(Status.CONDITION_FAILED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 173: a remembered write has no master site",
+      withExceptions = AssertionError.class)
+  void retryAfterAMoveReportsTheMasterOfItsOwnVersion() {
+    Write write =
+        createWrite(
+            KEY,
+            Operation.UPDATE,
+            encodeField("name"),
+            /* siteCount= */ 2,
+            WriteRequest.AUTOMATIC_MASTER);
+    awaitVersion(client.write(0, write));
+    awaitVersion(moveKey(KEY, 1));
+    List<Reply> replies = new ArrayList<>();
+
+    cluster.replyChecker.submitWrite(cluster.selectLeader(0), write, replies::add);
+
+    waitUntil(() -> !replies.isEmpty());
+    assertThat(RecordFormat.getMasterSite(replies.getFirst().record(), 0)).isZero();
   }
 
   private Runnable cutOffSiteZero() {

@@ -40,6 +40,7 @@ final class SimulatedProcess implements Scheduler {
   private long wallStepMillis;
 
   private long expiryClockErrorMillis;
+  private long reportedClockErrorMillis;
 
   SimulatedProcess(Environment environment, long wallOriginMillis) {
     this.environment = environment;
@@ -91,12 +92,17 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public long getWallMillis() {
-    return wallOriginMillis + environment.loop.getNanos() / MILLISECOND;
+    return wallOriginMillis + reportedClockErrorMillis + environment.loop.getNanos() / MILLISECOND;
   }
 
   @Override
   public long getExpiryWallMillis() {
     return environment.getTrueMillis() + expiryClockErrorMillis;
+  }
+
+  /** Steps {@link #getWallMillis}. The checks of writes need it to be right. */
+  void setReportedClockError(long millis) {
+    reportedClockErrorMillis = millis;
   }
 
   void setExpiryClockError(long millis) {
@@ -173,6 +179,12 @@ final class SimulatedProcess implements Scheduler {
       suspensionStartNanos = getUptimeNanos();
       suspended = true;
     }
+  }
+
+  /** Resumes as under a hypervisor that hides the suspension from the wall clock too. */
+  void resumeWithStoppedWallClock() {
+    wallStepMillis -= (getUptimeNanos() - suspensionStartNanos) / MILLISECOND;
+    resume();
   }
 
   void resume() {

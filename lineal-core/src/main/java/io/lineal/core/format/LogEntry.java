@@ -13,7 +13,8 @@ import java.util.Arrays;
  * @param epoch with the position, identifies the entry
  * @param loggedBytes the size of the changes that the queue has held, up to and including this
  *     entry
- * @param createdMillis the leader's wall clock, by which the entry expires for feeds
+ * @param createdMillis the leader's expiry clock, by which the entry expires for feeds
+ * @param deletionLimitMillis E6: the leader's deletion limit, or 0
  * @param required B4: for each origin, the highest sequence ordered up to and including this entry
  * @param membership as of this entry
  */
@@ -21,11 +22,14 @@ public record LogEntry(
     long epoch,
     long loggedBytes,
     long createdMillis,
+    long deletionLimitMillis,
     SequenceVector required,
     Membership membership,
     byte[] bytes,
     int changesOffset) {
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
+
+  private static final int DELETION_LIMIT_FORMAT_VERSION = 5;
 
   /** Version 3 added values to a byte of {@link Member}, and 4 a flag of {@link Change}. */
   private static final int MIN_FORMAT_VERSION = 2;
@@ -34,16 +38,24 @@ public record LogEntry(
       long epoch,
       long loggedBytes,
       long createdMillis,
+      long deletionLimitMillis,
       SequenceVector required,
       Membership membership,
       ByteSink changes) {
     ByteSink header = new ByteSink(256).putByte(FORMAT_VERSION).putLong(epoch).putLong(loggedBytes);
-    required.write(header.putLong(createdMillis));
+    required.write(header.putLong(createdMillis).putLong(deletionLimitMillis));
     membership.write(header);
     byte[] bytes = Arrays.copyOf(header.finish(), header.size() + changes.size());
     changes.copyTo(bytes, header.size());
     return new LogEntry(
-        epoch, loggedBytes, createdMillis, required, membership, bytes, header.size());
+        epoch,
+        loggedBytes,
+        createdMillis,
+        deletionLimitMillis,
+        required,
+        membership,
+        bytes,
+        header.size());
   }
 
   public static LogEntry parse(byte[] bytes) {
@@ -52,6 +64,7 @@ public record LogEntry(
         input.getLong(),
         input.getLong(),
         input.getLong(),
+        bytes[0] >= DELETION_LIMIT_FORMAT_VERSION ? input.getLong() : 0,
         SequenceVector.read(input),
         Membership.read(input),
         bytes,

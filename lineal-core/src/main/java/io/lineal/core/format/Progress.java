@@ -26,13 +26,14 @@ public record Progress(
     SequenceVector copied) {
   public static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
 
-  public static final int CHECKPOINT_FORMAT_VERSION = 4;
+  public static final int CHECKPOINT_FORMAT_VERSION = 5;
 
   /** Version 3 added values to a byte of {@link Member}, and 4 widened the stored results. */
   private static final int MIN_CHECKPOINT_FORMAT_VERSION = 2;
 
   private static final int COPIED_FORMAT_VERSION = 4;
   private static final int CURSOR_HISTORY_FORMAT_VERSION = 4;
+  private static final int DELETION_LIMIT_FORMAT_VERSION = 5;
 
   public static Progress createEmpty(int partition, SiteSet sites) {
     Membership membership = Membership.createInitial(partition, sites);
@@ -59,9 +60,16 @@ public record Progress(
     if (metadata[0] < CURSOR_HISTORY_FORMAT_VERSION) {
       return Optional.empty();
     }
-    ByteBuffer input = Formats.open(metadata, CHECKPOINT_FORMAT_VERSION, "checkpoint");
+    ByteBuffer input =
+        Formats.open(
+            metadata, CURSOR_HISTORY_FORMAT_VERSION, CHECKPOINT_FORMAT_VERSION, "checkpoint");
     var _ = read(input);
     return Optional.of(input);
+  }
+
+  /** Returns true if the deletion limit (E6) follows the tombstone ages of a checkpoint. */
+  public static boolean hasDeletionLimit(byte[] metadata) {
+    return metadata[0] >= DELETION_LIMIT_FORMAT_VERSION;
   }
 
   public static Progress read(ByteBuffer input) {

@@ -1,11 +1,13 @@
 package io.lineal.core.health;
 
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.protocol.Limits;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -40,6 +42,7 @@ public final class SiteContacts {
   private final long[] freshUntilNanos;
 
   private final long[] contactStartNanos;
+  private SiteSet inactiveSites = SiteSet.EMPTY;
   private long pingNanos;
 
   /** Each site counts as reached until its first timeout, but not as stable. */
@@ -55,6 +58,7 @@ public final class SiteContacts {
   }
 
   void tick() {
+    confirmExpiryClock();
     if (clock.getNanosSince(pingNanos) >= PING_INTERVAL_NANOS) {
       pingNanos = clock.getNanos();
       Message ping = new Message.Ping(toggleStartId(runtime.getNanos()));
@@ -69,6 +73,21 @@ public final class SiteContacts {
   /** Stops pinging {@code sites}, so that reaching one of them is no reason to change leaders. */
   public void forgetSites(SiteSet sites) {
     leadersBySite.keySet().removeIf(sites::contains);
+    inactiveSites = sites;
+  }
+
+  private void confirmExpiryClock() {
+    List<Integer> localNodes = runtime.getLocalNodes();
+    if (!runtime.expiryClock().isConfirmed() && localNodes.contains(runtime.settings().node())) {
+      int otherSiteCount = Integer.bitCount(selectSites(this::isActiveSite));
+      runtime.expiryClock().confirmByMajority(otherSiteCount, localNodes.size() - 1);
+    }
+  }
+
+  private boolean isActiveSite(int site) {
+    return !inactiveSites.contains(site)
+        && (runtime.settings().configuredSites().contains(site)
+            || !runtime.transport().getReplicaNodes(site).isEmpty());
   }
 
   /** A status names the leader of its site, and reaches standbys too. */
@@ -77,10 +96,12 @@ public final class SiteContacts {
       leadersBySite.put(status.site(), node);
     } else if (message instanceof Message.Ping(long token)) {
       runtime.send(
-          node,
-          new Message.Pong(runtime.getSite(), token, runtime.scheduler().getExpiryWallMillis()));
-    } else if (message instanceof Message.Pong(int site, long token, long wallMillis)) {
-      runtime.expiryClock().addReading(node, wallMillis, toggleStartId(token));
+          node, new Message.Pong(runtime.getSite(), token, runtime.expiryClock().createReading()));
+    } else if (message instanceof Message.Pong(int site, long token, ClockReading clocks)) {
+      boolean isLocal = site == runtime.getSite();
+      runtime
+          .expiryClock()
+          .addReading(isLocal, isLocal ? node : site, clocks, toggleStartId(token));
       if (!isReached(site)) {
         contactStartNanos[site] = clock.getNanos();
       }

@@ -322,15 +322,28 @@ public final class Appender implements CommitLog, PartitionLog.Listener {
     loggedBytes += loggedChanges.size();
     SequenceVector required = appended.copy();
     required.raiseTo(partition.state().getProgress().required());
-    long nowMillis = runtime.scheduler().getWallMillis();
+    long limitMillis = runtime.expiryClock().getStoredLimitMillis();
+    long nowMillis = Math.max(runtime.expiryClock().getEarliestMillis(), limitMillis);
     LogEntry entry =
         LogEntry.create(
-            writer.getEpoch(), loggedBytes, nowMillis, required, membership, allChanges);
+            writer.getEpoch(),
+            loggedBytes,
+            nowMillis,
+            limitMillis,
+            required,
+            membership,
+            allChanges);
     LogEntry loggedEntry =
         loggedChanges.size() == allChanges.size()
             ? entry
             : LogEntry.create(
-                writer.getEpoch(), loggedBytes, nowMillis, required, membership, loggedChanges);
+                writer.getEpoch(),
+                loggedBytes,
+                nowMillis,
+                limitMillis,
+                required,
+                membership,
+                loggedChanges);
     sealed.add(
         new Batch(nextPosition++, entry, loggedEntry.bytes(), importBytes, writeBytes, callbacks));
     policy.recordSeal(itemCount);

@@ -94,9 +94,9 @@ public sealed interface Message {
 
   /**
    * Proves that messages pass in both directions between the receiver and {@code site}, and has the
-   * sender's wall clock (E4).
+   * sender's clocks (E4).
    */
-  record Pong(int site, long pingToken, long wallMillis) implements Message {}
+  record Pong(int site, long pingToken, ClockReading clocks) implements Message {}
 
   /** O7: leader to leader, behind the {@code requestCount} requests that it has forwarded there. */
   record CallProbe(long senderEpoch, long requestCount) implements Message {}

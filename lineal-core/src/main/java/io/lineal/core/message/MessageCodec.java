@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a message as a format version, a type, and its components in declaration order. */
 @SuppressWarnings("EnumOrdinal") // The order of the protocol's enums is part of the wire format.
 public final class MessageCodec {
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   private static final int PUSH = 1;
   private static final int HEARTBEAT = 2;
@@ -115,7 +115,9 @@ public final class MessageCodec {
               .putByte(PONG)
               .putByte(pong.site())
               .putLong(pong.pingToken())
-              .putLong(pong.wallMillis());
+              .putLong(pong.clocks().wallMillis())
+              .putLong(pong.clocks().confirmedMillis())
+              .putLong(pong.clocks().deletionLimitMillis());
       case Candidacy candidacy ->
           output.putByte(CANDIDACY).putLong(candidacy.position()).putBoolean(candidacy.impaired());
       case Handover handover -> {
@@ -185,7 +187,11 @@ public final class MessageCodec {
       case MEMBERSHIP_REQUEST -> new Message.MembershipRequest(input.getLong());
       case MEMBERSHIP_REPLY -> new Message.MembershipReply(input.getLong(), Membership.read(input));
       case PING -> new Message.Ping(input.getLong());
-      case PONG -> new Message.Pong(input.get(), input.getLong(), input.getLong());
+      case PONG ->
+          new Message.Pong(
+              input.get(),
+              input.getLong(),
+              new ClockReading(input.getLong(), input.getLong(), input.getLong()));
       case CALL_PROBE -> new Message.CallProbe(input.getLong(), input.getLong());
       case CALL_PROBE_REPLY ->
           new Message.CallProbeReply(input.get(), input.getLong(), input.getLong());

@@ -55,7 +55,14 @@ public record MessageValidator(int ownSite, SlotRange slots) {
       case Message.CallProbeReply reply -> checkSite(reply.site());
       case Message.Pong pong -> {
         checkSite(pong.site());
-        checkRange("wallMillis", pong.wallMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
+        checkRange("wallMillis", pong.clocks().wallMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
+        checkRange(
+            "confirmedMillis", pong.clocks().confirmedMillis(), 0, ExpiryChange.MAX_EXPIRY_MILLIS);
+        checkRange(
+            "deletionLimitMillis",
+            pong.clocks().deletionLimitMillis(),
+            0,
+            ExpiryChange.MAX_EXPIRY_MILLIS);
       }
       case Message.MembershipReply reply -> checkMembership(reply.membership());
       case Message.SiteStatus status -> {

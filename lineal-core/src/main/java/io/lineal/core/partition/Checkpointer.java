@@ -214,6 +214,7 @@ public final class Checkpointer {
   private void saveCheckpoint(Checkpoint checkpoint) {
     ByteSink prefix = new ByteSink(0).put(checkpoint.progress.encodeCheckpoint());
     state.getCursorHistory().write(prefix);
+    prefix.putLong(runtime.expiryClock().getStoredLimitMillis());
     StoredWrites.Encoder encoder = new StoredWrites.Encoder(prefix.finish());
     if (!checkpoint.haveWritesExpired()) {
       state.getRecentWrites().store(encoder);

@@ -1,42 +1,45 @@
 package io.lineal.core.partition;
 
+import static io.lineal.core.message.ClockReading.UNKNOWN;
+
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.spi.Scheduler;
 import io.lineal.protocol.RecordFormat;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * E4, E5: the time against which a replica expires records. It is the wall clock, unless the median
- * of the replica's and its peers' clocks differs from that. It never runs faster than twice the
- * monotonic clock, so even a step of every wall clock deletes nothing at once.
+ * of the replica's and its peers' clocks differs from that. By itself it never runs faster than
+ * twice the monotonic clock, so even a step of every wall clock deletes nothing at once.
+ *
+ * <p>A new clock is <em>unconfirmed</em>, until it has adopted a peer's confirmed one or most sites
+ * agree on the time.
  */
 public final class ExpiryClock {
   /** A wall clock that is wrong by no more than this is used as it is. */
   public static final long TOLERANCE_MILLIS = Duration.ofSeconds(2).toMillis();
 
+  static final int MAX_RATE = 2;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ExpiryClock.class);
-  private static final long PEER_TIMEOUT_MILLIS = Duration.ofSeconds(30).toMillis();
   private static final double MIN_RATE = 0.9;
-  private static final int MAX_RATE = 2;
+
+  /** How long a majority of wall clocks waits for a peer that may have a confirmed clock. */
+  private static final long PEER_WAIT_MILLIS = Duration.ofSeconds(5).toMillis();
 
   private final Scheduler scheduler;
   private final long startNanos;
-  private final Map<Integer, Reading> readingsByNode = new HashMap<>();
-
-  /** The peers' wall clocks minus the uptime, in ascending order. */
-  private long[] peerOffsets = {};
+  private final PeerClocks peers = new PeerClocks();
+  private final DeletionLimit deletionLimit = new DeletionLimit();
 
   /** The median, followed at between {@link #MIN_RATE} and {@link #MAX_RATE}, at the last tick. */
   private long slewedMillis;
 
   private long tickUptimeMillis;
-  private boolean hasAgreedWithPeers;
+  private boolean confirmed;
   private boolean reportedDifference;
-
-  private record Reading(long wallMillis, long uptimeMillis) {}
 
   public ExpiryClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -52,54 +55,129 @@ public final class ExpiryClock {
 
   /** Returns the lower estimate of the current time, up to which records have expired. */
   public long getEarliestMillis() {
-    long limitMillis = slewedMillis + MAX_RATE * (getUptimeMillis() - tickUptimeMillis);
-    long medianMillis = computeLowerMedian();
-    // A larger step gets no tolerance, or that much of every time to live would end at once.
-    return medianMillis <= limitMillis + TOLERANCE_MILLIS ? medianMillis : limitMillis;
+    return limitStep(
+        computeLowerMedian(), slewedMillis + MAX_RATE * (getUptimeMillis() - tickUptimeMillis));
   }
 
   /** Returns the upper estimate of the current time, at which a time to live starts. */
   public long getLatestMillis() {
-    long limitMillis = slewedMillis + getUptimeMillis() - tickUptimeMillis;
-    return Math.max(computeUpperMedian(), limitMillis - TOLERANCE_MILLIS);
+    long medianMillis = computeUpperMedian();
+    long latestMillis = Math.max(medianMillis, getSlewedMillis() - TOLERANCE_MILLIS);
+    if (confirmed || !deletionLimit.isKnown()) {
+      return latestMillis;
+    }
+    long passedMillis = deletionLimit.extrapolate(getUptimeMillis(), /* rate= */ 1);
+    return passedMillis > medianMillis + TOLERANCE_MILLIS
+        ? Math.max(passedMillis, latestMillis)
+        : latestMillis;
   }
 
-  /** Returns false while a process that may have started with a wrong clock waits for a peer's. */
-  public boolean isVerified() {
-    return peerOffsets.length > 0 || getUptimeMillis() >= PEER_TIMEOUT_MILLIS;
+  /**
+   * E6: returns the time up to which a leader may delete what no request asks for, or {@link
+   * ClockReading#UNKNOWN}. A leader has read its log, so if that had no limit, it starts one.
+   */
+  public long getDeletionLimitMillis() {
+    if (confirmed && !deletionLimit.isKnown()) {
+      deletionLimit.raiseTo(getEarliestMillis(), getUptimeMillis());
+    }
+    return deletionLimit.isKnown()
+        ? limitStep(getEarliestMillis(), deletionLimit.extrapolate(getUptimeMillis(), MAX_RATE))
+        : UNKNOWN;
   }
 
-  /** Adds the wall clock of {@code node}, which was requested at {@code requestNanos}. */
-  public void addReading(int node, long wallMillis, long requestNanos) {
+  /** Returns the deletion limit for an entry or a checkpoint. */
+  public long getStoredLimitMillis() {
+    return deletionLimit.getMillis();
+  }
+
+  /** Takes the result of {@link #getStoredLimitMillis} of another process. */
+  public void addStoredLimit(long millis) {
+    deletionLimit.raiseTo(millis, getUptimeMillis());
+  }
+
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  public ClockReading createReading() {
+    return new ClockReading(
+        scheduler.getExpiryWallMillis(),
+        confirmed ? getSlewedMillis() : UNKNOWN,
+        getStoredLimitMillis());
+  }
+
+  /**
+   * Adds a reading that was requested at {@code requestNanos}.
+   *
+   * @param peer a node of this replica's site if {@code isLocal}, and otherwise a site
+   */
+  public void addReading(boolean isLocal, int peer, ClockReading reading, long requestNanos) {
     long roundTripMillis = getMillisSince(requestNanos);
     if (roundTripMillis < 0 || roundTripMillis > TOLERANCE_MILLIS / 2) {
       return;
     }
     long uptimeMillis = getUptimeMillis();
-    readingsByNode.put(node, new Reading(wallMillis, uptimeMillis));
-    // Only a new reading removes old ones, so a replica that is cut off keeps its last ones.
-    readingsByNode.values().removeIf(old -> uptimeMillis - old.uptimeMillis > PEER_TIMEOUT_MILLIS);
-    peerOffsets =
-        readingsByNode.values().stream()
-            .mapToLong(reading -> reading.wallMillis - reading.uptimeMillis)
-            .sorted()
-            .toArray();
-    // The first agreement corrects a clock that was wrong when the process started.
-    if (!hasAgreedWithPeers && computeUpperMedian() - computeLowerMedian() <= TOLERANCE_MILLIS) {
-      hasAgreedWithPeers = true;
-      slewedMillis = computeLowerMedian();
-      tickUptimeMillis = uptimeMillis;
+    peers.addReading(isLocal, peer, reading, uptimeMillis);
+    peers.selectVotes(scheduler.getExpiryWallMillis() - uptimeMillis);
+    addStoredLimit(reading.deletionLimitMillis());
+    peers.findConfirmedOffset().ifPresent(offset -> followPeer(uptimeMillis + offset));
+  }
+
+  /**
+   * A new clock adopts {@code peerMillis}. A confirmed one that has missed some time, as in a
+   * suspension, steps as far as both that and the wall clocks vouch for.
+   */
+  private void followPeer(long peerMillis) {
+    long ownMillis = getSlewedMillis();
+    long medianMillis = computeLowerMedian();
+    long agreedMillis =
+        Math.clamp(
+            ownMillis, Math.min(peerMillis, medianMillis), Math.max(peerMillis, medianMillis));
+    if (!confirmed) {
+      confirmTime(peerMillis);
+    } else if (!PeerClocks.isNear(agreedMillis, ownMillis)) {
+      confirmTime(agreedMillis);
     }
+  }
+
+  /** Confirms a time on which most sites agree, or most replicas if there is only one site. */
+  public void confirmByMajority(int otherSiteCount, int localPeerCount) {
+    long uptimeMillis = getUptimeMillis();
+    if (confirmed
+        || (peers.getPeerCount() < otherSiteCount + localPeerCount
+            && uptimeMillis < PEER_WAIT_MILLIS)) {
+      return;
+    }
+    long medianMillis = computeLowerMedian();
+    boolean countsSites = otherSiteCount > 0;
+    long agreeingCount =
+        peers.countAgreeing(countsSites, medianMillis - uptimeMillis)
+            + (PeerClocks.isNear(medianMillis, scheduler.getExpiryWallMillis()) ? 1 : 0);
+    if (2 * agreeingCount > 1 + (countsSites ? otherSiteCount : localPeerCount)) {
+      confirmTime(medianMillis);
+    }
+  }
+
+  private void confirmTime(long millis) {
+    confirmed = true;
+    slewedMillis = millis;
+    tickUptimeMillis = getUptimeMillis();
   }
 
   public void tick() {
     long elapsedMillis = getUptimeMillis() - tickUptimeMillis;
+    long medianMillis = computeLowerMedian();
     slewedMillis =
         Math.clamp(
-            computeLowerMedian(),
+            medianMillis,
             slewedMillis + (long) (MIN_RATE * elapsedMillis),
             slewedMillis + MAX_RATE * elapsedMillis);
     tickUptimeMillis += elapsedMillis;
+    deletionLimit.follow(slewedMillis, confirmed, tickUptimeMillis);
+    if (!confirmed) {
+      // A wall clock that was behind at the start may be corrected up to the limit at once.
+      slewedMillis = Math.max(slewedMillis, Math.min(medianMillis, deletionLimit.getMillis()));
+    }
     reportDifference(scheduler.getExpiryWallMillis() - slewedMillis);
   }
 
@@ -113,6 +191,15 @@ public final class ExpiryClock {
               + " clocks of all storage nodes",
           differenceMillis);
     }
+  }
+
+  /** A larger step gets no tolerance, or that much of every time to live would end at once. */
+  private static long limitStep(long millis, long limitMillis) {
+    return millis <= limitMillis + TOLERANCE_MILLIS ? millis : limitMillis;
+  }
+
+  private long getSlewedMillis() {
+    return slewedMillis + getUptimeMillis() - tickUptimeMillis;
   }
 
   private long getUptimeMillis() {
@@ -131,26 +218,11 @@ public final class ExpiryClock {
     return computeMedian(Long.MAX_VALUE);
   }
 
-  /**
-   * An even number of clocks has two medians. The time so far decides between them, or, while that
-   * is unconfirmed, the one that is nearer to {@code preferredMillis} counts.
-   */
-  private long computeMedian(long preferredMillis) {
-    long ownMillis = scheduler.getExpiryWallMillis();
-    long uptimeMillis = getUptimeMillis();
-    return Math.clamp(
-        hasAgreedWithPeers ? slewedMillis + uptimeMillis - tickUptimeMillis : preferredMillis,
-        selectClock(peerOffsets.length / 2, ownMillis, uptimeMillis),
-        selectClock((peerOffsets.length + 1) / 2, ownMillis, uptimeMillis));
-  }
-
-  /** Returns the clock at {@code index} in the ascending order of the peers' and the own one. */
-  private long selectClock(int index, long ownMillis, long uptimeMillis) {
-    long selectedMillis =
-        Math.clamp(
-            ownMillis,
-            index == 0 ? Long.MIN_VALUE : uptimeMillis + peerOffsets[index - 1],
-            index == peerOffsets.length ? Long.MAX_VALUE : uptimeMillis + peerOffsets[index]);
-    return Math.abs(selectedMillis - ownMillis) <= TOLERANCE_MILLIS ? ownMillis : selectedMillis;
+  /** Of two medians, a confirmed clock takes the time so far, and another {@code boundMillis}. */
+  private long computeMedian(long boundMillis) {
+    return peers.computeMedian(
+        confirmed ? getSlewedMillis() : boundMillis,
+        scheduler.getExpiryWallMillis(),
+        getUptimeMillis());
   }
 }

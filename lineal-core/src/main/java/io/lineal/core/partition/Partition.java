@@ -3,6 +3,8 @@ package io.lineal.core.partition;
 import io.lineal.core.format.Progress;
 import io.lineal.core.spi.RecordStore;
 import io.lineal.protocol.Key;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** The parts of a replica that every role uses. Other classes get a {@link ReplicaView}. */
 public record Partition(
@@ -30,7 +32,11 @@ public record Partition(
     PartitionState state = new PartitionState(runtime, records, store, checkpoint);
     if (metadata != null) {
       state.getRecentWrites().restore(metadata);
-      Progress.openCursorHistory(metadata).ifPresent(state.getCursorHistory()::restore);
+      Optional<ByteBuffer> input = Progress.openCursorHistory(metadata);
+      input.ifPresent(state.getCursorHistory()::restore);
+      if (Progress.hasDeletionLimit(metadata)) {
+        runtime.expiryClock().addStoredLimit(input.orElseThrow().getLong());
+      }
     }
     return new Partition(
         runtime,

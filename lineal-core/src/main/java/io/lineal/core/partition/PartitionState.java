@@ -426,6 +426,7 @@ public final class PartitionState {
   void finishEntry(LogEntry entry) {
     advanceTo(getPosition() + 1, entry.loggedBytes(), entry.required(), entry.membership());
     history.addEntry(getPosition(), entry.bytes());
+    runtime.expiryClock().addStoredLimit(entry.deletionLimitMillis());
     writeExpiry.handleCommit(getPosition());
     writeExpiry.advanceLogTime(entry.createdMillis());
   }

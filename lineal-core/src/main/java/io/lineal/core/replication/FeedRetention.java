@@ -33,7 +33,8 @@ record FeedRetention(long minCreatedMillis, long minOffset) {
     ReplicaSettings settings = replica.runtime().settings();
     Progress progress = replica.state().getProgress();
     long expiryMillis =
-        replica.runtime().scheduler().getWallMillis() - settings.feedRetention().toMillis();
+        replica.runtime().expiryClock().getDeletionLimitMillis()
+            - settings.feedRetention().toMillis();
     return new FeedRetention(
         Math.ceilDiv(expiryMillis, RESOLUTION_MILLIS) * RESOLUTION_MILLIS,
         computeOffset(progress.position(), progress.loggedBytes())

@@ -6,9 +6,11 @@ import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.spi.RecordReader;
 import io.lineal.protocol.Bytes;
+import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.Operation;
+import io.lineal.protocol.RecordFormat;
 import io.lineal.protocol.WriteRequest;
 import java.util.HashSet;
 import java.util.Set;
@@ -38,40 +40,50 @@ final class RecordExpirer {
 
   void deleteExpiredRecords() {
     int maxCount = MAX_PENDING_COUNT - pendingKeys.size();
+    long limitMillis = clock.getDeletionLimitMillis();
     if (maxCount > 0 && !replica.state().isRestoring()) {
       replica
           .store()
           .findExpiredKeys(
-              clock.getEarliestMillis(),
+              limitMillis,
               site -> replica.state().resolveMaster(site) == runtime.getSite(),
               maxCount)
-          .forEach(this::deleteIfExpired);
+          .forEach(key -> deleteIfExpired(key, limitMillis));
     }
   }
 
   /** E3: routes {@code call}, whose record has expired, again once the delete has committed. */
   void awaitDelete(Call call) {
     calls.watchKey(call);
-    deleteIfExpired(call.getKey());
+    deleteIfExpired(
+        call.getKey(),
+        clock.isConfirmed() || discardsRecord(call)
+            ? clock.getEarliestMillis()
+            : clock.getDeletionLimitMillis());
   }
 
-  private void deleteIfExpired(Key key) {
-    if ((clock.isVerified() || isOnlyReplica()) && pendingKeys.add(key)) {
-      checkRecord(key);
+  /** E6: returns true if {@code call} has the same effect whether or not its record has expired. */
+  private static boolean discardsRecord(Call call) {
+    return call.request instanceof WriteRequest write
+        && (write.operation() == Operation.REPLACE || write.operation() == Operation.DELETE)
+        && write.condition() == WriteRequest.UNCONDITIONAL
+        && write.expiry().kind() != ExpiryChange.Kind.KEEP
+        && write.expiry().condition() == ExpiryChange.Condition.ALWAYS;
+  }
+
+  private void deleteIfExpired(Key key, long limitMillis) {
+    if (pendingKeys.add(key)) {
+      checkRecord(key, limitMillis);
     }
   }
 
-  private boolean isOnlyReplica() {
-    return runtime.getLocalNodes().size() == 1
-        && runtime.getOtherSites(replica.state().getMembership()).isEmpty();
-  }
-
-  private void checkRecord(Key key) {
+  private void checkRecord(Key key, long limitMillis) {
     long handle = replica.findRecord(key);
     if (handle == RecordReader.NOT_CACHED) {
-      replica.store().load(key, () -> checkRecord(key));
+      replica.store().load(key, () -> checkRecord(key, limitMillis));
     } else if (lease.isActive()
         && replica.records().isExpired(handle)
+        && RecordFormat.getExpiryMillis(replica.records().peekRecord(handle), 0) <= limitMillis
         && replica.state().isMaster(key, replica.records().peekHeader(handle))) {
       submitDelete(key, replica.records().getVersion(handle));
     } else {

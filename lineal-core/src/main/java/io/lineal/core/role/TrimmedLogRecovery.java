@@ -69,6 +69,7 @@ final class TrimmedLogRecovery implements Role, PartitionLog.Listener {
                 writer.getEpoch(),
                 last.loggedBytes(),
                 last.createdMillis(),
+                last.deletionLimitMillis(),
                 last.required(),
                 membership,
                 new ByteSink(0))

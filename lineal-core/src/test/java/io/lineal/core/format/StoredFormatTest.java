@@ -42,20 +42,15 @@ class StoredFormatTest {
           + "0500000000000000"
           + "0900000000000000"
           + "0100000000000000"; // record header
-  private static final String ENTRY =
-      "02"
-          + "0300000000000000"
-          + "6400000000000000"
-          + "e803000000000000"
-          + VECTOR
-          + MEMBERSHIP
-          + MUTATION;
+  private static final String ENTRY_PREFIX =
+      "0300000000000000" + "6400000000000000" + "e803000000000000";
+  private static final String ENTRY = "02" + ENTRY_PREFIX + VECTOR + MEMBERSHIP + MUTATION;
   private static final String CHECKPOINT =
       "02" + "0b00000000000000" + "6400000000000000" + VECTOR + VECTOR + VECTOR + MEMBERSHIP;
   private static final String UNKNOWN_COPIES = "10" + "ffffffffffffff7f".repeat(16);
 
   @Test
-  void writesLogEntryVersion4() {
+  void writesLogEntryVersion5() {
     byte[] record = RecordFormat.createHeader(5, 0);
     RecordFormat.setLastMutation(record, 1, 9);
     ByteSink changes = new ByteSink(0);
@@ -66,9 +61,11 @@ class StoredFormatTest {
             List.of(new RecentWrite(41, 4, 1, 500)))
         .write(changes);
 
-    assertThat(LogEntry.create(3, 100, 1000, createVector(), createMembership(), changes).bytes())
+    assertThat(
+            LogEntry.create(3, 100, 1000, 7, createVector(), createMembership(), changes).bytes())
         .asHexString()
-        .isEqualToIgnoringCase("04" + ENTRY.substring(2));
+        .isEqualToIgnoringCase(
+            "05" + ENTRY_PREFIX + "0700000000000000" + VECTOR + MEMBERSHIP + MUTATION);
   }
 
   @Test
@@ -93,14 +90,14 @@ class StoredFormatTest {
   }
 
   @Test
-  void readsCheckpointVersion2AndWritesVersion4() {
+  void readsCheckpointVersion2AndWritesVersion5() {
     Progress progress = Progress.parseCheckpoint(HexFormat.of().parseHex(CHECKPOINT));
 
     assertThat(progress.position()).isEqualTo(11);
     assertThat(progress.cursor().toList()).containsExactly(7L, 9L);
     assertThat(progress.encodeCheckpoint())
         .asHexString()
-        .isEqualToIgnoringCase("04" + CHECKPOINT.substring(2) + UNKNOWN_COPIES);
+        .isEqualToIgnoringCase("05" + CHECKPOINT.substring(2) + UNKNOWN_COPIES);
   }
 
   @Property(seed = "1", tries = 200)
@@ -122,8 +119,8 @@ class StoredFormatTest {
 
   @Test
   void refusesALaterVersion() {
-    assertThatThrownBy(() -> LogEntry.parse(new byte[] {5}))
-        .hasMessageContaining("format version 5");
+    assertThatThrownBy(() -> LogEntry.parse(new byte[] {6}))
+        .hasMessageContaining("format version 6");
   }
 
   private static Membership createMembership() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.MemoryLimits;
 import io.lineal.core.ReplicaSettings;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.message.ClockReading;
 import io.lineal.core.message.Message;
 import io.lineal.core.message.MessageCodec;
 import io.lineal.core.partition.ExpiryClock;
@@ -69,7 +70,12 @@ class SiteContactsTest {
 
     void receivePongs(Message.Ping ping) {
       for (int node : List.of(1, 2)) {
-        contacts.handleMessage(node, new Message.Pong(0, ping.token(), OLD_WALL_MILLIS));
+        contacts.handleMessage(
+            node,
+            new Message.Pong(
+                0,
+                ping.token(),
+                new ClockReading(OLD_WALL_MILLIS, ClockReading.UNKNOWN, ClockReading.UNKNOWN)));
       }
     }
 

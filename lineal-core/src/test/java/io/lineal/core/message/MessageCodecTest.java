@@ -53,14 +53,14 @@ class MessageCodecTest {
 
   /** A rolling upgrade compares only the versions, so the encoding must not change without one. */
   @Test
-  void encodingOfVersion4IsUnchanged() {
+  void encodingOfVersion5IsUnchanged() {
     random.setSeed(1);
     CRC32C checksum = new CRC32C();
     createMessages().forEach(message -> checksum.update(MessageCodec.encode(message)));
 
     assertThat(checksum.getValue())
         .as("the checksum of the samples; a released encoding changes only with FORMAT_VERSION")
-        .isEqualTo(172681996L);
+        .isEqualTo(1167515014L);
   }
 
   private List<Message> createMessages() {
@@ -103,7 +103,13 @@ class MessageCodecTest {
         new Message.Ping(drawLong()),
         new Message.CallProbe(drawLong(), drawLong()),
         new Message.CallProbeReply(drawSite(), drawLong(), drawLong()),
-        new Message.Pong(drawSite(), drawLong(), random.nextInt(Integer.MAX_VALUE)),
+        new Message.Pong(
+            drawSite(),
+            drawLong(),
+            new ClockReading(
+                random.nextInt(Integer.MAX_VALUE),
+                random.nextInt(Integer.MAX_VALUE),
+                random.nextInt(Integer.MAX_VALUE))),
         new Message.CopyProgress(
             drawVector(), drawVector(), new SlotRange(0, random.nextInt(100)).split(16)),
         new Message.Candidacy(drawLong(), random.nextBoolean()),

@@ -10,9 +10,10 @@ import io.lineal.protocol.ExpiryChange;
 import io.lineal.protocol.ExpiryChange.Condition;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** The commands that set, read or remove a record's expiry time. */
-record ExpiryCommands(RecordService records) {
+record ExpiryCommands(RecordService records, LongSupplier clockMillis) {
   private static final Reply NO_EXPIRY = Reply.integer(-1);
   private static final Reply NO_RECORD = Reply.integer(-2);
 
@@ -64,11 +65,13 @@ record ExpiryCommands(RecordService records) {
     };
   }
 
-  private static Reply formatExpiry(VersionedRecord record, ExpiryOption option) {
+  private Reply formatExpiry(VersionedRecord record, ExpiryOption option) {
     if (!ReadCommands.hasFields(record)) {
       return NO_RECORD;
     }
     Instant time = record.getExpiryTime();
-    return time == null ? NO_EXPIRY : Reply.integer(option.formatTime(time));
+    return time == null
+        ? NO_EXPIRY
+        : Reply.integer(option.formatTime(time, clockMillis.getAsLong()));
   }
 }

@@ -45,8 +45,8 @@ enum ExpiryOption {
   }
 
   /** Returns {@code time} in this form, rounded to the nearest unit. */
-  long formatTime(Instant time) {
-    long millis = Math.max(time.toEpochMilli() - (absolute ? 0 : System.currentTimeMillis()), 0);
+  long formatTime(Instant time, long nowMillis) {
+    long millis = Math.max(time.toEpochMilli() - (absolute ? 0 : nowMillis), 0);
     return (millis + unit.toMillis(1) / 2) / unit.toMillis(1);
   }
 }

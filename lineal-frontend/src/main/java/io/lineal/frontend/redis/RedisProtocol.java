@@ -37,7 +37,7 @@ public final class RedisProtocol implements Listener.Protocol {
     new WriteCommands(records, node::countSites).addTo(commands);
     new RedisScanCommand(records, slots, coverage).addTo(commands);
     new StringCommands(records).addTo(commands);
-    new ExpiryCommands(records).addTo(commands);
+    new ExpiryCommands(records, node.view()::getExpiryMillis).addTo(commands);
     if (!standalone) {
       new ClusterCommands(node, slots, coverage).addTo(commands);
     }

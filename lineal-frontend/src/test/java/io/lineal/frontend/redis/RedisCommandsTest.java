@@ -42,6 +42,13 @@ final class RedisCommandsTest {
   }
 
   @Test
+  void timeToLiveIsCountedOnTheExpiryClock() throws IOException {
+    socket.call("SET b x PXAT " + (TestNode.EXPIRY_CLOCK_MILLIS + 5000));
+
+    assertTranscript("PTTL b => :5000");
+  }
+
+  @Test
   void runsNoCommandOfATransaction() throws IOException {
     assertTranscript(
         """

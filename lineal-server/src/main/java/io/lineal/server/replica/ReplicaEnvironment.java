@@ -52,6 +52,7 @@ public record ReplicaEnvironment(
     ReplicaLatencies latencies,
     RequestDiagnostics diagnostics,
     MonitoringEvents events,
+    NodeExpiryClock expiryClock,
     long memoryBytes) {
   private static final SecureRandom RANDOM = new SecureRandom();
 

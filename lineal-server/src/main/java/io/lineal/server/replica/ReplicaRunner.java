@@ -108,6 +108,7 @@ public final class ReplicaRunner {
   CompletableFuture<@Nullable Throwable> start() {
     scheduler.execute(() -> replica.start(() -> scheduler.execute(this::publishState)));
     scheduler.execute(this::keepLinksOpen);
+    scheduler.execute(this::publishExpiryTime);
     scheduler.execute(this::publishFirstCheckpoint);
     scheduler.execute(() -> watchDurability(Long.MAX_VALUE));
     return termination;
@@ -258,6 +259,11 @@ public final class ReplicaRunner {
                 ? ReplicaReport.createStopped(partition, "stopped")
                 : new ReplicaReport(replica.getStatus(), store.getStatistics()),
         shard);
+  }
+
+  private void publishExpiryTime() {
+    environment.expiryClock().publishTime(replica.readClocks().confirmedMillis());
+    scheduler.schedule(LINK_CHECK_PERIOD.toNanos(), this::publishExpiryTime);
   }
 
   private void keepLinksOpen() {

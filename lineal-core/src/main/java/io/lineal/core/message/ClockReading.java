@@ -1,0 +1,11 @@
+package io.lineal.core.message;
+
+/**
+ * E4: one replica's clocks, as it reports them to its peers.
+ *
+ * @param confirmedMillis its expiry clock, or {@link #UNKNOWN} while that is unconfirmed
+ * @param deletionLimitMillis its deletion limit (E6), or {@link #UNKNOWN}
+ */
+public record ClockReading(long wallMillis, long confirmedMillis, long deletionLimitMillis) {
+  public static final long UNKNOWN = 0;
+}

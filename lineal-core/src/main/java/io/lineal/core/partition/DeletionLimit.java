@@ -1,0 +1,61 @@
+package io.lineal.core.partition;
+
+import static io.lineal.core.message.ClockReading.UNKNOWN;
+import static io.lineal.core.partition.ExpiryClock.MAX_RATE;
+
+import io.lineal.core.message.ClockReading;
+import java.time.Duration;
+
+/**
+ * E6: a time that has passed even if every wall clock is wrong, to within a factor of two. Entries
+ * and checkpoints carry it from one process to the next, and it advances only with the uptime. No
+ * start can therefore make it jump. After an outage of the whole cluster it lags, for an hour at
+ * most once the clock is confirmed.
+ */
+final class DeletionLimit {
+  /** The operator's time to correct clocks that were all ahead at the start. */
+  private static final long MAX_LAG_DURATION_MILLIS = Duration.ofHours(1).toMillis();
+
+  private long lagStartUptimeMillis;
+  private long limitMillis = UNKNOWN;
+  private long limitUptimeMillis;
+
+  boolean isKnown() {
+    return limitMillis != UNKNOWN;
+  }
+
+  /** Returns the limit as of its last change, or {@link ClockReading#UNKNOWN}. */
+  long getMillis() {
+    return limitMillis;
+  }
+
+  /** Returns the limit if it advances at {@code rate} times the uptime. It must be known. */
+  long extrapolate(long uptimeMillis, int rate) {
+    return limitMillis + rate * (uptimeMillis - limitUptimeMillis);
+  }
+
+  /** Adopts the limit of an earlier process, or of a peer, if that is later. */
+  void raiseTo(long millis, long uptimeMillis) {
+    if (millis != UNKNOWN && (!isKnown() || millis > extrapolate(uptimeMillis, /* rate= */ 1))) {
+      limitMillis = millis;
+      limitUptimeMillis = uptimeMillis;
+    }
+  }
+
+  /** Advances towards {@code clockMillis}. Only a confirmed clock can hold the limit back. */
+  void follow(long clockMillis, boolean isConfirmed, long uptimeMillis) {
+    if (!isKnown()) {
+      return;
+    }
+    long maxMillis = extrapolate(uptimeMillis, MAX_RATE);
+    if (!isConfirmed || clockMillis <= maxMillis) {
+      lagStartUptimeMillis = uptimeMillis;
+    }
+    long minMillis = isConfirmed ? Long.MIN_VALUE : extrapolate(uptimeMillis, /* rate= */ 1);
+    limitMillis =
+        uptimeMillis - lagStartUptimeMillis > MAX_LAG_DURATION_MILLIS
+            ? clockMillis
+            : Math.clamp(clockMillis, minMillis, maxMillis);
+    limitUptimeMillis = uptimeMillis;
+  }
+}

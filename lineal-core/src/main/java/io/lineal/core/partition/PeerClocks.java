@@ -1,0 +1,101 @@
+package io.lineal.core.partition;
+
+import static io.lineal.core.partition.ExpiryClock.TOLERANCE_MILLIS;
+
+import io.lineal.core.message.ClockReading;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * E4: the recent readings of the clocks of a replica's peers. The nodes of a site share a time
+ * server and a power supply, so they are often wrong together, and a site has one vote.
+ */
+final class PeerClocks {
+  private static final long TIMEOUT_MILLIS = Duration.ofSeconds(30).toMillis();
+
+  private final Map<Integer, Sample> samplesByOtherSite = new HashMap<>();
+  private final Map<Integer, Sample> samplesByLocalNode = new HashMap<>();
+
+  /** The wall clocks that vote, minus the uptime, in ascending order. */
+  private long[] offsets = {};
+
+  private record Sample(ClockReading reading, long uptimeMillis) {
+    long getWallOffset() {
+      return reading.wallMillis() - uptimeMillis;
+    }
+  }
+
+  /** {@code peer} is a node of this replica's site if {@code isLocal}, and otherwise a site. */
+  void addReading(boolean isLocal, int peer, ClockReading reading, long uptimeMillis) {
+    (isLocal ? samplesByLocalNode : samplesByOtherSite)
+        .put(peer, new Sample(reading, uptimeMillis));
+    // Only a new reading removes old ones, so a replica that is cut off keeps its last ones.
+    samplesByOtherSite.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
+    samplesByLocalNode.values().removeIf(old -> uptimeMillis - old.uptimeMillis > TIMEOUT_MILLIS);
+  }
+
+  /** Beside another site, a local peer votes only if it contradicts {@code ownOffset}. */
+  void selectVotes(long ownOffset) {
+    offsets =
+        LongStream.concat(
+                listWallOffsets(samplesByOtherSite),
+                listWallOffsets(samplesByLocalNode)
+                    .filter(offset -> samplesByOtherSite.isEmpty() || !isNear(offset, ownOffset)))
+            .sorted()
+            .toArray();
+  }
+
+  int getPeerCount() {
+    return samplesByOtherSite.size() + samplesByLocalNode.size();
+  }
+
+  /** Counts the other sites, or else the local peers, whose wall clock has {@code offset}. */
+  long countAgreeing(boolean countsSites, long offset) {
+    return listWallOffsets(countsSites ? samplesByOtherSite : samplesByLocalNode)
+        .filter(peerOffset -> isNear(peerOffset, offset))
+        .count();
+  }
+
+  /** Returns the latest of the peers' confirmed expiry clocks, minus the uptime. */
+  OptionalLong findConfirmedOffset() {
+    return Stream.of(samplesByOtherSite, samplesByLocalNode)
+        .flatMap(samples -> samples.values().stream())
+        .filter(sample -> sample.reading.confirmedMillis() != ClockReading.UNKNOWN)
+        .mapToLong(sample -> sample.reading.confirmedMillis() - sample.uptimeMillis)
+        .max();
+  }
+
+  /**
+   * Returns the median of the votes and {@code ownMillis}. An even number of clocks has two
+   * medians, and the result is then the time between them that is nearest to {@code
+   * preferredMillis}.
+   */
+  long computeMedian(long preferredMillis, long ownMillis, long uptimeMillis) {
+    return Math.clamp(
+        preferredMillis,
+        selectClock(offsets.length / 2, ownMillis, uptimeMillis),
+        selectClock((offsets.length + 1) / 2, ownMillis, uptimeMillis));
+  }
+
+  /** Returns the clock at {@code index} in the ascending order of the votes and the own one. */
+  private long selectClock(int index, long ownMillis, long uptimeMillis) {
+    long selectedMillis =
+        Math.clamp(
+            ownMillis,
+            index == 0 ? Long.MIN_VALUE : uptimeMillis + offsets[index - 1],
+            index == offsets.length ? Long.MAX_VALUE : uptimeMillis + offsets[index]);
+    return isNear(selectedMillis, ownMillis) ? ownMillis : selectedMillis;
+  }
+
+  private static LongStream listWallOffsets(Map<Integer, Sample> samples) {
+    return samples.values().stream().mapToLong(Sample::getWallOffset);
+  }
+
+  static boolean isNear(long firstMillis, long secondMillis) {
+    return Math.abs(firstMillis - secondMillis) <= TOLERANCE_MILLIS;
+  }
+}
