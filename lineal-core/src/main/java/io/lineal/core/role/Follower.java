@@ -351,6 +351,9 @@ final class Follower {
 
     @Override
     public void finish() {
+      // Until the end is applied, statuses have the old position. Without this one, the leader
+      // would push nothing meanwhile, and its history could pass the target.
+      sendStatus();
       // Requests a checkpoint, because until then only the leader's disk may have the records whose
       // entries the log has trimmed.
       applier.submitLocalCopyEnd(target, partition.checkpointer()::requestCheckpoint);
