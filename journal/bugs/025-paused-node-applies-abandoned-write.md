@@ -29,6 +29,9 @@ The timeout counts from a lower bound on the request's arrival at the host.
 
 The native port does not have the bug. Its client sends an absolute deadline on the server's clock (`ServerClock`), which the existing check of T2 tests with a delaying relay.
 
+The first version passed the original case and its unit tests, and failed with 300 connections in the accept queue: 272 of their writes were applied. It took a pass of fewer
+than 16 accepts for an empty queue. That holds for NIO, which the tests used, but Netty's epoll transport ends a pass after one. The server socket's allocator now continues until none is left.
+
 Rejected on paper: dropping the requests of a closed connection. A close looks like the half-close of `nc`, and a multiplexed client gives up on a command without closing.
 The kernel's `tcpi_last_data_recv` is the age of the newest byte, and the oldest is needed.
 
@@ -46,4 +49,4 @@ For 150 ms after a pause, new writes are charged for the pause too.
 ## Test
 
 `RequestDeadlineTest.refusesWritesThatArrivedDuringAPause` (open and queued connections), `redirectsNoWriteThatArrivedDuringAPause` and, against false refusals,
-`chargesNoRequestForAnIdleConnectionOrASlowSender`. `ClientPauseTest.attemptHasExpiredIfAPausePrecededTheCallOfAWriteWithADeadline`. The case on real processes now undoes 0 of 16.
+`chargesNoRequestForAnIdleConnectionOrASlowSender`. `AcceptQueueTest` covers both transports, and `ClientPauseTest.attemptHasExpiredIfAPausePrecededTheCallOfAWriteWithADeadline` the client. The case on real processes now undoes 0 of 16.

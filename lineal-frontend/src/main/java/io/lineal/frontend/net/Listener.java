@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -34,6 +35,9 @@ public final class Listener implements AutoCloseable {
 
   /** Connections above the limit get an error reply, and those above this margin get none. */
   private static final int REFUSAL_MARGIN = 64;
+
+  /** A pass that accepts fewer connections tells the {@link ArrivalTracker} that none is left. */
+  private static final int MAX_ACCEPT_COUNT = 16;
 
   private static final long IDLE_POLL_MILLIS = 20;
 
@@ -65,6 +69,12 @@ public final class Listener implements AutoCloseable {
         new ServerBootstrap()
             .group(group)
             .channel(channelClass)
+            // By default, epoll accepts one connection in a pass, which would hide a backlog.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPT_COUNT))
             .handler(ArrivalTracker.createForServer())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
