@@ -117,7 +117,8 @@ final class RepairServer {
     output.write(identity.getIdentity().encode());
     switch (type) {
       case HEALTH_REQUEST ->
-          new QueueNodeHealth(ready.getAsBoolean(), store.getStatistics()).write(output);
+          new QueueNodeHealth(ready.getAsBoolean() && !store.isFull(), store.getStatistics())
+              .write(output);
       case STATUS_REQUEST -> status.get().write(output);
       case ZOOKEEPER_IMAGE_REQUEST -> catchUp.readHistory().createImage().write(output);
       case ENTRIES_REQUEST -> writeEntries(PeerStatus.readRange(input), output);

@@ -284,7 +284,9 @@ final class DiskFaultTest {
 
     assertThat(site.fetchStatus(0).inventory()).isNotEqualTo(site.fetchStatus(1).inventory());
     assertThat(TestFiles.findFiles(site.getDirectory(0), SEGMENTS)).hasSize(3);
+    await().atMost(TaskQueue.TIMEOUT).until(() -> !site.isReady(0));
     Files.delete(obstacle);
+    site.awaitReady(0);
     site.awaitRepair();
     largeEntries.verify(site.open(client, 0), 115);
   }

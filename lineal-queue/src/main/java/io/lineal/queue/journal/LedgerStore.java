@@ -341,6 +341,11 @@ public final class LedgerStore implements EntryStore, Closeable {
     return writer.getProgress();
   }
 
+  /** Returns true from a write that found no space until a segment is available again. */
+  public boolean isFull() {
+    return pool.isExhausted();
+  }
+
   public JournalStatistics getStatistics() {
     return new JournalStatistics(
         pool.getSizeBytes(),

@@ -50,6 +50,7 @@ final class SegmentPool implements Closeable {
   private final ByteBuffer zeros = DirectIo.allocateBuffer(FILL_CHUNK_BYTES);
   private volatile long lastTakeNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean diskFull;
+  private volatile boolean lastTakeFailed;
 
   SegmentPool(Path directory, JournalSegment.ReadChannelOpener opener) {
     this.directory = directory;
@@ -96,7 +97,12 @@ final class SegmentPool implements Closeable {
     while (spare == null && !diskFull) {
       spare = spares.poll(10, TimeUnit.MILLISECONDS);
     }
+    lastTakeFailed = spare == null;
     return spare;
+  }
+
+  boolean isExhausted() {
+    return lastTakeFailed && spares.isEmpty();
   }
 
   /** Turns a segment that holds nothing of use into a spare. */
