@@ -6,27 +6,19 @@ import static io.lineal.simulator.Violation.require;
 import io.lineal.core.ReplicaStatus;
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition.State;
-import io.lineal.core.TakeoverCondition;
 import io.lineal.core.format.Member;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
-import java.util.Arrays;
-import java.util.List;
 
 /** Repeats its orders to the sites, as the {@code site} commands do, and checks their reports. */
 final class Operator {
   static final int NO_SITE = -1;
 
   private static final long INTERVAL = 300 * MILLISECOND;
-  private static final long TAKEOVER_TIMEOUT = 30_000 * MILLISECOND;
 
   private final Cluster cluster;
   private final Environment environment;
   private final int[] drainOrderCounts;
-
-  /** For each site, how long the current takeover has waited for it. */
-  private final long[] takeoverWaitNanos = new long[Limits.MAX_SITE_COUNT];
-
   private int lostSite = NO_SITE;
   private boolean started;
 
@@ -84,53 +76,13 @@ final class Operator {
         && (hasRecovered(lostSite) || !cluster.getActiveSites().contains(lostSite))) {
       lostSite = NO_SITE;
     }
-    measureTakeoverWaits();
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       checkDrain(site);
       SiteCommand drain =
-          drainOrderCounts[site] > 0 && takeoverWaitNanos[site] < TAKEOVER_TIMEOUT
-              ? new SiteCommand.Drain()
-              : new SiteCommand.Undrain();
+          drainOrderCounts[site] > 0 ? new SiteCommand.Drain() : new SiteCommand.Undrain();
       SiteCommand command = site == lostSite ? new SiteCommand.Rebuild() : drain;
       cluster.getNodes(site).forEach(node -> node.run(replica -> replica.handleCommand(command)));
     }
-  }
-
-  /**
-   * K5: docs/sites.md says to undrain a site for which a takeover keeps waiting. Only a site that
-   * lacks writes of the one undrained survivor counts, so that any other wait fails the seed.
-   */
-  private void measureTakeoverWaits() {
-    List<Node> leaders =
-        cluster.nodes.stream()
-            .filter(node -> cluster.getActiveSites().contains(node.site) && isCurrentLeader(node))
-            .toList();
-    if (leaders.stream().noneMatch(Operator::hasFencedSite)) {
-      Arrays.fill(takeoverWaitNanos, 0);
-      return;
-    }
-    List<Node> undrained =
-        leaders.stream()
-            .filter(node -> getState(node) == State.SERVING && hasFencedSite(node))
-            .toList();
-    if (undrained.size() == 1) {
-      Node successor = undrained.getFirst();
-      leaders.stream()
-          .filter(node -> successor.getStatus().siteCondition().awaitedSites().contains(node.site))
-          .filter(
-              node -> getSequence(node, successor.site) < getSequence(successor, successor.site))
-          .forEach(node -> takeoverWaitNanos[node.site] += INTERVAL);
-    }
-  }
-
-  private static boolean hasFencedSite(Node node) {
-    return node.getStatus().siteCondition().takeover().lostSites().stream()
-        .anyMatch(lost -> lost.step() == TakeoverCondition.Step.FENCED);
-  }
-
-  private static long getSequence(Node node, int origin) {
-    List<Long> cursor = node.getStatus().cursor();
-    return origin < cursor.size() ? cursor.get(origin) : 0;
   }
 
   private boolean hasRecovered(int site) {

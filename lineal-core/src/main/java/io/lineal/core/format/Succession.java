@@ -1,5 +1,7 @@
 package io.lineal.core.format;
 
+import java.util.stream.IntStream;
+
 /** K6 to K9: what a membership says about the records of the sites that are declared lost. */
 public record Succession(Membership membership) {
   /** Returns the sites that are fenced or taken over. */
@@ -23,6 +25,20 @@ public record Succession(Membership membership) {
   /** Returns true from a proposal to fence sites until their streams have an agreed end. */
   public boolean isTakeoverPending() {
     return !getProposers().isEmpty() || !getFencedSites().isEmpty();
+  }
+
+  /**
+   * Returns the site that finalizes {@code partition}: the first active one in an order that
+   * differs between partitions. It changes only if that site is lost too.
+   */
+  public int selectFinalizer(int partition) {
+    int siteCount = membership.members().size();
+    return IntStream.range(partition, partition + siteCount)
+        .map(index -> index % siteCount)
+        .filter(
+            site -> membership.getMember(site).isActive() && !membership.getMember(site).isNew())
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Returns the lost sites whose records {@code successorSite} masters. */

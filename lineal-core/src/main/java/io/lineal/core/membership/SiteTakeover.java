@@ -68,7 +68,7 @@ final class SiteTakeover {
     }
     if (pending.getSuccession().getFencedSites().isEmpty()) {
       tickAdopter();
-    } else if (StreamFinalizer.selectSite(pending, runtime.settings().partition())
+    } else if (pending.getSuccession().selectFinalizer(runtime.settings().partition())
         == runtime.getSite()) {
       if (finalizer == null) {
         finalizer = new StreamFinalizer(replica, commitLog, membership, replication, proposer);

@@ -80,24 +80,11 @@ final class StreamFinalizer {
     this.fencedSites = initial.getSuccession().getFencedSites();
   }
 
-  /**
-   * Returns the site that finalizes {@code partition}: the first active one in an order that
-   * differs between partitions. It changes only if that site is lost too.
-   */
-  static int selectSite(Membership membership, int partition) {
-    int siteCount = membership.members().size();
-    return IntStream.range(partition, partition + siteCount)
-        .map(index -> index % siteCount)
-        .filter(
-            site -> membership.getMember(site).isActive() && !membership.getMember(site).isNew())
-        .findFirst()
-        .orElse(-1);
-  }
-
   boolean isCurrent() {
     Membership pending = membership.getPending();
     return hasSameLostSites(pending)
-        && selectSite(pending, runtime.settings().partition()) == runtime.getSite();
+        && pending.getSuccession().selectFinalizer(runtime.settings().partition())
+            == runtime.getSite();
   }
 
   /** Returns the survivors without which the attempt does not advance. */

@@ -6,6 +6,7 @@ import io.lineal.core.format.Change;
 import io.lineal.core.format.Member;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.SequenceVector;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.log.CommitLog;
 import io.lineal.core.log.Lease;
 import io.lineal.core.log.MembershipView;
@@ -232,7 +233,7 @@ final class Importer {
     if (copier.isCopying()) {
       copier.tick();
     } else {
-      findCopySource().ifPresent(copier::startOrResumeCopy);
+      findCopySource().ifPresentOrElse(copier::startOrResumeCopy, this::copyFromAwaitingFinalizer);
     }
     importChanges();
   }
@@ -280,6 +281,48 @@ final class Importer {
     return candidates
         .filter(site -> copier.isCopyAllowed(base, site.getStatus().cursor()))
         .findFirst();
+  }
+
+  /**
+   * K5: a finalizer that is the only possible successor waits until a drained site has its moves.
+   * If this site cannot get them by replay, it copies from the finalizer despite the fences. That
+   * brings only such writes of the fenced sites as the finalizer holds, and so keeps or reissues.
+   */
+  private void copyFromAwaitingFinalizer() {
+    Membership pending = membership.getPending();
+    SiteSet fencedSites = pending.getSuccession().getFencedSites();
+    Member own = pending.getMember(runtime.getSite());
+    if (fencedSites.isEmpty()
+        || !own.isServing()
+        || !own.isDrainOrdered()
+        || streams.stream().noneMatch(stream -> isStuckDuringTakeover(stream, fencedSites))) {
+      return;
+    }
+    List<RemoteSite> successors =
+        sites.stream()
+            .filter(site -> site.getMember().isServing() && !site.getMember().isDrainOrdered())
+            .toList();
+    if (successors.size() != 1) {
+      return;
+    }
+    RemoteSite source = successors.getFirst();
+    SequenceVector base = replica.state().getProgress().cursor();
+    if (source.getSite() == pending.getSuccession().selectFinalizer(runtime.settings().partition())
+        && source.isReachable()
+        && source.getMembership().hasSameLosses(pending)
+        && !base.covers(source.getSite(), source.getLastSequence())
+        && copier.isCopyAllowed(base, source.getStatus().cursor(), fencedSites)) {
+      copier.startMerge(source, fencedSites, () -> {});
+    }
+  }
+
+  /** A fence ends the relays, so a mutation that follows one of a fenced site waits for ever. */
+  private boolean isStuckDuringTakeover(InboundStream stream, SiteSet fencedSites) {
+    Change blocked = stream.findBlockedMutation();
+    return !fencedSites.contains(stream.getOrigin().getSite())
+        && (stream.isSealed()
+            || needsCopy(stream)
+            || (blocked != null && fencedSites.contains(blocked.getAfterOrigin())));
   }
 
   /**
