@@ -3,6 +3,7 @@ package io.lineal.core;
 import io.lineal.core.format.InsertRecord;
 import io.lineal.core.format.KeyPrefix;
 import io.lineal.core.format.SiteSet;
+import java.time.Duration;
 
 /** An operator's command to a site. A replica ignores one that does not apply to its state. */
 public sealed interface SiteCommand {
@@ -20,7 +21,10 @@ public sealed interface SiteCommand {
   record FinishRestore() implements SiteCommand {}
 
   /** A1: lets the new site {@code site} join. Any member accepts this command. */
-  record Add(int site) implements SiteCommand {}
+  record Add(int site) implements SiteCommand {
+    /** The command expires unless it is repeated, so that a cancelled addition has no effect. */
+    public static final Duration VALIDITY = Duration.ofSeconds(5);
+  }
 
   /** A4: makes the site leave the cluster, if it is drained or has never served. */
   record Remove() implements SiteCommand {}

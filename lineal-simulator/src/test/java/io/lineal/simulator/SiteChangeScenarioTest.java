@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.SiteCommand;
 import io.lineal.core.SiteCondition.State;
+import io.lineal.core.format.SiteSet;
 import io.lineal.core.spi.Transport.Lane;
 import io.lineal.protocol.Bytes;
 import io.lineal.protocol.Key;
@@ -55,6 +56,42 @@ class SiteChangeScenarioTest extends ScriptedScenario {
 
     assertThat(getState(site)).isEqualTo(State.JOINING);
     assertThat(cluster.timelines.getMembership(0).getMember(site).isKnown()).isFalse();
+  }
+
+  @Test
+  void orderToAddASiteExpires() {
+    int site = cluster.addSite(2);
+    Runnable heal = cluster.network.isolateSite(site);
+    cluster.selectLeader(0).run(replica -> replica.handleCommand(new SiteCommand.Add(site)));
+    environment.loop.runFor(6 * SECOND);
+
+    heal.run();
+    environment.loop.runFor(TIMEOUT);
+
+    assertThat(cluster.timelines.getMembership(0).getMember(site).isKnown()).isFalse();
+  }
+
+  @Test
+  void onlySiteTakesOverASiteThatIsLostWhileItCopies() {
+    cluster.siteChanger.removeSite(1);
+    cluster.siteChanger.removeSite(2);
+    liveness.checkSitesServing();
+    int site = cluster.siteChanger.addSite(1);
+    stallStreams(Set.of(0), Set.of(site));
+    Node copyingNode = cluster.getNodes(site).getFirst();
+    cluster
+        .getNodes(0)
+        .forEach(source -> cluster.network.stallLane(source, copyingNode, Lane.COPY, STALL_NANOS));
+    environment.loop.runFor(6 * SECOND);
+    assertThat(getState(site)).isEqualTo(State.COPYING);
+
+    var _ = cluster.network.isolateSite(site);
+    var _ = cluster.takeoverOperator.orderTakeover(0, SiteSet.EMPTY.with(site));
+    environment.loop.runFor(STALL_NANOS);
+
+    assertThat(cluster.timelines.takeoverChecker.isTakenOver(site)).isTrue();
+    exceedRetention();
+    liveness.checkLogsTrimmed();
   }
 
   @Test

@@ -111,7 +111,7 @@ final class FenceProposer {
     SiteSet activeSites = pending.getActiveSites(SiteSet.EMPTY).with(runtime.getSite());
     SiteSet survivors = activeSites.filter(site -> !sites.contains(site));
     SiteSet voters = survivors.filter(site -> !pending.getMember(site).isNew());
-    boolean isMajority = voters.size() > activeSites.size() - survivors.size();
+    boolean isMajority = isQuorum(voters, activeSites.filter(sites::contains));
     boolean areAllDrained =
         voters.stream().allMatch(site -> pending.getMember(site).isDrainOrdered());
     return Stream.of(
@@ -128,6 +128,19 @@ final class FenceProposer {
         .filter(candidate -> !candidate.sites().isEmpty())
         .findFirst()
         .orElse(Refusal.NONE);
+  }
+
+  /**
+   * Returns true if {@code voters} outnumber {@code lostSites}, or win a tie against sites that are
+   * still being added. Those may have begun to serve since their last status, so a tie goes to the
+   * side with the lowest site ID, which only one side has.
+   */
+  private boolean isQuorum(SiteSet voters, SiteSet lostSites) {
+    return voters.size() > lostSites.size()
+        || (voters.size() == lostSites.size()
+            && voters.stream().anyMatch(voter -> lostSites.stream().allMatch(site -> voter < site))
+            && lostSites.stream()
+                .allMatch(site -> membership.getPending().getMember(site).isNew()));
   }
 
   private static Refusal createRefusal(Reason reason, SiteSet sites, IntPredicate applies) {

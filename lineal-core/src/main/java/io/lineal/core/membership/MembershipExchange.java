@@ -6,13 +6,14 @@ import io.lineal.core.format.Member;
 import io.lineal.core.format.Member.Phase;
 import io.lineal.core.format.Membership;
 import io.lineal.core.format.RestorePhase;
-import io.lineal.core.format.SiteSet;
 import io.lineal.core.format.Succession;
 import io.lineal.core.message.Message.SiteStatus;
 import io.lineal.core.partition.ReplicaRuntime;
 import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -35,7 +36,9 @@ final class MembershipExchange {
   private final ReplicaRuntime runtime;
   private final MembershipController membership;
   private final List<RemoteSite> sites;
-  private SiteSet admittedSites = SiteSet.EMPTY;
+
+  /** By site, when its last {@link SiteCommand.Add} expires. */
+  private final Map<Integer, Long> admissionExpiryNanos = new HashMap<>();
 
   MembershipExchange(ReplicaView replica, MembershipController membership, List<RemoteSite> sites) {
     this.replica = replica;
@@ -76,8 +79,9 @@ final class MembershipExchange {
    * add}, either here or at a site from which the sender has learned the ID (A1).
    */
   private boolean mayJoin(SiteStatus status) {
+    Long expiryNanos = admissionExpiryNanos.get(status.site());
     return membership.getPending().clusterId() == 0
-        || admittedSites.contains(status.site())
+        || (expiryNanos != null && !runtime.hasReached(expiryNanos))
         || status.membership().clusterId() != 0;
   }
 
@@ -151,7 +155,8 @@ final class MembershipExchange {
       case SiteCommand.FinishRestore _ ->
           advanceRestore(RestorePhase.STARTED, RestorePhase.FINISHED);
       case SiteCommand.Rebuild _ when isLost() -> startRebuild();
-      case SiteCommand.Add(int site) -> admittedSites = admittedSites.with(site);
+      case SiteCommand.Add(int site) ->
+          admissionExpiryNanos.put(site, runtime.getNanos() + SiteCommand.Add.VALIDITY.toNanos());
       default -> {}
     }
   }
