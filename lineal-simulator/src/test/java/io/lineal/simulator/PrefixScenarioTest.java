@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.ReplicaStatus.PrefixStatus;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.Limits;
+import io.lineal.protocol.Status;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,24 @@ class PrefixScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void prefixMovesToASiteWhoseLinksTakeOverASecond() {
+    setHomeSite("a", 0);
+    for (int step = 0; step < 8; step++) {
+      cluster.network.addLatency(0, 2, SECOND / 5);
+      cluster.network.addLatency(1, 2, SECOND / 5);
+      writeForOneSecond();
+    }
+
+    cluster.prefixOperator.setHomeSite("a", 2);
+    for (int second = 0; second < 10; second++) {
+      writeForOneSecond();
+    }
+
+    assertThat(getPrefixes(0)).containsExactly(new PrefixStatus("a", 2, 2, false));
+    assertThat(awaitVersion(update(2, Key.of("a1"), "name"))).isEqualTo(1);
+  }
+
+  @Test
   void prefixLeavesADrainedSiteAndReturns() {
     setHomeSite("a", 1);
 
@@ -131,6 +150,13 @@ class PrefixScenarioTest extends ScriptedScenario {
     environment.loop.runFor(SECOND);
 
     assertThat(getPrefixes(0)).hasSize(Limits.MAX_PREFIX_COUNT);
+  }
+
+  private void writeForOneSecond() {
+    for (int count = 0; count < 10; count++) {
+      submitUpdate(0, KEY, reply -> assertThat(reply.status()).isEqualTo(Status.OK));
+      environment.loop.runFor(SECOND / 10);
+    }
   }
 
   private void setHomeSite(String prefix, int homeSite) {

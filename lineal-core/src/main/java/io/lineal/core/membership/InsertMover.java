@@ -9,6 +9,7 @@ import io.lineal.core.partition.ReplicaView;
 import io.lineal.core.replication.RemoteSite;
 import io.lineal.core.replication.Replication;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ import java.util.List;
  */
 final class InsertMover {
   private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MAX_SAMPLE_COUNT = 22;
 
   private final ReplicaView replica;
   private final ReplicaRuntime runtime;
@@ -24,10 +26,9 @@ final class InsertMover {
   private final MembershipController membership;
   private final Replication replication;
   private long sampleNanos;
-  private long newerSequence;
 
-  /** This site's sequence one to two sample intervals ago. */
-  private long olderSequence;
+  /** This site's sequence at each sample interval, newest first. */
+  private final List<Long> sampledSequences = new ArrayList<>();
 
   InsertMover(
       ReplicaView replica,
@@ -40,16 +41,17 @@ final class InsertMover {
     this.membership = membership;
     this.replication = replication;
     this.sampleNanos = runtime.getNanos();
-    this.newerSequence = commitLog.getAppended().get(runtime.getSite());
-    this.olderSequence = newerSequence;
+    sampledSequences.add(commitLog.getAppended().get(runtime.getSite()));
   }
 
   /** The leader must be active, and its site serving. */
   void moveRecords() {
     if (runtime.hasReached(sampleNanos + SAMPLE_INTERVAL_NANOS)) {
       sampleNanos = runtime.getNanos();
-      olderSequence = newerSequence;
-      newerSequence = commitLog.getAppended().get(runtime.getSite());
+      sampledSequences.addFirst(commitLog.getAppended().get(runtime.getSite()));
+      if (sampledSequences.size() > MAX_SAMPLE_COUNT) {
+        sampledSequences.removeLast();
+      }
     }
     for (InsertRecord record : getTable().records()) {
       if (record.masterSite() != runtime.getSite()) {
@@ -112,11 +114,15 @@ final class InsertMover {
   /**
    * Returns true if {@code site} could start to order the inserts of {@code record} within a
    * second. Inserts wait until their new site has those of the earlier ones (B6), and would time
-   * out.
+   * out. For a prefix, whose site the operator has chosen, the round trip does not count: every
+   * insert that is forwarded to that site takes it, during the move or later.
    */
   private boolean isCurrent(int site, InsertRecord record) {
     RemoteSite target = replication.getSite(site);
-    return target.hasApplied(runtime.getSite(), olderSequence)
+    long roundTripNanos = record.prefix().isEmpty() ? 0 : target.getRoundTripNanos();
+    int sampleIndex =
+        (int) Math.min(1 + roundTripNanos / SAMPLE_INTERVAL_NANOS, sampledSequences.size() - 1);
+    return target.hasApplied(runtime.getSite(), sampledSequences.get(sampleIndex))
         && target.getStatus().cursor().covers(record.after());
   }
 
