@@ -8,6 +8,7 @@ import io.lineal.config.Placement;
 import io.lineal.config.SitePlacement;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCondition;
 import io.lineal.protocol.admin.MembershipCommand;
 import io.lineal.protocol.admin.MembershipCommand.AddQueueNode;
 import io.lineal.protocol.admin.MembershipCommand.AddStorageNode;
@@ -91,15 +92,21 @@ public final class NodeCommands {
   }
 
   /**
-   * Removes site {@code id} from the placement. That cannot be undone, so a readable replica must
-   * confirm that the site has left.
+   * Removes site {@code id} from the placement. That cannot be undone, so a readable or copying
+   * replica must confirm that the site has left.
    */
   private void unregisterSite(int id) throws IOException {
     if (id == site) {
       throw new IllegalArgumentException("site " + id + " is this node's own");
     }
     List<ReplicaStatus> statuses =
-        reports.get().stream().map(ReplicaReport::status).filter(ReplicaStatus::readable).toList();
+        reports.get().stream()
+            .map(ReplicaReport::status)
+            .filter(
+                status ->
+                    status.readable()
+                        || status.siteCondition().state() == SiteCondition.State.COPYING)
+            .toList();
     if (statuses.isEmpty()
         || statuses.stream()
             .anyMatch(status -> status.siteCondition().activeSites().contains(id))) {
@@ -203,7 +210,7 @@ public final class NodeCommands {
             .filter(
                 partition ->
                     storage.partitions().get(partition).listNodes().contains(node.id())
-                        || current.getReplicaNodes(site, partition).contains(node.id()))
+                        || current.holdsReplica(partition, node.id()))
             .count();
     return new MembershipReport.StorageMember(
         node.id(),

@@ -47,7 +47,7 @@ final class Rebalancer {
     this.site = site;
     this.health = health;
     this.loads = loads;
-    progress = new RelocationProgress(health);
+    progress = new RelocationProgress(health, site.drainingNodes());
     assignments = new ArrayList<>(site.partitions());
     hostByNode =
         site.nodes().stream()

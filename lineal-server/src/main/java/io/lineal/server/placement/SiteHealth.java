@@ -38,8 +38,19 @@ public record SiteHealth(
     return nodes.stream().allMatch(node -> getState(node, partition).readable());
   }
 
-  /** Views may disagree about it, which the compare-and-set of the placement makes harmless. */
+  /**
+   * Prefers a node that leads a partition, because that one reaches the queue, which stores the
+   * placement. Views may disagree about it, which the compare-and-set of the placement makes
+   * harmless.
+   */
   OptionalInt findCoordinator() {
-    return reachableNodes.stream().mapToInt(Integer::intValue).min();
+    OptionalInt leadingNode =
+        statesByPartition.keySet().stream()
+            .mapToInt(this::findLeader)
+            .filter(node -> node != SiteView.NO_LEADER)
+            .min();
+    return leadingNode.isPresent()
+        ? leadingNode
+        : reachableNodes.stream().mapToInt(Integer::intValue).min();
   }
 }

@@ -154,6 +154,16 @@ public record SiteView(
         && health.areReadable(assigned, partition);
   }
 
+  /**
+   * Returns true if a drain of {@code node} must wait for its replica of {@code partition}. It does
+   * not wait for the deletion of an impaired one: a node that is cut from the queue cannot read the
+   * placement that makes its replica deletable.
+   */
+  boolean holdsReplica(int partition, int node) {
+    return getReplicaNodes(topology.site(), partition).contains(node)
+        && (health.getState(node, partition).healthy() || !isDeletable(partition, node));
+  }
+
   private static Topology.Node describeNode(StorageNodeConfig node) {
     return new Topology.Node(
         node.id(),

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partition 0 of a site of three nodes, which is assigned to nodes 0 and 1. */
 class SiteViewTest {
@@ -75,6 +76,22 @@ class SiteViewTest {
     assertThat(IntStream.range(0, 2).filter(createView()::isReady)).containsExactly(0, 1);
   }
 
+  /** Node 0 leads one of two partitions, and hears nothing from the leader of the other. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 43: a node that is cut from a leader is ready, and fails that leader's keys",
+      withExceptions = AssertionError.class)
+  void readyNodeKnowsTheLeaderOfEveryPartition() {
+    config = TestConfigs.create(Path.of("unused"), 1, 2, 2);
+    announceStates(
+        0,
+        new ReplicaState(0, true, 1, true, true, true),
+        new ReplicaState(1, false, 1, true, true, true).markUnhealthy());
+    SiteView view = createView();
+
+    assertThat(view.isReady(0) && view.leaders().contains(SiteView.NO_LEADER)).isFalse();
+  }
+
   @Test
   void surplusReplicaStaysUntilTheAssignedOnesAreReadable() {
     announceStates(0, ReplicaState.createUnavailable(0));
@@ -86,6 +103,29 @@ class SiteViewTest {
     announceStates(0, new ReplicaState(0, false, 2, true, true, true));
     assertThat(IntStream.range(0, 3).filter(node -> createView().isDeletable(0, node)))
         .containsExactly(2);
+  }
+
+  @Test
+  void nodeThatIsCutFromTheQueueDoesNotCoordinate() {
+    announceStates(0, new ReplicaState(0, false, 1, true, true, true).markUnhealthy());
+    announceStates(1, new ReplicaState(0, true, 2, true, true, true));
+
+    assertThat(createView().health().findCoordinator()).hasValue(1);
+  }
+
+  @Test
+  void drainDoesNotWaitForTheDeletionOfAnImpairedSurplusReplica() {
+    ReplicaState standby = new ReplicaState(0, false, 2, true, true, true);
+    announceStates(0, ReplicaState.createUnavailable(0));
+    announceStates(1, new ReplicaState(0, true, 2, true, true, true));
+    announceStates(2, standby.markUnhealthy());
+    assertThat(createView().holdsReplica(0, 2)).isTrue();
+
+    announceStates(0, standby);
+    assertThat(createView().holdsReplica(0, 2)).isFalse();
+
+    announceStates(2, standby);
+    assertThat(createView().holdsReplica(0, 2)).isTrue();
   }
 
   @Test
