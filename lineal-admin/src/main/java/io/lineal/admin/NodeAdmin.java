@@ -108,7 +108,7 @@ public record NodeAdmin(LinealClient client, Consumer<String> progress) {
         MembershipReport::formatSummary,
         progress,
         report -> nodes.stream().map(NodeAdmin::getMemberName).allMatch(report::isSettled),
-        "the change goes on");
+        _ -> "the change goes on");
   }
 
   /** Lets this site learn the nodes of {@code site}. */

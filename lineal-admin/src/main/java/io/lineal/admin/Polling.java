@@ -42,7 +42,7 @@ public final class Polling {
       Function<R, String> summarizer,
       Consumer<String> onProgress,
       ReportCondition<R> condition,
-      String timeoutAdvice)
+      Function<R, String> timeoutAdvice)
       throws IOException {
     AtomicReference<@Nullable R> last = new AtomicReference<>();
     Condition isFinished =
@@ -62,7 +62,7 @@ public final class Polling {
               Locale.ROOT,
               "not finished after %d s; %s; %s",
               timeout.toSeconds(),
-              timeoutAdvice,
+              timeoutAdvice.apply(report),
               summarizer.apply(report)));
     }
     return report;

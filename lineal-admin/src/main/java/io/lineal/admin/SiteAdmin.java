@@ -46,7 +46,7 @@ public final class SiteAdmin {
   /** Returns once the site masters nothing, and every other site knows the new masters. */
   public SiteReport drainSite() throws IOException {
     requireOtherSite();
-    return runOrder(new DrainSite(), State.SERVING::equals, State.DRAINED::equals);
+    return runOrder(new DrainSite(), State.SERVING::equals, State.DRAINED::equals, State.DRAINING);
   }
 
   public SiteReport undrainSite() throws IOException {
@@ -59,7 +59,8 @@ public final class SiteAdmin {
   /** Rebuilds the partitions that are {@code LOST}, and returns once all partitions serve. */
   public SiteReport rebuildSite() throws IOException {
     requireOtherSite();
-    return runOrder(new RebuildSite(), State.LOST::equals, State::isServing);
+    return runOrder(
+        new RebuildSite(), State.LOST::equals, State::isServing, State.EXPORTING, State.REBUILDING);
   }
 
   public SiteReport fetchReport() throws IOException {
@@ -91,16 +92,24 @@ public final class SiteAdmin {
     }
   }
 
+  /** A partition in one of {@code runningStates} has logged the order, and continues by itself. */
   private SiteReport runOrder(
-      ReplicaCommand command, Predicate<State> needsOrder, Predicate<State> isDone)
+      ReplicaCommand command,
+      Predicate<State> needsOrder,
+      Predicate<State> isDone,
+      State... runningStates)
       throws IOException {
+    Predicate<State> hasLoggedOrder = isDone.or(List.of(runningStates)::contains);
     return Polling.waitForReport(
         timeout,
         this::fetchReport,
         SiteReport::summarize,
         onProgress,
         report -> advanceCommand(report, command, needsOrder, isDone),
-        "the order stays in effect");
+        report ->
+            report.partitions().stream().map(PartitionReport::state).allMatch(hasLoggedOrder)
+                ? "the order stays in effect"
+                : "not every partition has accepted the order, so run the command again");
   }
 
   private boolean advanceCommand(
@@ -150,6 +159,7 @@ public final class SiteAdmin {
             .toList(),
         condition.takeover().heardSites().stream().map(client::getSiteName).toList(),
         TakeoverReport.createReports(condition.takeover(), partition, client::getSiteName),
-        TakeoverRefusals.describeRefusal(condition.takeover().refusal(), client::getSiteName));
+        TakeoverRefusals.describeRefusal(condition.takeover().refusal(), client::getSiteName),
+        condition.activeSites());
   }
 }

@@ -1,5 +1,7 @@
 package io.lineal.admin;
 
+import io.lineal.admin.SiteReport.PartitionReport;
+import io.lineal.admin.SiteReport.State;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.SiteConfig;
@@ -19,8 +21,12 @@ public final class SiteConnections implements AutoCloseable {
   private final Map<Integer, LinealClient> clientsBySite = new HashMap<>();
   private final Map<Integer, RefusedException> failuresBySite = new HashMap<>();
 
-  /** The IDs of the sites that take part in the cluster, and of those that once did. */
-  public record Members(SortedSet<Integer> active, Set<Integer> former) {}
+  /**
+   * The IDs of the sites that take part in the cluster, and of those that once did.
+   *
+   * @param joining the sites that wait to join; they are active only once a member has logged them
+   */
+  public record Members(SortedSet<Integer> active, Set<Integer> former, Set<Integer> joining) {}
 
   public SiteConnections(SiteConnector connector) {
     this.connector = connector;
@@ -47,15 +53,22 @@ public final class SiteConnections implements AutoCloseable {
 
   /** Combines what the reachable ones of {@code sites} have logged. */
   public Members fetchMembers(List<SiteConfig> sites) throws IOException {
-    Members members = new Members(new TreeSet<>(), new TreeSet<>());
+    Members members = new Members(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     for (SiteConfig site : sites) {
       if (!members.former().contains(site.id()) && isReachable(site)) {
         SiteReport report = new SiteAdmin(getClient(site)).fetchReport();
-        members.active().addAll(report.activeSiteIds());
+        for (PartitionReport partition : report.partitions()) {
+          if (partition.state() == State.JOINING) {
+            members.joining().add(site.id());
+          } else {
+            members.active().addAll(partition.activeSiteIds());
+          }
+        }
         members.former().addAll(report.formerSiteIds());
       }
     }
     members.active().removeAll(members.former());
+    members.joining().removeAll(members.former());
     return members;
   }
 

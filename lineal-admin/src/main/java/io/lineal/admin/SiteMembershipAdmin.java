@@ -1,5 +1,7 @@
 package io.lineal.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.lineal.admin.SiteConnections.Members;
 import io.lineal.admin.SiteReport.PartitionReport;
 import io.lineal.admin.SiteReport.State;
@@ -9,6 +11,7 @@ import io.lineal.config.ClusterConfig;
 import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.core.ReplicaStatus;
+import io.lineal.core.SiteCommand;
 import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.AddSite;
 import io.lineal.protocol.admin.ReplicaCommand.DrainSite;
@@ -21,7 +24,9 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,6 +42,11 @@ public record SiteMembershipAdmin(
     ClusterConfig config, SiteConnector connector, Duration timeout, Consumer<String> onProgress) {
   private static final Set<State> REMOVABLE_STATES =
       Set.of(State.JOINING, State.COPYING, State.DRAINED, State.LEAVING, State.REMOVED);
+  private static final Duration PREFIX_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Outlasts the last order of an interrupted {@link #addSite}, and the commit of its effect. */
+  private static final Duration ADMISSION_TIMEOUT = SiteCommand.Add.VALIDITY.plusSeconds(2);
+
   private static final List<State> LOST_STATES =
       List.of(State.LOST, State.EXHAUSTED, State.RETIRED);
 
@@ -53,6 +63,8 @@ public record SiteMembershipAdmin(
             "the ID of %s is that of a former site; give it an unused id, and empty data directories"
                 .formatted(site.name()));
       }
+      // A site that joins later must know this one too.
+      members.active().addAll(members.joining());
       List<LinealClient> others = connectToOthers(connections, members, site);
       LinealClient client = connectTo(connections, site, "start its nodes first");
       for (LinealClient other : others) {
@@ -73,6 +85,8 @@ public record SiteMembershipAdmin(
                   "%s is partly removed; finish that with `site remove`".formatted(site.name()));
             }
             if (report.hasPartitionIn(State.JOINING)) {
+              // Is refused if `site remove` has cancelled the addition meanwhile.
+              new NodeAdmin(others.getFirst(), onProgress).registerSite(site);
               new SiteNodes(others.getFirst().getAdmin()).sendCommand(new AddSite(site.id()));
             }
             return report.isServing() && areLeadersHealthy(client);
@@ -94,7 +108,7 @@ public record SiteMembershipAdmin(
     try (SiteConnections connections = new SiteConnections(connector)) {
       Members members = connections.fetchMembers(listSitesExcept(site));
       List<LinealClient> others = connectToOthers(connections, members, site);
-      if (!members.former().contains(site.id()) && !hasLeft(site, others)) {
+      if (!members.former().contains(site.id()) && !staysAbsent(site, others)) {
         checkRemainingSites(others);
         LinealClient client =
             connectTo(connections, site, "start it, or run `site takeover` first if it is lost");
@@ -103,11 +117,32 @@ public record SiteMembershipAdmin(
                 client,
                 report -> {
                   orderRemoval(client, report);
-                  return hasLeft(site, others);
+                  return report.hasPartitionIn(State.JOINING)
+                      ? staysAbsent(site, others)
+                      : hasLeft(site.id(), fetchReports(others));
                 });
       }
       for (LinealClient other : others) {
-        new NodeAdmin(other, onProgress).unregisterSite(site);
+        forgetSite(other, site, others);
+      }
+    }
+  }
+
+  /** Skips an {@code other} site that a concurrent command has removed, or removes meanwhile. */
+  private void forgetSite(LinealClient other, SiteConfig site, List<LinealClient> others)
+      throws IOException {
+    if (isRemoved(other.getSite(), fetchReports(others))) {
+      return;
+    }
+    try {
+      if (new SiteAdmin(other).fetchReport().isServing()) {
+        // A site that was taken over has kept its prefixes, because it could have rejoined.
+        new PrefixAdmin(other, PREFIX_TIMEOUT).removePrefixesOfSite(site.id());
+      }
+      new NodeAdmin(other, onProgress).unregisterSite(site);
+    } catch (IOException e) {
+      if (!isRemoved(other.getSite(), fetchReports(others))) {
+        throw e;
       }
     }
   }
@@ -157,14 +192,41 @@ public record SiteMembershipAdmin(
     }
   }
 
-  private static boolean hasLeft(SiteConfig site, List<LinealClient> others) throws IOException {
-    for (LinealClient other : others) {
-      SiteReport report = new SiteAdmin(other).fetchReport();
-      if (report.hasPartitionIn(State.LEADERLESS) || report.activeSiteIds().contains(site.id())) {
-        return false;
-      }
+  /** Returns true if {@code site} is no member, and no earlier order can make it one. */
+  private static boolean staysAbsent(SiteConfig site, List<LinealClient> others)
+      throws IOException {
+    return !Polling.waitUntil(ADMISSION_TIMEOUT, () -> !hasLeft(site.id(), fetchReports(others)));
+  }
+
+  /** Ignores the partitions that have left too, because they get no more statuses. */
+  static boolean hasLeft(int site, Map<Integer, SiteReport> reportsBySite) {
+    return reportsBySite.entrySet().stream()
+        .filter(entry -> !isFormer(entry.getKey(), reportsBySite))
+        .flatMap(entry -> entry.getValue().partitions().stream())
+        .filter(partition -> partition.state() != State.REMOVED)
+        .noneMatch(
+            partition ->
+                partition.state() == State.LEADERLESS || partition.activeSiteIds().contains(site));
+  }
+
+  /** Returns true if {@code site} has left at least one partition, which cannot be undone. */
+  private static boolean isRemoved(int site, Map<Integer, SiteReport> reportsBySite) {
+    return isFormer(site, reportsBySite)
+        || requireNonNull(reportsBySite.get(site)).hasPartitionIn(State.REMOVED);
+  }
+
+  private static boolean isFormer(int site, Map<Integer, SiteReport> reportsBySite) {
+    return reportsBySite.values().stream()
+        .anyMatch(report -> report.formerSiteIds().contains(site));
+  }
+
+  private static Map<Integer, SiteReport> fetchReports(List<LinealClient> clients)
+      throws IOException {
+    Map<Integer, SiteReport> reportsBySite = new HashMap<>();
+    for (LinealClient client : clients) {
+      reportsBySite.put(client.getSite(), new SiteAdmin(client).fetchReport());
     }
-    return true;
+    return reportsBySite;
   }
 
   private List<SiteConfig> listSitesExcept(SiteConfig site) throws IOException {
@@ -227,6 +289,6 @@ public record SiteMembershipAdmin(
           }
           return step.isMet(report);
         },
-        "run the command again");
+        _ -> "run the command again");
   }
 }

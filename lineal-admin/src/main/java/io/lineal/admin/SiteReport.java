@@ -54,6 +54,7 @@ public record SiteReport(
    * @param losses one for each rebuild, oldest first
    * @param heardSites the other sites that were in contact too recently to be taken over
    * @param takeoverRefusal why the last order to take sites over was refused; null if it was not
+   * @param activeSiteIds the sites that take part in this partition
    */
   public record PartitionReport(
       int partition,
@@ -64,10 +65,20 @@ public record SiteReport(
       List<Loss> losses,
       List<String> heardSites,
       List<TakeoverReport> takeovers,
-      @Nullable String takeoverRefusal) {
+      @Nullable String takeoverRefusal,
+      List<Integer> activeSiteIds) {
     static PartitionReport createLeaderless(int partition) {
       return new PartitionReport(
-          partition, State.LEADERLESS, null, 0, List.of(), List.of(), List.of(), List.of(), null);
+          partition,
+          State.LEADERLESS,
+          null,
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          null,
+          List.of());
     }
   }
 

@@ -6,8 +6,8 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.SiteConfig;
-import io.lineal.core.TakeoverCondition;
 import io.lineal.core.TakeoverCondition.Reason;
+import io.lineal.protocol.SiteNames;
 import io.lineal.protocol.admin.ReplicaCommand.TakeOverSites;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,12 +87,21 @@ public final class TakeoverAdmin {
     private final List<String> lostSites;
     private final List<LinealClient> clients;
     private final SequencedMap<LinealClient, SiteReport> survivors = new LinkedHashMap<>();
+    private final TakeoverProgress progress;
     private long lastAcceptedNanos = System.nanoTime();
     private String summary = "";
 
     private Run(List<String> lostSites, List<LinealClient> clients) {
       this.lostSites = lostSites;
       this.clients = clients;
+      List<String> siteNames = clients.getFirst().getSiteNames();
+      this.progress =
+          new TakeoverProgress(
+              lostSites.stream()
+                  .collect(
+                      Collectors.toMap(name -> name, name -> SiteNames.findSite(siteNames, name))),
+              config.partitionCount(),
+              survivors.values());
     }
 
     private List<TakeoverReport> awaitEnd() throws IOException {
@@ -103,26 +113,29 @@ public final class TakeoverAdmin {
                 timeout.toSeconds(),
                 summary));
       }
-      return survivors.firstEntry().getValue().partitions().stream()
-          .flatMap(this::streamTakeovers)
-          .toList();
+      if (!progress.hasStarted()) {
+        throw new IOException(
+            "there is nothing to take over, because no partition has %s as a member"
+                .formatted(String.join(" or ", lostSites)));
+      }
+      return progress.listTakeovers();
     }
 
     private boolean advanceTakeover() throws IOException {
       fetchReports();
       String refusal = findRefusal();
-      if (refusal == null && streamPartitions().allMatch(this::isWritable)) {
+      if (refusal == null && progress.isFinished()) {
         return true;
       }
       if (refusal == null) {
         refusal = sendOrder();
       }
       reportProgress(refusal);
-      if (refusal == null || isFencedEverywhere()) {
+      if (refusal == null || progress.isFencedEverywhere()) {
         lastAcceptedNanos = System.nanoTime();
       } else if (System.nanoTime() - lastAcceptedNanos > REFUSAL_TIMEOUT.toNanos()) {
         throw new IOException(
-            (streamPartitions().anyMatch(this::isFenced)
+            (progress.hasStarted()
                     ? "only some partitions are taken over, so run the command again: "
                     : "the takeover is refused: ")
                 + refusal);
@@ -170,7 +183,7 @@ public final class TakeoverAdmin {
               .orElseGet(survivors::firstEntry);
       new SiteNodes(proposer.getKey().getAdmin()).sendCommand(new TakeOverSites(lostSites));
       return proposer.getValue().partitions().stream()
-          .filter(partition -> !isFenced(partition))
+          .filter(partition -> !progress.isFenced(partition))
           .flatMap(partition -> Stream.ofNullable(partition.takeoverRefusal()))
           .findFirst()
           .orElse(null);
@@ -184,7 +197,8 @@ public final class TakeoverAdmin {
               .sorted()
               .toList();
       String current =
-          String.join(", ", lostSites) + (isFencedEverywhere() ? ": fenced" : ": not fenced yet");
+          String.join(", ", lostSites)
+              + (progress.isFencedEverywhere() ? ": fenced" : ": not fenced yet");
       if (refusal != null) {
         current += "; " + refusal;
       } else if (!awaitedSites.isEmpty()) {
@@ -194,30 +208,6 @@ public final class TakeoverAdmin {
         summary = current;
         onProgress.accept(summary);
       }
-    }
-
-    /** Returns true if, for every partition, some survivor has logged the fence. */
-    private boolean isFencedEverywhere() {
-      return streamPartitions()
-              .filter(this::isFenced)
-              .map(PartitionReport::partition)
-              .distinct()
-              .count()
-          == config.partitionCount();
-    }
-
-    private boolean isFenced(PartitionReport partition) {
-      return streamTakeovers(partition).count() == lostSites.size();
-    }
-
-    private boolean isWritable(PartitionReport partition) {
-      return isFenced(partition)
-          && streamTakeovers(partition)
-              .noneMatch(report -> report.step() == TakeoverCondition.Step.FENCED);
-    }
-
-    private Stream<TakeoverReport> streamTakeovers(PartitionReport partition) {
-      return partition.takeovers().stream().filter(report -> lostSites.contains(report.site()));
     }
 
     private Stream<PartitionReport> streamPartitions() {

@@ -7,7 +7,6 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.UnknownOutcomeException;
-import io.lineal.config.Address;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -40,8 +39,8 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    List<Address> seeds = cluster.readSeeds();
-    try (LinealClient client = cluster.connect(seeds)) {
+    var _ = cluster.readSeeds();
+    try (LinealClient client = cluster.connectToSelectedSite()) {
       return runWith(client);
     } catch (LinealException failure) {
       reportFailure(failure);

@@ -5,6 +5,7 @@ import io.lineal.admin.LocalClusterFiles;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Address;
 import io.lineal.config.ClusterConfig;
+import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.config.StorageNodeConfig;
 import io.lineal.protocol.SiteNames;
@@ -89,11 +90,7 @@ final class ClusterSelector {
       }
       return addresses;
     }
-    ClusterConfig config = readConfig().orElseThrow();
-    return getSeeds(
-        siteName == null
-            ? config.sites().getFirst()
-            : config.getSite(SiteNames.findSite(config.getSiteNames(), siteName)));
+    return getSeeds(siteName == null ? readSites().getFirst() : getNamedSite(siteName));
   }
 
   /** Returns the sites that {@code --site} lists, for a command that connects to the other ones. */
@@ -157,7 +154,18 @@ final class ClusterSelector {
         : Optional.ofNullable(configFile).map(ClusterConfig::read);
   }
 
-  LinealClient connect(List<Address> seeds) throws IOException {
+  /** Connects to the site that the options select. */
+  LinealClient connectToSelectedSite() throws IOException {
+    List<Address> seeds = readSeeds();
+    return siteName == null ? connect(seeds) : connectToSite(getNamedSite(siteName));
+  }
+
+  private SiteConfig getNamedSite(String name) throws IOException {
+    ClusterConfig config = readConfig().orElseThrow();
+    return config.getSite(SiteNames.findSite(config.getSiteNames(), name));
+  }
+
+  private LinealClient connect(List<Address> seeds) throws IOException {
     return ClientCredentials.createBuilder(
             readConfig().flatMap(SecurityDirectory::find), caFile, tokenFile)
         .seeds(seeds.stream().map(Address::toString).toList())
@@ -168,11 +176,19 @@ final class ClusterSelector {
         .connect();
   }
 
+  /** Throws {@link ConfigException} if another site answers at the addresses of {@code site}. */
   LinealClient connectToSite(SiteConfig site) throws IOException {
-    return connect(getSeeds(site));
+    LinealClient client = connect(getSeeds(site));
+    String actualName = client.getSiteName(client.getSite());
+    if (!actualName.equalsIgnoreCase(site.name())) {
+      client.close();
+      throw new ConfigException(
+          "the configured addresses of %s are those of %s".formatted(site.name(), actualName));
+    }
+    return client;
   }
 
-  static List<Address> getSeeds(SiteConfig site) {
+  private static List<Address> getSeeds(SiteConfig site) {
     return site.storageNodes().stream().map(StorageNodeConfig::getNativeAddress).toList();
   }
 }

@@ -5,6 +5,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
 import io.lineal.client.RefusedException;
 import io.lineal.client.VersionedRecord;
+import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
@@ -73,9 +74,9 @@ final class LocateCommand extends ClientCommand {
   }
 
   private List<Replica> readSite(SiteConfig site, Key key, int partition) throws IOException {
-    try (LinealClient client = cluster.connect(ClusterSelector.getSeeds(site))) {
+    try (LinealClient client = cluster.connectToSite(site)) {
       return readReplicas(client, key, partition);
-    } catch (RefusedException e) {
+    } catch (RefusedException | ConfigException e) {
       return List.of(new Replica(site.name(), "*", false, null, e.getMessage()));
     }
   }

@@ -3,11 +3,11 @@ package io.lineal.cli;
 import io.lineal.admin.NodeAdmin;
 import io.lineal.client.LinealClient;
 import io.lineal.client.LinealException;
-import io.lineal.config.Address;
 import io.lineal.config.Checks;
 import io.lineal.config.ClusterConfig;
 import io.lineal.config.NodeConfig;
 import io.lineal.config.QueueNodeConfig;
+import io.lineal.config.SiteConfig;
 import io.lineal.status.MembershipReport;
 import java.io.IOException;
 import java.time.Duration;
@@ -68,7 +68,8 @@ final class NodeCommand {
       description = "Lists the members of a site, with their replicas and logs.")
   void listNodes(@Mixin ClusterSelector cluster, @Mixin MembershipPrinter printer)
       throws IOException {
-    runChange(cluster, cluster.readSeeds(), printer, NodeAdmin::listNodes);
+    var _ = cluster.readSeeds();
+    runChange(cluster, /* site= */ null, printer, NodeAdmin::listNodes);
   }
 
   @Command(
@@ -92,7 +93,7 @@ final class NodeCommand {
     List<NodeConfig> nodes =
         names == null ? createNodes(cluster, newNodes) : findNodes(cluster, names);
     runChange(
-        cluster, readSeeds(cluster, nodes), printer, combineSteps(nodes, NodeAdmin::addNode, wait));
+        cluster, findSite(cluster, nodes), printer, combineSteps(nodes, NodeAdmin::addNode, wait));
   }
 
   @Command(
@@ -108,7 +109,7 @@ final class NodeCommand {
     List<NodeConfig> nodes = findNodes(cluster, names);
     runChange(
         cluster,
-        readSeeds(cluster, nodes),
+        findSite(cluster, nodes),
         printer,
         combineSteps(nodes, NodeAdmin::drainNode, wait));
   }
@@ -128,7 +129,7 @@ final class NodeCommand {
     Optional<LocalClusterEditor> local = cluster.attachLocalCluster();
     runChange(
         cluster,
-        readSeeds(cluster, nodes),
+        findSite(cluster, nodes),
         printer,
         admin -> admin.removeNodes(nodes, wait.timeout));
     if (local.isPresent()) {
@@ -151,7 +152,7 @@ final class NodeCommand {
                         spec.commandLine(),
                         "--storage-nodes and --queue-nodes require --directory"));
     List<NodeConfig> nodes = new ArrayList<>();
-    try (LinealClient client = cluster.connect(cluster.readSeeds())) {
+    try (LinealClient client = cluster.connectToSelectedSite()) {
       NodeAdmin admin = new NodeAdmin(client, _ -> {});
       for (int index = 0; index < newNodes.storageCount + newNodes.queueCount; index++) {
         nodes.add(
@@ -182,10 +183,9 @@ final class NodeCommand {
     return nodes;
   }
 
-  private static List<Address> readSeeds(ClusterSelector cluster, List<NodeConfig> nodes)
+  private static SiteConfig findSite(ClusterSelector cluster, List<NodeConfig> nodes)
       throws IOException {
-    return ClusterSelector.getSeeds(
-        cluster.readConfig().orElseThrow().getSite(nodes.getFirst().site()));
+    return cluster.readConfig().orElseThrow().getSite(nodes.getFirst().site());
   }
 
   /** Returns a change that applies {@code step} to each node, and then waits for the moves. */
@@ -200,12 +200,16 @@ final class NodeCommand {
     };
   }
 
+  /**
+   * Runs {@code change} at {@code site}, or if that is null at the site that the options select.
+   */
   private void runChange(
-      ClusterSelector cluster, List<Address> seeds, MembershipPrinter printer, Change change)
+      ClusterSelector cluster, @Nullable SiteConfig site, MembershipPrinter printer, Change change)
       throws IOException {
     List<QueueNodeConfig> queueNodes =
         cluster.readConfig().map(ClusterConfig::getQueueNodes).orElse(List.of());
-    try (LinealClient client = cluster.connect(seeds)) {
+    try (LinealClient client =
+        site == null ? cluster.connectToSelectedSite() : cluster.connectToSite(site)) {
       NodeAdmin admin = new NodeAdmin(client, this::printProgress);
       printer.printReport(spec.commandLine().getOut(), change.apply(admin), queueNodes);
     } catch (LinealException e) {

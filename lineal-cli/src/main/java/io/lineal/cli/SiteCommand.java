@@ -47,7 +47,7 @@ final class SiteCommand {
         paramLabel = "DURATION",
         defaultValue = "1h",
         description =
-            "How long to wait for the end. The order stays in effect. Default: ${DEFAULT-VALUE}.")
+            "How long to wait for the end. An order that the site has accepted stays in effect. Default: ${DEFAULT-VALUE}.")
     private Duration waitTimeout;
 
     abstract SiteReport runOrder(SiteAdmin admin) throws IOException;

@@ -61,6 +61,10 @@ record SiteOverview(
     leaders.forEach(
         leader ->
             findLeaderProblems(client, leader).forEach(text -> problems.add(name + " " + text)));
+    problems.addAll(
+        new AlertConditions(
+                name, client.getSiteNames(), statuses.values(), System.currentTimeMillis())
+            .listProblems());
     if (leaders.stream().map(ReplicaStatus::partition).distinct().count()
         < admin.getPartitionCount()) {
       problems.add(name + " has a partition without a known leader");

@@ -64,7 +64,7 @@ final class SiteTakeoverCommand implements Callable<Integer> {
       printReports(
           new TakeoverAdmin(
                   cluster.readConfig().orElseThrow(),
-                  site -> cluster.connect(ClusterSelector.getSeeds(site)),
+                  cluster::connectToSite,
                   waitTimeout,
                   err::println)
               .takeOver(siteNames));

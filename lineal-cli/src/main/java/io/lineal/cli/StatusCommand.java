@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.lineal.admin.Json;
 import io.lineal.client.LinealClient;
 import io.lineal.client.RefusedException;
-import io.lineal.config.Address;
+import io.lineal.config.ConfigException;
 import io.lineal.config.SiteConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "status",
     description = {
       "Shows the nodes, leaders and lag of every site, or with --site or --address of one.",
-      "The exit code is 1 if a node, a leader, a standby or a link is missing."
+      "The exit code is 1 if it names a problem, such as a missing node or a lag of over 10 s."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final String ROW_FORMAT = "%-24s %-12s %-21s %-21s %-21s %s";
@@ -40,10 +40,10 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Address> seeds = cluster.readSeeds();
+    var _ = cluster.readSeeds();
     List<SiteOverview> sites = new ArrayList<>();
     if (cluster.namesSite()) {
-      try (LinealClient client = cluster.connect(seeds)) {
+      try (LinealClient client = cluster.connectToSelectedSite()) {
         sites.add(SiteOverview.collect(client));
       }
     } else {
@@ -64,7 +64,7 @@ public final class StatusCommand implements Callable<Integer> {
   private SiteOverview collectSite(SiteConfig site) throws IOException {
     try (LinealClient client = cluster.connectToSite(site)) {
       return SiteOverview.collect(client);
-    } catch (RefusedException e) {
+    } catch (RefusedException | ConfigException e) {
       return new SiteOverview(
           site.name(), List.of(), null, List.of(site.name() + ": " + e.getMessage()));
     }
@@ -81,6 +81,7 @@ public final class StatusCommand implements Callable<Integer> {
     output.println(report.ready() ? "Ready" : "Not ready");
     report.sites().stream()
         .flatMap(site -> site.problems().stream())
+        .distinct()
         .forEach(problem -> output.println("  " + problem));
     output.flush();
   }

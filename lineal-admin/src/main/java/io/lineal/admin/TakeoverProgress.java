@@ -1,0 +1,70 @@
+package io.lineal.admin;
+
+import io.lineal.admin.SiteReport.PartitionReport;
+import io.lineal.admin.SiteReport.State;
+import io.lineal.core.TakeoverCondition.Step;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * How far a takeover has come, by the reports of the surviving sites. A site that is still being
+ * added does not count: it takes no writes, and passes the takeover only at the end of its copy.
+ *
+ * @param lostSiteIds by name, the sites to take over
+ */
+record TakeoverProgress(
+    Map<String, Integer> lostSiteIds, int partitionCount, Collection<SiteReport> survivors) {
+
+  /** Returns true if any partition has fenced one of the sites. */
+  boolean hasStarted() {
+    return streamPartitions().flatMap(this::streamTakeovers).findAny().isPresent();
+  }
+
+  /** Returns true if, for every partition, some survivor has logged the fence. */
+  boolean isFencedEverywhere() {
+    return streamPartitions()
+            .filter(this::isFenced)
+            .map(PartitionReport::partition)
+            .distinct()
+            .count()
+        == partitionCount;
+  }
+
+  /** Returns true if every survivor can write the records of the lost sites. */
+  boolean isFinished() {
+    return isFencedEverywhere() && streamPartitions().allMatch(this::isWritable);
+  }
+
+  /** A site that was lost during its removal needs no fence in the partitions that it has left. */
+  boolean isFenced(PartitionReport partition) {
+    return partition.state() != State.LEADERLESS
+        && lostSiteIds.values().stream().noneMatch(partition.activeSiteIds()::contains);
+  }
+
+  /** Returns, by partition, the takeovers as one survivor reports them. */
+  List<TakeoverReport> listTakeovers() {
+    return IntStream.range(0, partitionCount)
+        .boxed()
+        .flatMap(index -> streamPartitions().filter(report -> report.partition() == index).limit(1))
+        .flatMap(this::streamTakeovers)
+        .toList();
+  }
+
+  private boolean isWritable(PartitionReport partition) {
+    return isFenced(partition)
+        && streamTakeovers(partition).noneMatch(report -> report.step() == Step.FENCED);
+  }
+
+  private Stream<TakeoverReport> streamTakeovers(PartitionReport partition) {
+    return partition.takeovers().stream().filter(report -> lostSiteIds.containsKey(report.site()));
+  }
+
+  private Stream<PartitionReport> streamPartitions() {
+    return survivors.stream()
+        .flatMap(report -> report.partitions().stream())
+        .filter(report -> report.state() != State.JOINING && report.state() != State.COPYING);
+  }
+}
