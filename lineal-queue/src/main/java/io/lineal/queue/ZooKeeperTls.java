@@ -3,6 +3,7 @@ package io.lineal.queue;
 import static java.util.Objects.requireNonNull;
 
 import io.lineal.security.NodeTls;
+import java.io.IOException;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -46,10 +47,12 @@ public final class ZooKeeperTls {
   }
 
   /** Each ZooKeeper handle reads the files anew, and a handle is replaced when it disconnects. */
-  static void configureClient(ZKClientConfig config, NodeTls tls) {
+  static void configureClient(ZKClientConfig config, NodeTls tls) throws IOException {
     config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
     config.setProperty(
         ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    config.setProperty("zookeeper.ssl.keyStore.type", "PEM");
+    config.setProperty("zookeeper.ssl.trustStore.type", "PEM");
     config.setProperty("zookeeper.ssl.keyStore.location", tls.getCredentialFile().toString());
     config.setProperty("zookeeper.ssl.trustStore.location", tls.getTrustFile().toString());
   }

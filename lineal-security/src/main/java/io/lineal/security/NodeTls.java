@@ -28,6 +28,8 @@ public final class NodeTls {
 
   private final Path credentialFile;
   private final Path trustFile;
+  private final MemoryFile validatedCredential = new MemoryFile();
+  private final MemoryFile validatedAuthorities = new MemoryFile();
   private volatile TlsMaterial material;
 
   public NodeTls(SecurityDirectory directory, String nodeName) throws IOException {
@@ -40,16 +42,18 @@ public final class NodeTls {
     material = createMaterial(Pem.readCredential(credentialFile), Pem.readCertificates(trustFile));
   }
 
-  public Path getCredentialFile() {
-    return credentialFile;
+  /** Returns a PEM file with the credential in use. The file on disk may have become invalid. */
+  public Path getCredentialFile() throws IOException {
+    return validatedCredential.write(Pem.formatCredential(material.credential()));
   }
 
   public Instant getCertificateExpiry() {
     return material.credential().certificate().getNotAfter().toInstant();
   }
 
-  public Path getTrustFile() {
-    return trustFile;
+  /** Like {@link #getCredentialFile}, for the trusted CAs. */
+  public Path getTrustFile() throws IOException {
+    return validatedAuthorities.write(Pem.formatCertificates(material.authorities()));
   }
 
   /** Returns a context that follows every later rotation. */
