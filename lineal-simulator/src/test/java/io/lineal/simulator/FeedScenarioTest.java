@@ -8,6 +8,7 @@ import io.lineal.core.SiteCommand;
 import io.lineal.core.feed.FeedCursor;
 import io.lineal.core.feed.FeedSource;
 import io.lineal.core.format.SiteSet;
+import io.lineal.core.spi.Transport.Lane;
 import io.lineal.protocol.ChangePage;
 import io.lineal.protocol.Operation;
 import io.lineal.protocol.PullRequest;
@@ -208,6 +209,29 @@ class FeedScenarioTest extends ScriptedScenario {
     sendCommand(2, new SiteCommand.FinishRestore());
     sendCommand(0, new SiteCommand.StartRestore());
     assertThat(awaitVersion(update(1, KEY, "name"))).isOne();
+  }
+
+  @Test
+  void consumersThatWaitForAnotherSiteDelayNoCurrentOne() {
+    FeedCursor behind = fetchPosition(1);
+    for (int writeCount = 0; writeCount < 10; writeCount++) {
+      awaitVersion(
+          write(0, KEY, Operation.UPDATE, encodeLargeField(1000), WriteRequest.AUTOMATIC_MASTER));
+    }
+    liveness.checkConvergence();
+    FeedCursor current = fetchPosition(1);
+    List<Status> slowRefusals = new ArrayList<>();
+    Node leader = cluster.selectLeader(1);
+    cluster.network.stallLane(cluster.selectLeader(0), leader, Lane.COPY, 3 * SECOND);
+    for (int consumer = 0; consumer < 9; consumer++) {
+      FeedSource.Pull pull = new FeedSource.Pull(behind, Start.CURRENT, _ -> {}, slowRefusals::add);
+      leader.run(replica -> replica.handlePull(pull));
+    }
+
+    pullPage(1, current);
+
+    assertThat(slowRefusals).containsExactly(Status.OVERLOADED);
+    assertThat(refusals).isEmpty();
   }
 
   private void sendCommand(int site, SiteCommand command) {

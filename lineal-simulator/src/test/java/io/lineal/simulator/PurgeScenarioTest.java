@@ -62,6 +62,20 @@ class PurgeScenarioTest extends ScriptedScenario {
   }
 
   @Test
+  void snapshotHasNoKeyThatReadsAsPurged() {
+    deleteKey(KEY);
+    waitForPurge(() -> getPurge(2).released().contains(1));
+    cluster.network.isolateSite(0); // The round cannot end.
+    environment.loop.runFor(SECOND);
+    assertThat(awaitVersion(readAny(2, KEY))).isZero();
+    SnapshotReader reader = new SnapshotReader();
+
+    reader.readUntil(() -> reader.current);
+
+    assertThat(reader.deletedKeys).isEmpty();
+  }
+
+  @Test
   void conditionSeesVersionZero() {
     purgeKey();
 

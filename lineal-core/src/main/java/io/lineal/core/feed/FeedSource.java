@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one leader's pulls. */
@@ -83,10 +84,8 @@ public final class FeedSource {
       startFeed(pull);
     } else if (position.clusterId() != state.getMembership().clusterId()) {
       pull.onRefusal().accept(Status.INVALID);
-    } else if (pendingPulls.size() == MAX_CONCURRENT_PULLS) {
-      pull.onRefusal().accept(Status.OVERLOADED);
     } else {
-      new PendingPull(pull, skipEmptyRanges(position)).scanRecords();
+      admitPull(pull, skipEmptyRanges(position));
     }
   }
 
@@ -242,17 +241,49 @@ public final class FeedSource {
         && !applied.cursor().coversRecord(page.entries().getFirst().record());
   }
 
+  /** G9: the store keeps a round's tombstones for copies, but no admitted consumer needs them. */
+  private ScanPage excludePurged(ScanPage page) {
+    return new ScanPage(
+        page.entries().stream().filter(entry -> !state.isPurged(entry.record())).toList(),
+        page.next());
+  }
+
+  /** Returns true if a pull from {@code position} needs a scan, a log or another site. */
+  private boolean isSlow(FeedCursor position) {
+    return position.snapshot() != null
+        || IntStream.range(0, state.getMembership().members().size())
+            .anyMatch(
+                origin ->
+                    !position.cursor().covers(origin, state.getProgress().cursor().get(origin))
+                        && !state
+                            .getHistory()
+                            .hasMutation(origin, position.cursor().get(origin) + 1));
+  }
+
+  /** Slow pulls have a limit of their own, so that they delay no consumer that keeps up. */
+  private void admitPull(Pull pull, FeedCursor position) {
+    boolean isSlow = isSlow(position);
+    if (pendingPulls.stream().filter(pending -> pending.isSlow == isSlow).count()
+        == MAX_CONCURRENT_PULLS) {
+      pull.onRefusal().accept(Status.OVERLOADED);
+    } else {
+      new PendingPull(pull, position, isSlow).scanRecords();
+    }
+  }
+
   /** Scans first and fetches mutations afterwards, so that they reach the scanned versions. */
   private final class PendingPull {
     private final Pull pull;
     private final FeedCursor from;
+    private final boolean isSlow;
     private final List<ChangeReader> runs = new ArrayList<>();
     private @Nullable ScanPage records;
     private int awaitedRunCount;
     private boolean trimmed;
 
-    private PendingPull(Pull pull, FeedCursor from) {
+    private PendingPull(Pull pull, FeedCursor from, boolean isSlow) {
       this.pull = pull;
+      this.isSlow = isSlow;
       this.from = from;
     }
 
@@ -271,7 +302,7 @@ public final class FeedSource {
               SCAN_BYTES,
               snapshot::needsRecord,
               page -> {
-                records = snapshot.limitPage(page);
+                records = excludePurged(snapshot.limitPage(page));
                 replica.runAfterSubmitted(this::fetchRuns);
               });
     }

@@ -72,6 +72,11 @@ public final class History {
     return entries.size();
   }
 
+  public boolean hasMutation(int origin, long sequence) {
+    SpanIndex runs = runsByOrigin.get(origin);
+    return runs.holds(runs.find(sequence), sequence);
+  }
+
   /**
    * Writes consecutive mutations of {@code origin} that include {@code firstSequence}, and may
    * start earlier, until {@code output} has {@code maxBytes}. Returns the first sequence not
