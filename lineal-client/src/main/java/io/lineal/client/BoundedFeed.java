@@ -29,6 +29,7 @@ public final class BoundedFeed {
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final ChangeFeed feed;
+  private final long startNanos = System.nanoTime();
   private final long deadlineNanos;
 
   /** A page that is not {@code current} lacks the end of a site that did not answer. */
@@ -42,12 +43,22 @@ public final class BoundedFeed {
   /** For each partition, the sites whose writes its snapshot waits for after the deadline. */
   private final Map<Integer, List<Integer>> awaitedSitesByPartition = new HashMap<>();
 
+  private final Map<Integer, OverdueEnd> overdueEndsByPartition = new HashMap<>();
+  private final Map<Integer, Long> stopNanosByPartition = new HashMap<>();
   private final BitSet finishedPartitions = new BitSet();
   private long retryNanos = System.nanoTime() + RETRY_INTERVAL_NANOS;
 
+  /**
+   * An end after the deadline.
+   *
+   * @param end for a site that did not answer, what the client's site had of it at the deadline
+   * @param available the part of {@code end} that the client's site had when it was last asked
+   */
+  private record OverdueEnd(PartitionPosition end, PartitionPosition available) {}
+
   private BoundedFeed(ChangeFeed feed, List<ChangePage> ends, Duration maxSiteDelay) {
     this.feed = feed;
-    this.deadlineNanos = System.nanoTime() + maxSiteDelay.toNanos();
+    this.deadlineNanos = startNanos + maxSiteDelay.toNanos();
     this.ends = new ArrayList<>(ends);
     this.requiredEnds =
         ends.stream()
@@ -69,7 +80,8 @@ public final class BoundedFeed {
 
   /**
    * Like {@link ChangeFeed#nextBatch}, but returns null at the end, or once {@code maxSiteDelay}
-   * has passed and the client's site has nothing more. Later writes may be returned too.
+   * has passed and the client's site has nothing more up to the end. Later writes may be returned
+   * too.
    */
   public @Nullable ChangeBatch nextBatch() throws InterruptedException {
     if (finishedPartitions.cardinality() == ends.size()) {
@@ -83,7 +95,8 @@ public final class BoundedFeed {
     awaitedSitesByPartition.remove(partition);
     if (position.inSnapshot()) {
       finishedPartitions.set(partition, isOverdue() && isSnapshotBlocked(batch, position));
-    } else if (hasReachedEnd(partition) || (batch.page().current() && isOverdue())) {
+    } else if (hasReachedEnd(partition)
+        || (isOverdue() && (batch.page().current() || isAbandoned(partition, position)))) {
       finishedPartitions.set(partition);
     }
     return batch;
@@ -110,6 +123,42 @@ public final class BoundedFeed {
     List<Integer> awaitedSites = applied.findSitesBehind(position).boxed().toList();
     awaitedSitesByPartition.put(batch.partition(), awaitedSites);
     return !awaitedSites.isEmpty();
+  }
+
+  /**
+   * Returns true if {@code position} covers all that the client's site has up to the end. A
+   * consumer that is slower than the writes never gets a current page, which would show the same.
+   */
+  private boolean hasAvailableWrites(int partition, PartitionPosition position)
+      throws InterruptedException {
+    OverdueEnd previous = overdueEndsByPartition.get(partition);
+    if (previous != null && !position.covers(previous.available())) {
+      return false;
+    }
+    PartitionPosition applied = PartitionPosition.parse(feed.fetchSitePosition(partition));
+    PartitionPosition end =
+        previous == null
+            ? PartitionPosition.parse(ends.get(partition).position()).fillUnknownFrom(applied)
+            : previous.end();
+    OverdueEnd latest = new OverdueEnd(end, end.limitTo(applied));
+    overdueEndsByPartition.put(partition, latest);
+    return position.covers(latest.available());
+  }
+
+  /**
+   * Returns true if an overdue partition ends without a current page. Only such a page has a
+   * watermark, which a backup needs for its range of times. So a backup continues for as long again
+   * as it has taken, in which a fast one gets that page.
+   */
+  private boolean isAbandoned(int partition, PartitionPosition position)
+      throws InterruptedException {
+    if (!stopNanosByPartition.containsKey(partition) && hasAvailableWrites(partition, position)) {
+      long nowNanos = System.nanoTime();
+      stopNanosByPartition.put(
+          partition, nowNanos + (feed.isForBackup() ? nowNanos - startNanos : 0));
+    }
+    Long stopNanos = stopNanosByPartition.get(partition);
+    return stopNanos != null && System.nanoTime() - stopNanos >= 0;
   }
 
   /** Returns the sites whose writes the batches so far lack. At the end, none means complete. */
@@ -147,9 +196,7 @@ public final class BoundedFeed {
   private boolean hasReachedEnd(int partition) {
     PartitionPosition position = positions[partition];
     PartitionPosition end = PartitionPosition.parse(ends.get(partition).position());
-    return position != null
-        && !position.inSnapshot()
-        && position.findSitesBehind(end).findAny().isEmpty();
+    return position != null && !position.inSnapshot() && position.covers(end);
   }
 
   /**

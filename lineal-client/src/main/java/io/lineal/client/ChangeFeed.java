@@ -108,6 +108,10 @@ public final class ChangeFeed {
     return other.awaitPage().page().join().position();
   }
 
+  boolean isForBackup() {
+    return forBackup;
+  }
+
   private ChangeFeed createEmptyFeed(Start otherStart) {
     FeedPosition empty = new FeedPosition(Collections.nCopies(partitions.size(), Bytes.EMPTY));
     return new ChangeFeed(source, empty, otherStart, forBackup);

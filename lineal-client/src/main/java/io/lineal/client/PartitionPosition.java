@@ -30,15 +30,30 @@ record PartitionPosition(long clusterId, long[] sequences, boolean inSnapshot) {
     long[] filled = sequences.clone();
     for (int site = 0; site < filled.length; site++) {
       if (filled[site] == PullRequest.UNKNOWN_SEQUENCE) {
-        filled[site] = site < laterEnd.sequences.length ? laterEnd.sequences[site] : 0;
+        filled[site] = laterEnd.getSequence(site);
       }
     }
     return new PartitionPosition(clusterId, filled, inSnapshot);
   }
 
+  /** Returns this position without the mutations that {@code limit} lacks. */
+  PartitionPosition limitTo(PartitionPosition limit) {
+    long[] limited = new long[sequences.length];
+    Arrays.setAll(limited, site -> Math.min(sequences[site], limit.getSequence(site)));
+    return new PartitionPosition(clusterId, limited, inSnapshot);
+  }
+
+  boolean covers(PartitionPosition end) {
+    return findSitesBehind(end).findAny().isEmpty();
+  }
+
+  private long getSequence(int site) {
+    return site < sequences.length ? sequences[site] : 0;
+  }
+
   /** Returns the sites of which {@code end} has more mutations than this position. */
   IntStream findSitesBehind(PartitionPosition end) {
     return IntStream.range(0, end.sequences.length)
-        .filter(site -> (site < sequences.length ? sequences[site] : 0) < end.sequences[site]);
+        .filter(site -> getSequence(site) < end.sequences[site]);
   }
 }

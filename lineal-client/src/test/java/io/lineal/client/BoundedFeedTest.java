@@ -11,6 +11,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,38 @@ class BoundedFeedTest {
     readToEnd(feed);
 
     assertThat(feed.listMissingSites()).containsExactly(2);
+  }
+
+  /** Site 0 writes two mutations for each one that the consumer reads. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void consumerThatIsSlowerThanTheWritesEndsWithoutTheSilentSite(boolean forBackup)
+      throws InterruptedException {
+    AtomicLong readCount = new AtomicLong();
+    ChangeFeed source =
+        new ChangeFeed(
+            request ->
+                completedFuture(
+                    switch (request.start()) {
+                      case END -> createEnd(5, UNKNOWN_SEQUENCE);
+                      case CURRENT -> createEnd(5 + 2 * readCount.get(), 5);
+                      case SNAPSHOT ->
+                          createPage(
+                              encodePosition(
+                                  /* inSnapshot= */ false, readCount.incrementAndGet(), 5),
+                              /* current= */ false);
+                    }),
+            new FeedPosition(List.of(encodePosition(/* inSnapshot= */ false, 0, 5))),
+            PullRequest.Start.SNAPSHOT,
+            forBackup);
+    BoundedFeed feed = BoundedFeed.open(source, Duration.ZERO);
+
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (feed.nextBatch() != null) {
+      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+    }
+
+    assertThat(feed.listMissingSites()).containsExactly(1);
   }
 
   private static void readToEnd(BoundedFeed feed) throws InterruptedException {
