@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 
 /** The records that a backup holds at one time, or at its end. It needs no cluster. */
@@ -110,12 +111,31 @@ public final class RestorePoint {
               + chain.getFirst().getNumber()
               + " is a full one, which does not say what was deleted; restore into a new cluster");
     }
-    if (time != null && time.toEpochMilli() < getIncrement(appliedNumber).manifest().endMillis()) {
+    if (time != null && time.toEpochMilli() < findEndMillis(appliedNumber)) {
       throw new IOException(
           "the cluster already has increment " + appliedNumber + ", which ends after " + time);
     }
     return new RestorePoint(
         directory, chain, appliedNumber - chain.getFirst().getNumber() + 1, time);
+  }
+
+  /** Returns a time that no write of the increments up to {@code number} exceeds. */
+  private long findEndMillis(int number) throws IOException {
+    if (getIncrement(number).manifest().endMillis() != 0) {
+      return getIncrement(number).manifest().endMillis();
+    }
+    // Format 2 has no end, and its range ends before its last write if it lacks a site.
+    List<Increment> applied = chain.subList(0, chain.indexOf(getIncrement(number)) + 1);
+    Increment.verifyChecksums(applied);
+    LongAccumulator maxMillis = new LongAccumulator(Math::max, 0);
+    for (Increment increment : applied) {
+      for (int partition = 0; partition < getManifest().partitionCount(); partition++) {
+        EventFile.readEntries(
+            Increment.getEventFile(increment.directory(), partition),
+            entry -> maxMillis.accumulate(entry.timeMillis()));
+      }
+    }
+    return maxMillis.get();
   }
 
   /** Returns true if {@link #skipIncrements} has left none. */

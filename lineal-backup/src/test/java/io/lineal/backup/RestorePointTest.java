@@ -35,6 +35,7 @@ class RestorePointTest {
   @TempDir private Path root;
   @TempDir private Path temporaryDirectory;
   private List<String> siteNames = List.of("west");
+  private boolean hasEndTime = true;
 
   /** Covers the times 100 to 300, and, after a skip, 400 to 500. */
   @BeforeEach
@@ -101,6 +102,33 @@ class RestorePointTest {
     assertThatThrownBy(() -> readRecords(null))
         .isInstanceOf(DamagedBackupException.class)
         .hasMessageContaining(name + " cannot be read");
+  }
+
+  @Test
+  void refusesTimeBeforeAWriteOfAnAppliedIncrementOfFormat2() throws IOException {
+    hasEndTime = false;
+    writeIncrement(4, 500, 650, createEntry(IMAGE, "c", 2, 800, "x"));
+    writeIncrement(5, 650, 900);
+
+    assertThatThrownBy(() -> RestorePoint.select(root, Instant.ofEpochMilli(799)).skipIncrements(4))
+        .hasMessageContaining("already has increment 4");
+    assertThat(RestorePoint.select(root, Instant.ofEpochMilli(800)).skipIncrements(4).isEmpty())
+        .isFalse();
+  }
+
+  @Test
+  void noteThatFindsTheDiskFullDoesNotUseUpTheGeneration() throws IOException {
+    BackupDirectory directory = new BackupDirectory(root);
+    Path file = directory.getRestoreFile(1);
+    Files.createSymbolicLink(Path.of(file + ".tmp"), Path.of("/dev/full"));
+    RestoreNote note = new RestoreNote(file, 1, /* clusterId= */ 1);
+
+    assertThatThrownBy(
+            () ->
+                note.recordClosing(RestorePoint.select(root, null), new ClusterCursors(List.of())))
+        .isInstanceOf(IOException.class);
+
+    assertThat(directory.listRestoredGenerations()).isEmpty();
   }
 
   @Test
@@ -230,7 +258,7 @@ class RestorePointTest {
               "p".repeat(number),
               fromMillis,
               untilMillis,
-              Math.max(fromMillis, untilMillis) + 1,
+              hasEndTime ? Math.max(fromMillis, untilMillis) + 1 : 0,
               writer.getEventCount(),
               writer.getByteCount(),
               0,
