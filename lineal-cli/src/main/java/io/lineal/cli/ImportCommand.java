@@ -1,9 +1,12 @@
 package io.lineal.cli;
 
+import io.lineal.admin.SiteAdmin;
+import io.lineal.admin.SiteReport;
 import io.lineal.client.LinealClient;
 import io.lineal.config.Units;
 import io.lineal.protocol.Limits;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.WriteRequest;
 import io.lineal.transfer.BulkImporter;
 import io.lineal.transfer.CsvDialect;
 import io.lineal.transfer.CsvReader;
@@ -16,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -85,7 +89,7 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   int runWith(LinealClient client) throws IOException {
     int defaultSite =
         masterSite == null
-            ? client.getSite()
+            ? selectDefaultSite(client)
             : SiteNames.findSite(client.getSiteNames(), masterSite);
     BulkImporter importer =
         new BulkImporter(
@@ -115,6 +119,15 @@ final class ImportCommand extends TransferCommand implements BulkImporter.Listen
   @Override
   public void onProgress(BulkImporter.Progress progress) {
     printProgress(() -> formatProgress(progress));
+  }
+
+  /** A drained site takes no records, so the cluster chooses their master as for any insert. */
+  private static int selectDefaultSite(LinealClient client) throws IOException {
+    SiteReport report = new SiteAdmin(client).fetchReport();
+    return Stream.of(SiteReport.State.DRAINING, SiteReport.State.DRAINED, SiteReport.State.LEAVING)
+            .anyMatch(report::hasPartitionIn)
+        ? WriteRequest.AUTOMATIC_MASTER
+        : client.getSite();
   }
 
   private boolean importInput(BulkImporter importer, InputStream input) {

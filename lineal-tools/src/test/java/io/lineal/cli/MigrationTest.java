@@ -56,6 +56,12 @@ final class MigrationTest {
             .extracting(fields -> fields.get("pass"))
             .containsExactly(pass, pass, "first", null, "first", "client", pass);
       }
+
+      CommandResult.runCommand(
+              "site", "drain", "--site", "us-west", "--directory", cluster.getDirectory())
+          .assertSuccess();
+      runAt(cluster, "import", writeRows(List.of("late"), "drained")).assertSuccess();
+      assertThat(readRecords(cluster, List.of("late"))).containsExactly(Map.of("pass", "drained"));
     }
   }
 

@@ -4,6 +4,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.client.Write;
 import io.lineal.protocol.Key;
 import io.lineal.protocol.SiteNames;
+import io.lineal.protocol.WriteRequest;
 import java.io.IOException;
 
 /**
@@ -14,7 +15,8 @@ public final class BulkImporter {
   /**
    * The settings of one import.
    *
-   * @param defaultMasterSite the master site of rows that name none
+   * @param defaultMasterSite the master site of rows that name none, or {@link
+   *     WriteRequest#AUTOMATIC_MASTER}
    * @param startLine rows that start before this line are ignored
    * @param maxRejectedCount the import stops once more rows than this are invalid
    * @param overwrite true to replace records that only imports have written
@@ -108,11 +110,12 @@ public final class BulkImporter {
             ? settings.defaultMasterSite()
             : SiteNames.findSite(client.getSiteNames(), siteName);
     Write write =
-        Write.replace(fields)
-            .withExpiryTime(row.expiryTime())
-            .ifImportable(settings.overwrite())
-            .withMasterSite(masterSite);
-    window.submit(key, write, fields.length, lineNumber);
+        Write.replace(fields).withExpiryTime(row.expiryTime()).ifImportable(settings.overwrite());
+    window.submit(
+        key,
+        masterSite == WriteRequest.AUTOMATIC_MASTER ? write : write.withMasterSite(masterSite),
+        fields.length,
+        lineNumber);
   }
 
   private void rejectRow(long lineNumber, String cause) throws IOException {

@@ -43,6 +43,11 @@ public final class CsvFormatter implements RowFormatter {
     this.writer = new CsvMapper().writer(CsvSchema.emptySchema().withColumnSeparator(delimiter));
   }
 
+  static boolean isExportHeader(List<String> header) {
+    return header.size() >= LEADING_COLUMNS.size()
+        && header.subList(0, LEADING_COLUMNS.size()).equals(LEADING_COLUMNS);
+  }
+
   @Override
   public byte[] formatHeader() throws IOException {
     return writer.writeValueAsBytes(

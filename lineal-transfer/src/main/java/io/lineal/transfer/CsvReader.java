@@ -39,6 +39,9 @@ public final class CsvReader implements RowReader {
   /** A file with an encoding column, such as an export, means every character as it stands. */
   private final boolean exact;
 
+  /** An export's quotes always enclose. */
+  private final boolean isExport;
+
   /** A writer that quotes the header also quotes cells that do not need it. */
   private final boolean isHeaderQuoted;
 
@@ -54,6 +57,7 @@ public final class CsvReader implements RowReader {
     this.isHeaderQuoted = IntStream.range(0, headerCells.size()).allMatch(cellReader::isQuoted);
     this.header = headerCells.stream().map(String::strip).toList();
     this.exact = header.stream().anyMatch(name -> Row.isSameColumn(name, Row.ENCODING));
+    this.isExport = CsvFormatter.isExportHeader(header);
     checkEncoding(header);
     List<String> names = header.stream().filter(name -> !name.isEmpty()).toList();
     if (names.stream().distinct().count() < names.size()) {
@@ -178,7 +182,7 @@ public final class CsvReader implements RowReader {
   }
 
   private void checkQuotes(List<String> cells) throws IOException {
-    if (dialect.quotes() != Quotes.AUTO || exact) {
+    if (dialect.quotes() != Quotes.AUTO || isExport) {
       return;
     }
     checkJoinedRows(cells);

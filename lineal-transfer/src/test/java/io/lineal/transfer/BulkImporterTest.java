@@ -199,6 +199,12 @@ final class BulkImporterTest implements BulkImporter.Listener {
   }
 
   @Test
+  void strayQuotesStopImportOfAFileWithAnEncodingColumn() {
+    assertThatThrownBy(() -> importText("key,lineal_encoding,bio\na,text,\"one\nb,text,two\"\n", 1))
+        .hasMessageContainingAll("line 2", "--quotes");
+  }
+
+  @Test
   void strayQuotesLateInTheFileStopImportUnlessQuotesAreSaidToEnclose() throws IOException {
     String text = "key,bio\n" + "\n".repeat(70_000) + "a,\"one\nb,two\"\n";
 
