@@ -16,6 +16,8 @@ A silent site has no known end, so `BoundedFeed` ended only at a page that had e
 
 After the deadline, a partition ends once its position covers the ends of the sites that answered, as far as the connected site has them, and what that site had of the silent ones at the deadline.
 
+A first attempt used the latest ends. Those are fetched again until the deadline, so they held a minute of further writes, and the reproduction still ran after 180 s. It now uses each site's first answer.
+
 Only a current page carries the watermark that gives a backup its range of times. So a backup goes on for as long again as it has taken, and ends at the first such page.
 
 ## Cost

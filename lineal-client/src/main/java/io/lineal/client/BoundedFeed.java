@@ -137,9 +137,7 @@ public final class BoundedFeed {
     }
     PartitionPosition applied = PartitionPosition.parse(feed.fetchSitePosition(partition));
     PartitionPosition end =
-        previous == null
-            ? PartitionPosition.parse(ends.get(partition).position()).fillUnknownFrom(applied)
-            : previous.end();
+        previous == null ? requiredEnds[partition].fillUnknownFrom(applied) : previous.end();
     OverdueEnd latest = new OverdueEnd(end, end.limitTo(applied));
     overdueEndsByPartition.put(partition, latest);
     return position.covers(latest.available());

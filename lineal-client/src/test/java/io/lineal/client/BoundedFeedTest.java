@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One partition of a site that has applied sequence 5 of each of three sites. */
 class BoundedFeedTest {
   private static final int MAX_BATCH_COUNT = 100;
+  private static final long UNREACHABLE_SEQUENCE = 1L << 47;
   private static final byte[] SITE_POSITION = encodePosition(/* inSnapshot= */ false, 5, 5, 5);
 
   private long healthyEnd = 5;
@@ -50,7 +51,7 @@ class BoundedFeedTest {
     assertThat(feed.listMissingSites()).containsExactly(2);
   }
 
-  /** Site 0 writes two mutations for each one that the consumer reads. */
+  /** After its first answer, site 0 has written more than the consumer can ever read. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void consumerThatIsSlowerThanTheWritesEndsWithoutTheSilentSite(boolean forBackup)
@@ -61,8 +62,10 @@ class BoundedFeedTest {
             request ->
                 completedFuture(
                     switch (request.start()) {
-                      case END -> createEnd(5, UNKNOWN_SEQUENCE);
-                      case CURRENT -> createEnd(5 + 2 * readCount.get(), 5);
+                      case END ->
+                          createEnd(
+                              readCount.get() == 0 ? 5 : UNREACHABLE_SEQUENCE, UNKNOWN_SEQUENCE);
+                      case CURRENT -> createEnd(UNREACHABLE_SEQUENCE, 5);
                       case SNAPSHOT ->
                           createPage(
                               encodePosition(
@@ -72,7 +75,7 @@ class BoundedFeedTest {
             new FeedPosition(List.of(encodePosition(/* inSnapshot= */ false, 0, 5))),
             PullRequest.Start.SNAPSHOT,
             forBackup);
-    BoundedFeed feed = BoundedFeed.open(source, Duration.ZERO);
+    BoundedFeed feed = BoundedFeed.open(source, Duration.ofMillis(700));
 
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
     while (feed.nextBatch() != null) {

@@ -112,6 +112,7 @@ final class RestoreFaultTest {
     Path backup = directory.resolve("week-02");
     Path olderBackup = directory.resolve("week-01");
     setPassword(sourceEast, "traveler", "first");
+    write(sourceEast, "large", Write.replace(Map.of("photo", "none")).withMasterSite(WEST));
     setPassword(sourceEast, "erased", "first");
     write(sourceEast, "erased", Write.delete());
     runAt(source, "backup", olderBackup).assertSuccess();
